@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>exchange.kestrel</groupId>
+    <artifactId>kestrel</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kestrel-bench</artifactId>
+  <description>Generated load, with and without faults.</description>
+  <dependencies>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-audit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-checker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Generated load, with and without faults. */
+@NullMarked
+package kestrel.bench;
+
+import org.jspecify.annotations.NullMarked;

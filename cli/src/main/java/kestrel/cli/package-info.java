@@ -1,0 +1,5 @@
+/** The kestrel command. */
+@NullMarked
+package kestrel.cli;
+
+import org.jspecify.annotations.NullMarked;

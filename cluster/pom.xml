@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>exchange.kestrel</groupId>
+    <artifactId>kestrel</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kestrel-cluster</artifactId>
+  <description>Cluster folders, and the processes of a cluster on this machine.</description>
+  <dependencies>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

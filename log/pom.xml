@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>exchange.kestrel</groupId>
+    <artifactId>kestrel</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kestrel-log</artifactId>
+  <description>Segmented logs and snapshot files.</description>
+  <dependencies>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-state</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+  </dependencies>
+</project>

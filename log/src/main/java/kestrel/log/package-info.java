@@ -1,0 +1,5 @@
+/** Segmented logs and snapshot files. */
+@NullMarked
+package kestrel.log;
+
+import org.jspecify.annotations.NullMarked;

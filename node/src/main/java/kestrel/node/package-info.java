@@ -1,0 +1,5 @@
+/** Assembles one process of a cluster. */
+@NullMarked
+package kestrel.node;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,23 @@
+package kestrel.platform;
+
+/** Where a process listens. */
+public record Address(String host, int port) {
+    public Address {
+        if (host.isBlank() || port < 0 || port > 65_535) {
+            throw new IllegalArgumentException("not a host and port: " + host + ":" + port);
+        }
+    }
+
+    public static Address parse(String text) {
+        int colon = text.lastIndexOf(':');
+        if (colon < 0 || !text.substring(colon + 1).matches("[0-9]{1,5}")) {
+            throw new IllegalArgumentException("not host:port: " + text);
+        }
+        return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}

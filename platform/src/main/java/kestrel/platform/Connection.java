@@ -1,0 +1,34 @@
+package kestrel.platform;
+
+/** One end of a connection. On the wire a frame is its length, as four little-endian bytes, then its bytes. */
+public interface Connection {
+    /** The largest frame that a new connection accepts, until its peer has authenticated. */
+    int FIRST_FRAME_LIMIT = 4096;
+
+    /** Copies one frame, to leave at the end of the turn. Does nothing unless the connection is open. */
+    void send(byte[] bytes, int offset, int length);
+
+    /** Sends what is queued now, ahead of the rest of the turn's work. */
+    void flush();
+
+    /** Bytes that the peer's slowness keeps queued here. The sender must bound them. */
+    long unsentBytes();
+
+    /** A larger incoming frame closes the connection. */
+    void limitFrames(int maxBytes);
+
+    /** Pushes back on the peer. Frames already read may still be delivered. */
+    void pauseReading(boolean paused);
+
+    /** Sends what the peer will take at once, and closes. The listener hears nothing more, not even {@code onClose}. */
+    void close();
+
+    interface Listener {
+        void onOpen(Connection connection);
+
+        /** The bytes are valid only during the call. */
+        void onFrame(byte[] bytes, int offset, int length);
+
+        void onClose(String cause);
+    }
+}

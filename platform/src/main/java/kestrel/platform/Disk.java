@@ -1,0 +1,33 @@
+package kestrel.platform;
+
+import java.util.List;
+
+/**
+ * A folder of files, named by relative paths with slashes. Calls block, may come from workers, and throw {@code
+ * UncheckedIOException}. Power loss may undo any write not yet synced, and any create, rename or delete whose folder
+ * is not yet synced.
+ */
+public interface Disk {
+    /** Opens a file that exists. */
+    DiskFile open(String path);
+
+    /** Creates a file, or empties one. Missing folders above it are created durably. */
+    DiskFile create(String path);
+
+    boolean exists(String path);
+
+    /** The sorted names of the files and folders in a folder; none if it is missing. */
+    List<String> list(String folder);
+
+    /** Atomically replaces {@code to}, in the same folder. */
+    void rename(String from, String to);
+
+    /** Deletes a file or an empty folder, if it exists. An open file stays readable. */
+    void delete(String path);
+
+    /** The empty string names the top folder. */
+    void syncFolder(String folder);
+
+    /** Space that the device has left. */
+    long freeBytes();
+}

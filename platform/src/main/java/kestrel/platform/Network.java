@@ -1,0 +1,12 @@
+package kestrel.platform;
+
+import java.util.function.Supplier;
+
+/** Ordered, reliable connections that carry frames. No callback runs inside a call to these interfaces. */
+public interface Network {
+    /** Accepts connections until the process ends. Throws {@code UncheckedIOException} if the port is taken. */
+    void listen(Address address, Supplier<Connection.Listener> listeners);
+
+    /** Starts to connect. The listener gets {@code onOpen}, or {@code onClose} alone if that fails. */
+    Connection connect(Address address, Connection.Listener listener);
+}

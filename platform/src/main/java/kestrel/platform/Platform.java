@@ -1,0 +1,30 @@
+package kestrel.platform;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside a process that its code may touch. A real machine and the simulator both implement it.
+ *
+ * <p>One thread runs a process. Each turn it delivers network and {@link Worker} callbacks, calls {@link Agent#step},
+ * and flushes the connections.
+ */
+public interface Platform {
+    /** A monotonic clock that starts near zero. */
+    long nanos();
+
+    /** Time since the Unix epoch. It may be wrong, and may jump either way. */
+    long wallMicros();
+
+    /** Unpredictable on a real machine, seeded in the simulator. */
+    RandomGenerator random();
+
+    Network network();
+
+    Worker newWorker(String name);
+
+    /** Tells the operator what happened. */
+    void note(String message);
+
+    /** Counts that a rare path ran, so that the simulator can prove that it reaches them all. */
+    default void reached(RarePath path) {}
+}

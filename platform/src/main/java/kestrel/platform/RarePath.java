@@ -1,0 +1,21 @@
+package kestrel.platform;
+
+/** Recovery paths that ordinary running never takes. */
+public enum RarePath {
+    LOG_TRIMMED,
+    LOG_REPAIRED,
+    SNAPSHOT_LOADED,
+    SNAPSHOT_DAMAGED,
+    OUTPUT_REGENERATED,
+    COPIED_FROM_PEER,
+    STREAM_SWITCHED,
+    STREAM_SERVED_FROM_DISK,
+    LEADER_STEPPED_DOWN,
+    LOG_TRUNCATED,
+    STATE_RELOADED,
+    MEMBER_MARKED_OUT,
+    MEMBER_MARKED_IN,
+    RECOVERED_WITHOUT_OUT_MEMBER,
+    TWIN_REPLACED,
+    SEGMENT_ARCHIVED
+}

@@ -1,0 +1,135 @@
+package kestrel.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what an {@link Encoder} wrote. Any input gives values or a {@link MalformedException}. */
+public final class Decoder {
+    private byte[] bytes = new byte[0];
+    private int offset;
+    private int limit;
+
+    public static Decoder of(byte[] bytes) {
+        return new Decoder().wrap(bytes, 0, bytes.length);
+    }
+
+    public Decoder wrap(byte[] source, int start, int length) {
+        bytes = source;
+        offset = start;
+        limit = start + length;
+        return this;
+    }
+
+    public Decoder wrap(Encoder source) {
+        return wrap(source.array(), 0, source.size());
+    }
+
+    public byte[] array() {
+        return bytes;
+    }
+
+    /** Where in {@link #array} the next value starts. */
+    public int offset() {
+        return offset;
+    }
+
+    public int remaining() {
+        return limit - offset;
+    }
+
+    public boolean hasRemaining() {
+        return offset < limit;
+    }
+
+    /** Passes over bytes, and returns the offset of the first. */
+    public int skip(int length) {
+        if (length < 0 || length > limit - offset) {
+            throw new MalformedException("the message ends too early");
+        }
+        offset += length;
+        return offset - length;
+    }
+
+    public int u8() {
+        return bytes[skip(1)] & 0xFF;
+    }
+
+    public boolean flag() {
+        return u8() != 0;
+    }
+
+    /** An enum constant; {@code values} is the enum's {@code values()}. */
+    public <E extends Enum<E>> E code(E[] values) {
+        int code = u8();
+        if (code >= values.length) {
+            throw new MalformedException(
+                    "unknown " + values.getClass().getComponentType().getSimpleName() + " code " + code);
+        }
+        return values[code];
+    }
+
+    public int i32() {
+        return Bytes.getInt(bytes, skip(Integer.BYTES));
+    }
+
+    public long i64() {
+        return Bytes.getLong(bytes, skip(Long.BYTES));
+    }
+
+    public long varint() {
+        byte[] source = bytes;
+        int at = offset;
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE && at < limit; shift += 7) {
+            byte next = source[at++];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                offset = at;
+                return value;
+            }
+        }
+        throw new MalformedException("a number is cut short or too long");
+    }
+
+    /** A varint that must be an int and not negative: a count, a length or an index. */
+    public int count() {
+        long value = varint();
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            throw new MalformedException("a count is out of range");
+        }
+        return (int) value;
+    }
+
+    public long signed() {
+        long value = varint();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    public byte[] blob() {
+        int length = count();
+        int start = skip(length);
+        return Arrays.copyOfRange(bytes, start, start + length);
+    }
+
+    /** Points {@code view} at the next blob, without copying it. */
+    public Decoder blob(Decoder view) {
+        int length = count();
+        return view.wrap(bytes, skip(length), length);
+    }
+
+    public String text() {
+        int length = count();
+        return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+    }
+
+    public <T> List<T> list(Function<Decoder, T> reader) {
+        List<T> items = new ArrayList<>();
+        for (int left = count(); left > 0; left--) {
+            items.add(reader.apply(this));
+        }
+        return List.copyOf(items);
+    }
+}

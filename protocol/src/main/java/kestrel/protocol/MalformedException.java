@@ -1,0 +1,8 @@
+package kestrel.protocol;
+
+/** Bytes that do not follow their format. */
+public final class MalformedException extends RuntimeException {
+    public MalformedException(String message) {
+        super(message);
+    }
+}

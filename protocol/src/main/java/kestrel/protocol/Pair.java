@@ -1,0 +1,76 @@
+package kestrel.protocol;
+
+/**
+ * A market. Inside the venue, prices are in ticks, quantities in lots and money in units.
+ *
+ * @param base the id of the asset bought and sold
+ * @param quote the id of the asset that prices are in
+ * @param lotUnits base units in one lot
+ * @param tickLotUnits quote units that one lot costs at a price of one tick
+ */
+public record Pair(
+        int id,
+        String name,
+        int base,
+        int quote,
+        long lotUnits,
+        long tickLotUnits,
+        int makerFeeBps,
+        int takerFeeBps,
+        int marketBandBps,
+        int shard) {
+    public static final int BPS = 10_000;
+    public static final int DEFAULT_MARKET_BAND_BPS = 1000;
+
+    /** Quote units. Like all money arithmetic here, throws {@link ArithmeticException} on overflow. */
+    public long cost(long ticks, long lots) {
+        return Math.multiplyExact(Math.multiplyExact(ticks, lots), tickLotUnits);
+    }
+
+    public long baseUnits(long lots) {
+        return Math.multiplyExact(lots, lotUnits);
+    }
+
+    /** What one side gives for a trade, which is also what a limit order locks. */
+    public long paid(Side side, long ticks, long lots) {
+        return side == Side.BUY ? cost(ticks, lots) : baseUnits(lots);
+    }
+
+    /** What one side gets from a trade, before its fee. */
+    public long received(Side side, long ticks, long lots) {
+        return paid(side.opposite(), ticks, lots);
+    }
+
+    public int paidAsset(Side side) {
+        return side == Side.BUY ? quote : base;
+    }
+
+    public int receivedAsset(Side side) {
+        return paidAsset(side.opposite());
+    }
+
+    /** Rounds up, and is at most {@code received}. Split so that no product overflows. */
+    public static long fee(long received, int bps) {
+        long rate = Math.min(bps, BPS);
+        return received / BPS * rate + Math.ceilDiv(received % BPS * rate, BPS);
+    }
+
+    public void write(Encoder out) {
+        out.varint(id).text(name).varint(base).varint(quote).varint(lotUnits).varint(tickLotUnits);
+        out.varint(makerFeeBps).varint(takerFeeBps).varint(marketBandBps).varint(shard);
+    }
+
+    public static Pair read(Decoder in) {
+        return new Pair(
+                in.count(),
+                in.text(),
+                in.count(),
+                in.count(),
+                in.varint(),
+                in.varint(),
+                in.count(),
+                in.count(),
+                in.count(),
+                in.count());
+    }
+}

@@ -1,0 +1,38 @@
+package kestrel.protocol;
+
+/** Why a request was not accepted. Ordinals are stored codes, so new reasons go last. */
+public enum Reason {
+    SHARD_RECOVERING(true),
+    OVERLOADED(true),
+    DISK_FULL(true),
+    /** The results that the check depends on did not arrive in time. */
+    RESULTS_PENDING(true),
+    INSUFFICIENT_FUNDS(false),
+    DUPLICATE_ID(false),
+    UNKNOWN_PAIR(false),
+    UNKNOWN_ASSET(false),
+    UNKNOWN_ACCOUNT(false),
+    OFF_TICK(false),
+    OFF_LOT(false),
+    BAD_PRICE(false),
+    BAD_QUANTITY(false),
+    BAD_AMOUNT(false),
+    BAD_ID(false),
+    BAD_TIF(false),
+    OVERFLOW(false),
+    FORBIDDEN(false),
+    BATCH_MISMATCH(false),
+    /** The venue holds as many open orders, accounts or sessions as it can. */
+    AT_CAPACITY(true);
+
+    private final boolean retryable;
+
+    Reason(boolean retryable) {
+        this.retryable = retryable;
+    }
+
+    /** True for a refusal, which may be sent again; false for a rejection, which is final. */
+    public boolean retryable() {
+        return retryable;
+    }
+}

@@ -1,0 +1,117 @@
+package kestrel.protocol;
+
+/** An order, cancel or replace. Mutable so that hot paths can reuse one; fields that don't apply are zero. */
+public final class Request {
+    public Action action = Action.NEW;
+    public long account;
+    public long clientOrderId;
+    public int pair;
+    /** On an accepted replace, funds sets this to the target's side. */
+    public Side side = Side.BUY;
+
+    public TimeInForce tif = TimeInForce.GTC;
+    public boolean market;
+    /** In ticks. */
+    public long price;
+    /** In lots. For a replace, the new total including what has filled. */
+    public long quantity;
+    /** The client order id that a cancel or replace acts on. */
+    public long target;
+    /** Quote units that a market buy may spend, or zero for all that is available. */
+    public long maxSpend;
+
+    /** Set by funds: the partition's short number for the session that sent this. */
+    public int session;
+    /** The request's number in its session and partition, from 1. */
+    public long number;
+    /** Set by funds: the units of the paid asset that this request added to the account's locks. */
+    public long locked;
+
+    public Request limit(long account, long id, int pair, Side side, TimeInForce tif, long price, long quantity) {
+        reset(Action.NEW, account, id, pair);
+        this.side = side;
+        this.tif = tif;
+        this.price = price;
+        this.quantity = quantity;
+        return this;
+    }
+
+    public Request market(long account, long id, int pair, Side side, long quantity, long maxSpend) {
+        limit(account, id, pair, side, TimeInForce.IOC, 0, quantity);
+        this.market = true;
+        this.maxSpend = maxSpend;
+        return this;
+    }
+
+    public Request cancel(long account, long id, int pair, long target) {
+        reset(Action.CANCEL, account, id, pair);
+        this.target = target;
+        return this;
+    }
+
+    public Request replace(long account, long id, int pair, long target, long price, long quantity) {
+        reset(Action.REPLACE, account, id, pair);
+        this.target = target;
+        this.price = price;
+        this.quantity = quantity;
+        return this;
+    }
+
+    /** The id of the order that this request places or acts on. */
+    public long order() {
+        return action == Action.NEW ? clientOrderId : target;
+    }
+
+    public Request copyFrom(Request other) {
+        action = other.action;
+        account = other.account;
+        clientOrderId = other.clientOrderId;
+        pair = other.pair;
+        side = other.side;
+        tif = other.tif;
+        market = other.market;
+        price = other.price;
+        quantity = other.quantity;
+        target = other.target;
+        maxSpend = other.maxSpend;
+        session = other.session;
+        number = other.number;
+        locked = other.locked;
+        return this;
+    }
+
+    private void reset(Action newAction, long newAccount, long id, int newPair) {
+        action = newAction;
+        account = newAccount;
+        clientOrderId = id;
+        pair = newPair;
+        side = Side.BUY;
+        tif = TimeInForce.GTC;
+        market = false;
+        price = 0;
+        quantity = 0;
+        target = 0;
+        maxSpend = 0;
+        session = 0;
+        number = 0;
+        locked = 0;
+    }
+
+    @Override
+    public String toString() {
+        return "%s account=%d id=%d pair=%d %s %s%s price=%d quantity=%d target=%d number=%d locked=%d"
+                .formatted(
+                        action,
+                        account,
+                        clientOrderId,
+                        pair,
+                        side,
+                        tif,
+                        market ? " market" : "",
+                        price,
+                        quantity,
+                        target,
+                        number,
+                        locked);
+    }
+}

@@ -1,0 +1,114 @@
+package kestrel.protocol;
+
+/**
+ * The bytes of a run of requests, each written as differences from the one before. Reset it where a run starts.
+ *
+ * <p>A request's first byte holds, from the low bit: action + 1 (2 bits), side, time in force (2), market, same
+ * account, and next number of the same session. A first byte whose low two bits are zero is left to other records.
+ */
+public final class RequestCodec {
+    private static final Action[] ACTIONS = Action.values();
+    private static final TimeInForce[] TIFS = TimeInForce.values();
+    private static final int ACTION_MASK = 3;
+    private static final int SELL = 1 << 2;
+    private static final int TIF_SHIFT = 3;
+    private static final int MARKET = 1 << 5;
+    private static final int SAME_ACCOUNT = 1 << 6;
+    private static final int NEXT_NUMBER = 1 << 7;
+
+    private final boolean accepted;
+    private long account;
+    private long clientOrderId;
+    private int session;
+    private long number;
+
+    private RequestCodec(boolean accepted) {
+        this.accepted = accepted;
+    }
+
+    /** For requests as clients send them. */
+    public static RequestCodec forSent() {
+        return new RequestCodec(false);
+    }
+
+    /** For requests that funds has accepted, which also have a session and a lock. */
+    public static RequestCodec forAccepted() {
+        return new RequestCodec(true);
+    }
+
+    public static boolean startsRequest(int firstByte) {
+        return (firstByte & ACTION_MASK) != 0;
+    }
+
+    public void reset() {
+        account = 0;
+        clientOrderId = 0;
+        session = 0;
+        number = 0;
+    }
+
+    public void write(Request request, Encoder out) {
+        boolean sameAccount = request.account == account;
+        boolean nextNumber = request.number == number + 1 && (!accepted || request.session == session);
+        out.u8((request.action.ordinal() + 1)
+                | (request.side == Side.SELL ? SELL : 0)
+                | request.tif.ordinal() << TIF_SHIFT
+                | (request.market ? MARKET : 0)
+                | (sameAccount ? SAME_ACCOUNT : 0)
+                | (nextNumber ? NEXT_NUMBER : 0));
+        if (!sameAccount) {
+            out.varint(request.account);
+        }
+        if (!nextNumber) {
+            if (accepted) {
+                out.varint(request.session);
+            }
+            out.signed(request.number - number);
+        }
+        out.signed(request.clientOrderId - clientOrderId).varint(Integer.toUnsignedLong(request.pair));
+        if (request.action != Action.NEW) {
+            out.signed(request.clientOrderId - request.target);
+        }
+        if (request.action != Action.CANCEL) {
+            out.varint(request.price).varint(request.quantity);
+            if (request.market) {
+                out.varint(request.maxSpend);
+            }
+            if (accepted) {
+                out.varint(request.locked);
+            }
+        }
+        remember(request);
+    }
+
+    /** Reads the rest of a request whose first byte the caller has taken. The values are not validated. */
+    public void read(int firstByte, Decoder in, Request request) {
+        if (!startsRequest(firstByte)) {
+            throw new MalformedException("unknown action");
+        }
+        request.action = ACTIONS[(firstByte & ACTION_MASK) - 1];
+        request.side = (firstByte & SELL) != 0 ? Side.SELL : Side.BUY;
+        request.tif = TIFS[(firstByte >> TIF_SHIFT) & 3];
+        request.market = (firstByte & MARKET) != 0;
+        request.account = (firstByte & SAME_ACCOUNT) != 0 ? account : in.varint();
+        boolean nextNumber = (firstByte & NEXT_NUMBER) != 0;
+        request.session = accepted && !nextNumber ? in.count() : session;
+        request.number = number + (nextNumber ? 1 : in.signed());
+        request.clientOrderId = clientOrderId + in.signed();
+        request.pair = (int) in.varint();
+        request.target = request.action == Action.NEW ? 0 : request.clientOrderId - in.signed();
+        boolean priced = request.action != Action.CANCEL;
+        request.price = priced ? in.varint() : 0;
+        request.quantity = priced ? in.varint() : 0;
+        request.maxSpend = priced && request.market ? in.varint() : 0;
+        request.locked = priced && accepted ? in.varint() : 0;
+        remember(request);
+    }
+
+    private void remember(Request request) {
+        account = request.account;
+        clientOrderId = request.clientOrderId;
+        session = accepted ? request.session : 0;
+        number = request.number;
+    }
+}

@@ -1,0 +1,83 @@
+package kestrel.protocol;
+
+/** Reads what a {@link ResultWriter} wrote. {@link #request} and {@link #pairSeq} hold through a request's events. */
+public final class ResultReader {
+    private static final Subject[] SUBJECTS = Subject.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    public final Request request = new Request();
+    public long pairSeq;
+    public final Trade trade = new Trade();
+
+    /** Whose order or request a {@code resting} or {@code done} event is about. */
+    public long account;
+
+    public long clientOrderId;
+    public Side side = Side.BUY;
+    public long released;
+    /** Lots open, for {@code resting}. */
+    public long quantity;
+
+    public Subject subject = Subject.REQUEST;
+    public Outcome outcome = Outcome.FILLED;
+
+    private final RequestCodec codec = RequestCodec.forAccepted();
+    private Decoder in = new Decoder();
+
+    public ResultReader wrap(Decoder entry) {
+        in = entry;
+        codec.reset();
+        return this;
+    }
+
+    public boolean hasNext() {
+        return in.hasRemaining();
+    }
+
+    /** Returns {@code REQUEST}, {@code TRADE}, {@code RESTING} or {@code DONE}. */
+    public LaneRecord next() {
+        int firstByte = in.u8();
+        LaneRecord kind = LaneRecord.of(firstByte);
+        switch (kind) {
+            case REQUEST -> {
+                codec.read(firstByte, in, request);
+                pairSeq = in.varint();
+            }
+            case TRADE -> trade.read(in);
+            case RESTING -> readResting();
+            case DONE -> readDone(firstByte);
+            default -> throw new MalformedException("a shard's log cannot hold " + kind);
+        }
+        return kind;
+    }
+
+    /** Whether the current {@code done} ends an order, and not a cancel or replace. */
+    public boolean endsOrder() {
+        return subject != Subject.REQUEST || request.action == Action.NEW;
+    }
+
+    private void readResting() {
+        account = request.account;
+        clientOrderId = request.order();
+        side = request.side;
+        quantity = in.varint();
+        released = in.varint();
+    }
+
+    private void readDone(int firstByte) {
+        int code = firstByte >> ResultWriter.SUBJECT_SHIFT;
+        if (code >= SUBJECTS.length) {
+            throw new MalformedException("unknown subject");
+        }
+        subject = SUBJECTS[code];
+        account = subject == Subject.MAKER ? trade.makerAccount : request.account;
+        clientOrderId = switch (subject) {
+            case REQUEST -> request.clientOrderId;
+            case TARGET -> request.target;
+            case MAKER -> trade.makerOrder;
+        };
+        side = (firstByte & ResultWriter.SELL) != 0 ? Side.SELL : Side.BUY;
+        outcome = in.code(OUTCOMES);
+        released = in.varint();
+    }
+}

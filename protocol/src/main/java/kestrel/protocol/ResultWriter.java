@@ -1,0 +1,41 @@
+package kestrel.protocol;
+
+/**
+ * Writes one entry of a shard's log: the results of one slice. Each request is followed by its events, in this order:
+ * each trade, with the maker's {@code done} if it filled; the order's {@code resting} or {@code done}; and last the
+ * {@code done} of a cancel or replace.
+ *
+ * <p>{@code released} is always in units of the asset that the side pays, going back from locked to available.
+ */
+public final class ResultWriter {
+    static final int SELL = 1 << 5;
+    static final int SUBJECT_SHIFT = 6;
+
+    private final RequestCodec codec = RequestCodec.forAccepted();
+    private Encoder out = new Encoder();
+
+    public ResultWriter wrap(Encoder entry) {
+        out = entry;
+        codec.reset();
+        return this;
+    }
+
+    public void request(Request request, long pairSeq) {
+        codec.write(request, out);
+        out.varint(pairSeq);
+    }
+
+    public void trade(Trade trade) {
+        trade.write(out.u8(LaneRecord.TRADE.firstByte()));
+    }
+
+    /** The request's order is on the book at the request's price, with {@code quantity} lots open. */
+    public void resting(long quantity, long released) {
+        out.u8(LaneRecord.RESTING.firstByte()).varint(quantity).varint(released);
+    }
+
+    public void done(Subject subject, Side side, Outcome outcome, long released) {
+        out.u8(LaneRecord.DONE.firstByte() | (side == Side.SELL ? SELL : 0) | subject.ordinal() << SUBJECT_SHIFT);
+        out.code(outcome).varint(released);
+    }
+}

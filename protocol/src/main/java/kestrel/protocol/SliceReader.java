@@ -1,0 +1,41 @@
+package kestrel.protocol;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one lane's slice of a funds batch, or an entry of the transfer lane's log, which is a copy of one. */
+public final class SliceReader {
+    public final Request request = new Request();
+    public final Transfer transfer = new Transfer();
+
+    private final RequestCodec codec = RequestCodec.forAccepted();
+    private Decoder in = new Decoder();
+    private @Nullable Pair pair;
+
+    public SliceReader wrap(Decoder slice) {
+        in = slice;
+        codec.reset();
+        return this;
+    }
+
+    public boolean hasNext() {
+        return in.hasRemaining();
+    }
+
+    /** Fills {@link #request}, {@link #transfer} or {@link #pair}, and says which. */
+    public LaneRecord next() {
+        int firstByte = in.u8();
+        LaneRecord kind = LaneRecord.of(firstByte);
+        switch (kind) {
+            case REQUEST -> codec.read(firstByte, in, request);
+            case TRANSFER -> transfer.read(in);
+            case PAIR -> pair = Pair.read(in);
+            default -> throw new MalformedException("a slice cannot hold " + kind);
+        }
+        return kind;
+    }
+
+    public Pair pair() {
+        return Objects.requireNonNull(pair);
+    }
+}

@@ -1,0 +1,30 @@
+package kestrel.protocol;
+
+/** Writes one lane's slice of each funds batch. It starts afresh whenever its output is empty. */
+public final class SliceWriter {
+    private final RequestCodec codec = RequestCodec.forAccepted();
+    private final Encoder out;
+
+    public SliceWriter(Encoder out) {
+        this.out = out;
+    }
+
+    public void request(Request request) {
+        codec.write(request, output());
+    }
+
+    public void pair(Pair pair) {
+        pair.write(output().u8(LaneRecord.PAIR.firstByte()));
+    }
+
+    public void transfer(Transfer transfer) {
+        transfer.write(output().u8(LaneRecord.TRANSFER.firstByte()));
+    }
+
+    private Encoder output() {
+        if (out.isEmpty()) {
+            codec.reset();
+        }
+        return out;
+    }
+}

@@ -1,0 +1,9 @@
+package kestrel.protocol;
+
+/** How long an order stays, and whether it may trade on arrival. */
+public enum TimeInForce {
+    GTC,
+    IOC,
+    FOK,
+    POST_ONLY
+}

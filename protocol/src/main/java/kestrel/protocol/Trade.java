@@ -1,0 +1,47 @@
+package kestrel.protocol;
+
+/**
+ * One match. The taker is the order of the request that caused it. Each side's lock falls by what it paid, and the
+ * taker's also by {@link #takerReleased}.
+ */
+public final class Trade {
+    public long tradeSeq;
+    public long makerAccount;
+    public long makerOrder;
+    /** The maker order's whole quantity in lots, for the ledger's record of its terms. */
+    public long makerTotal;
+
+    public boolean makerPostOnly;
+    /** In ticks: the maker's price. */
+    public long price;
+    /** In lots. */
+    public long quantity;
+    /** Fees are in units of the asset that each side receives. */
+    public long makerFee;
+
+    public long takerFee;
+    /** Units that a better price saved a limit buyer. */
+    public long takerReleased;
+
+    public void write(Encoder out) {
+        out.varint(tradeSeq)
+                .varint(makerAccount)
+                .varint(makerOrder)
+                .varint(makerTotal)
+                .flag(makerPostOnly);
+        out.varint(price).varint(quantity).varint(makerFee).varint(takerFee).varint(takerReleased);
+    }
+
+    public void read(Decoder in) {
+        tradeSeq = in.varint();
+        makerAccount = in.varint();
+        makerOrder = in.varint();
+        makerTotal = in.varint();
+        makerPostOnly = in.flag();
+        price = in.varint();
+        quantity = in.varint();
+        makerFee = in.varint();
+        takerFee = in.varint();
+        takerReleased = in.varint();
+    }
+}

@@ -1,0 +1,32 @@
+package kestrel.state;
+
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** What the frame gives a funds leader. The encoders stay the same objects for the whole term. */
+public interface LeaderContext {
+    /** The open batch's body. Writing to it, or to a slice, or replying, makes the frame seal the batch soon. */
+    Encoder body();
+
+    Encoder slice(int lane);
+
+    /**
+     * Copies a message for a gateway. It leaves only when the open batch has committed, which also proves that this
+     * member still led after the question came. It may be called from {@link Leadership#seal}.
+     */
+    void reply(int origin, Encoder message);
+
+    /** Has the open batch sealed soon even if it is empty, for a leader that holds something back until the seal. */
+    void requestSeal();
+
+    /** As {@link #requestSeal}, and has every shard's watermark reach the batch's stamp, as a barrier needs. */
+    void requestWatermark();
+
+    /** False while neither twin of the shard is live. */
+    boolean isShardLive(int shard);
+
+    /** Why new orders and transfers must be refused for now, or null. Cancels of open orders are still taken. */
+    @Nullable
+    Reason pressure();
+}

@@ -1,0 +1,37 @@
+package kestrel.state;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Venue;
+
+/**
+ * A funds leader's decisions. What it holds outside the machine's state, such as waiting requests, ends with it. An
+ * <em>origin</em> is one connection from a gateway, and its number is never used again.
+ */
+public interface Leadership {
+    /** A message from a gateway. Gateways are trusted to have checked its form and its sender's rights. */
+    void onMessage(int origin, Decoder message);
+
+    void onOriginClosed(int origin);
+
+    /** The next entry of a shard's log. The frame logs how far each feedback source has been taken. */
+    void onResults(int shard, long stamp, Decoder entry);
+
+    /** Every entry of the shard's log with a stamp up to {@code watermark} has been given, in this term or before. */
+    void onShardProgress(int shard, long watermark);
+
+    /** The next entry of the ledger. Returns false, having changed nothing, to be offered it again later. */
+    boolean onLedger(long stamp, Decoder entry);
+
+    /** Moves to a later version of the configuration. Partition 0 tells the lanes about new and changed pairs. */
+    void configure(Venue venue);
+
+    /**
+     * Called every turn after the inputs, and at least every 20 ms: releases or times out what waits.
+     *
+     * @return true if it left work that it could do at once
+     */
+    boolean work(long nowNanos);
+
+    /** Finishes the open batch. The frame then takes the body, slices and replies, and empties their encoders. */
+    void seal(long stamp);
+}

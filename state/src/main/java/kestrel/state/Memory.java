@@ -1,0 +1,63 @@
+package kestrel.state;
+
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/**
+ * The bulk of one state machine's state. A machine creates its arrays and tables in its constructor, always in the
+ * same order, and the frame captures them page by page while the machine keeps running.
+ */
+public final class Memory {
+    private final List<LongArray> arrays = new ArrayList<>();
+    private final List<RecordTable> tables = new ArrayList<>();
+
+    public LongArray newArray() {
+        LongArray array = new LongArray(arrays.size());
+        arrays.add(array);
+        return array;
+    }
+
+    public RecordTable newTable(int fields) {
+        RecordTable table = new RecordTable(newArray(), newArray(), fields);
+        tables.add(table);
+        return table;
+    }
+
+    public long bytes() {
+        long total = 0;
+        for (LongArray array : arrays) {
+            total += array.bytes();
+        }
+        return total;
+    }
+
+    /** Fixes the state as of now: counters go to {@code counters} at once, and pages to {@code sink} over time. */
+    public void startCapture(Encoder counters, PageSink sink) {
+        tables.forEach(table -> table.save(counters));
+        arrays.forEach(array -> array.startCapture(sink));
+    }
+
+    /** Hands over up to {@code maxPages} more pages. Returns true once none is left. */
+    public boolean sweep(int maxPages) {
+        int left = maxPages;
+        for (int i = 0; i < arrays.size(); i++) {
+            left = arrays.get(i).sweep(left);
+        }
+        return left > 0;
+    }
+
+    public void stopCapture() {
+        arrays.forEach(LongArray::stopCapture);
+    }
+
+    public void loadCounters(Decoder counters) {
+        tables.forEach(table -> table.load(counters));
+    }
+
+    public void loadPage(int array, int page, LongBuffer words) {
+        arrays.get(array).loadPage(page, words);
+    }
+}

@@ -1,0 +1,108 @@
+package kestrel.protocol.ledger;
+
+import java.util.Objects;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Transfer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a {@link LedgerWriter} wrote. */
+public final class LedgerReader {
+    private static final LedgerRecord[] KINDS = LedgerRecord.values();
+    private static final TimeInForce[] TIFS = TimeInForce.values();
+
+    public final LedgerTrade trade = new LedgerTrade();
+    public final Transfer transfer = new Transfer();
+
+    private Decoder in = new Decoder();
+    private int lane;
+    private boolean seenTrade;
+    private LedgerRecord kind = LedgerRecord.PAIR;
+    private @Nullable Pair pair;
+
+    /** Starts on an entry, taking its lane from {@code entry}. */
+    public LedgerReader wrap(Decoder entry) {
+        in = entry;
+        lane = in.count();
+        seenTrade = false;
+        return this;
+    }
+
+    /** The lane whose entry, with the same stamp, this one comes from. Only shards' lanes give trades. */
+    public int lane() {
+        return lane;
+    }
+
+    public boolean hasNext() {
+        return in.hasRemaining();
+    }
+
+    /** Fills {@link #trade}, {@link #transfer} or {@link #pair}, and says which. */
+    public LedgerRecord next() {
+        int firstByte = in.u8();
+        int code = firstByte & LedgerWriter.KIND_MASK;
+        if (code >= KINDS.length) {
+            throw new MalformedException("unknown ledger record " + firstByte);
+        }
+        kind = KINDS[code];
+        switch (kind) {
+            case TRADE -> readTrade(firstByte);
+            case TRANSFER -> transfer.read(in);
+            case PAIR -> pair = Pair.read(in);
+        }
+        return kind;
+    }
+
+    public Pair pair() {
+        return Objects.requireNonNull(pair);
+    }
+
+    /** Gives the postings of the record last read. */
+    public void postings(PostingSink sink) {
+        if (kind == LedgerRecord.TRADE) {
+            trade.postings(sink);
+        } else if (kind == LedgerRecord.TRANSFER && transfer.units != 0) {
+            sink.post(PostingSink.OUTSIDE_WORLD, transfer.asset, -transfer.units);
+            sink.post(transfer.account, transfer.asset, transfer.units);
+        }
+    }
+
+    private void readTrade(int firstByte) {
+        trade.makerPostOnly = (firstByte & LedgerWriter.MAKER_POST_ONLY) != 0;
+        trade.takerSide = (firstByte & LedgerWriter.TAKER_SELLS) != 0 ? Side.SELL : Side.BUY;
+        trade.takerMarket = (firstByte & LedgerWriter.TAKER_MARKET) != 0;
+        trade.takerTif = TIFS[firstByte >> LedgerWriter.TIF_SHIFT];
+        if ((firstByte & LedgerWriter.SAME_REQUEST) == 0) {
+            readRequest();
+        } else if (seenTrade) {
+            trade.tradeSeq++;
+        } else {
+            throw new MalformedException("an entry's first trade refers to an earlier one");
+        }
+        seenTrade = true;
+        trade.makerAccount = in.varint();
+        trade.makerOrder = in.varint();
+        trade.makerTotal = in.varint();
+        trade.price = in.varint();
+        trade.quantity = in.varint();
+        trade.baseUnits = in.varint();
+        trade.quoteUnits = in.varint();
+        trade.makerFee = in.varint();
+        trade.takerFee = in.varint();
+    }
+
+    private void readRequest() {
+        trade.pair = in.count();
+        trade.base = in.count();
+        trade.quote = in.count();
+        trade.pairSeq = in.varint();
+        trade.tradeSeq = in.varint();
+        trade.takerAccount = in.varint();
+        trade.takerOrder = in.varint();
+        trade.takerLimit = in.varint();
+        trade.takerTotal = in.varint();
+    }
+}

@@ -1,0 +1,101 @@
+package kestrel.protocol.ledger;
+
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Trade;
+
+/**
+ * A settled trade, with the terms of both orders. It names its assets and amounts, so its postings need nothing else.
+ * Mutable so that hot paths can reuse one.
+ */
+public final class LedgerTrade {
+    public int pair;
+    public int base;
+    public int quote;
+    /** Of the request that caused the trade. */
+    public long pairSeq;
+
+    public long tradeSeq;
+    /** In ticks. It is also the maker's limit. */
+    public long price;
+    /** In lots. */
+    public long quantity;
+
+    public long baseUnits;
+    public long quoteUnits;
+
+    public long makerAccount;
+    public long makerOrder;
+    /** The order's whole quantity in lots. */
+    public long makerTotal;
+
+    public boolean makerPostOnly;
+    /** Each fee is in units of the asset that its side receives. */
+    public long makerFee;
+
+    public long takerAccount;
+    public long takerOrder;
+    public Side takerSide = Side.BUY;
+    public TimeInForce takerTif = TimeInForce.GTC;
+    public boolean takerMarket;
+    /** A limit order's price in ticks, or the units that a market order locked. */
+    public long takerLimit;
+
+    public long takerTotal;
+    public long takerFee;
+
+    /** Describes a shard's trade, which {@code taker} caused. */
+    public LedgerTrade set(Pair terms, Request taker, long takerPairSeq, Trade trade) {
+        pair = terms.id();
+        base = terms.base();
+        quote = terms.quote();
+        pairSeq = takerPairSeq;
+        tradeSeq = trade.tradeSeq;
+        price = trade.price;
+        quantity = trade.quantity;
+        baseUnits = terms.baseUnits(trade.quantity);
+        quoteUnits = terms.cost(trade.price, trade.quantity);
+        makerAccount = trade.makerAccount;
+        makerOrder = trade.makerOrder;
+        makerTotal = trade.makerTotal;
+        makerPostOnly = trade.makerPostOnly;
+        makerFee = trade.makerFee;
+        takerAccount = taker.account;
+        takerOrder = taker.order();
+        takerSide = taker.side;
+        takerTif = taker.tif;
+        takerMarket = taker.market;
+        takerLimit = taker.market ? taker.locked : taker.price;
+        takerTotal = taker.quantity;
+        takerFee = trade.takerFee;
+        return this;
+    }
+
+    public long account(Side side) {
+        return side == takerSide ? takerAccount : makerAccount;
+    }
+
+    public long fee(Side side) {
+        return side == takerSide ? takerFee : makerFee;
+    }
+
+    /** Up to six: for each asset, its payer, its receiver net of the fee, and the fee account. */
+    public void postings(PostingSink sink) {
+        move(Side.BUY, quote, quoteUnits, sink);
+        move(Side.SELL, base, baseUnits, sink);
+    }
+
+    private void move(Side payer, int asset, long units, PostingSink sink) {
+        long fee = fee(payer.opposite());
+        sink.post(account(payer), asset, -units);
+        if (fee != units) {
+            sink.post(account(payer.opposite()), asset, units - fee);
+        }
+        if (fee != 0) {
+            sink.post(Listing.FEE_ACCOUNT, asset, fee);
+        }
+    }
+}

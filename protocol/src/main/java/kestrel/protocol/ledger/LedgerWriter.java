@@ -1,0 +1,76 @@
+package kestrel.protocol.ledger;
+
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Side;
+import kestrel.protocol.Transfer;
+
+/**
+ * Writes one ledger entry: its source lane, then records. An entry that is given no record stays empty.
+ *
+ * <p>A trade's first byte holds, from the low bit: the kind (2 bits), whether the request is that of the trade before,
+ * maker post-only, taker sells, taker is a market order, and the taker's time in force (2).
+ */
+public final class LedgerWriter {
+    static final int KIND_MASK = 3;
+    static final int SAME_REQUEST = 1 << 2;
+    static final int MAKER_POST_ONLY = 1 << 3;
+    static final int TAKER_SELLS = 1 << 4;
+    static final int TAKER_MARKET = 1 << 5;
+    static final int TIF_SHIFT = 6;
+    private static final int NO_PAIR = -1;
+
+    private Encoder out = new Encoder();
+    private int lane;
+    private boolean started;
+    private int lastPair;
+    private long lastPairSeq;
+    private long lastTradeSeq;
+
+    public LedgerWriter wrap(Encoder entry, int sourceLane) {
+        out = entry;
+        lane = sourceLane;
+        started = false;
+        lastPair = NO_PAIR;
+        return this;
+    }
+
+    public void trade(LedgerTrade trade) {
+        boolean sameRequest =
+                trade.pair == lastPair && trade.pairSeq == lastPairSeq && trade.tradeSeq == lastTradeSeq + 1;
+        start(LedgerRecord.TRADE.ordinal()
+                | (sameRequest ? SAME_REQUEST : 0)
+                | (trade.makerPostOnly ? MAKER_POST_ONLY : 0)
+                | (trade.takerSide == Side.SELL ? TAKER_SELLS : 0)
+                | (trade.takerMarket ? TAKER_MARKET : 0)
+                | trade.takerTif.ordinal() << TIF_SHIFT);
+        if (!sameRequest) {
+            out.varint(trade.pair).varint(trade.base).varint(trade.quote);
+            out.varint(trade.pairSeq).varint(trade.tradeSeq);
+            out.varint(trade.takerAccount).varint(trade.takerOrder);
+            out.varint(trade.takerLimit).varint(trade.takerTotal);
+        }
+        out.varint(trade.makerAccount).varint(trade.makerOrder).varint(trade.makerTotal);
+        out.varint(trade.price).varint(trade.quantity).varint(trade.baseUnits).varint(trade.quoteUnits);
+        out.varint(trade.makerFee).varint(trade.takerFee);
+        lastPair = trade.pair;
+        lastPairSeq = trade.pairSeq;
+        lastTradeSeq = trade.tradeSeq;
+    }
+
+    public void transfer(Transfer transfer) {
+        transfer.write(start(LedgerRecord.TRANSFER.ordinal()));
+    }
+
+    public void pair(Pair pair) {
+        pair.write(start(LedgerRecord.PAIR.ordinal()));
+    }
+
+    private Encoder start(int firstByte) {
+        if (!started) {
+            out.varint(lane);
+            started = true;
+        }
+        return out.u8(firstByte);
+    }
+}

@@ -1,0 +1,131 @@
+package kestrel.bench;
+
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import kestrel.protocol.Action;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What a run of traffic measured, as text or as one line of JSON. Each sending thread fills its own, and {@link #add}
+ * merges them. Every latency runs from the intended send time.
+ */
+public final class Summary {
+    /** Requests, each counted once however often it was retried. */
+    public long sent;
+    /** Requests that were accepted or rejected. */
+    public long answered;
+    /** Refusals, of which one request may get several. */
+    public long refused;
+
+    public long rejected;
+    public long trades;
+    public long violations;
+    public long longestGapNanos;
+    /** The time over which {@link #answered} was counted. */
+    public long elapsedNanos;
+
+    private final Map<String, Latency> latencies = new LinkedHashMap<>();
+    private final Map<String, Object> figures = new LinkedHashMap<>();
+    private final Latency ack = latency("ack");
+    private final Latency result = latency("result");
+    private final Latency cancelAck = latency("cancel_ack");
+    private final Latency cancelResult = latency("cancel_result");
+
+    /** Counts a request as answered. */
+    public void accepted(Action action, long waitedNanos) {
+        answered++;
+        ack.record(waitedNanos);
+        if (action == Action.CANCEL) {
+            cancelAck.record(waitedNanos);
+        }
+    }
+
+    /** Counts a request as answered. */
+    public void rejected() {
+        answered++;
+        rejected++;
+    }
+
+    /** Records a request's first matching event. */
+    public void result(Action action, long waitedNanos) {
+        result.record(waitedNanos);
+        if (action == Action.CANCEL) {
+            cancelResult.record(waitedNanos);
+        }
+    }
+
+    /** The distribution reported as {@code name_us}, made on first use. */
+    public Latency latency(String name) {
+        return latencies.computeIfAbsent(name, _ -> new Latency());
+    }
+
+    /** Adds a number or word of the run's own, under its JSON name. */
+    public void figure(String name, Object value) {
+        figures.put(name, value);
+    }
+
+    /** Merges the summary of traffic that ran at the same time. */
+    public void add(Summary other) {
+        sent += other.sent;
+        answered += other.answered;
+        refused += other.refused;
+        rejected += other.rejected;
+        trades += other.trades;
+        violations += other.violations;
+        longestGapNanos = Math.max(longestGapNanos, other.longestGapNanos);
+        elapsedNanos = Math.max(elapsedNanos, other.elapsedNanos);
+        other.latencies.forEach((name, latency) -> latency(name).add(latency));
+        figures.putAll(other.figures);
+    }
+
+    /** Requests answered in a second. */
+    public long rate() {
+        return elapsedNanos == 0 ? 0 : Math.round(answered * 1e9 / elapsedNanos);
+    }
+
+    public String json() {
+        Map<String, Object> fields = counts();
+        latencies.forEach((name, latency) -> fields.put(name + "_us", latency.fields()));
+        fields.putAll(figures);
+        return JsonMapper.shared().writeValueAsString(fields);
+    }
+
+    /** Lines for people, each ending in a line break. */
+    public String text() {
+        StringBuilder text = new StringBuilder();
+        Map<String, Object> fields = counts();
+        fields.putAll(figures);
+        fields.forEach((name, value) -> text.append(row(name.replace('_', ' '), value)));
+        text.append('\n').append(row("latency in us", "p50", "p99", "p99.9", "max", "count"));
+        latencies.forEach((name, latency) -> {
+            if (latency.count() > 0) {
+                text.append(
+                        row(name.replace('_', ' '), latency.fields().values().toArray()));
+            }
+        });
+        return text.toString();
+    }
+
+    private Map<String, Object> counts() {
+        Map<String, Object> counts = new LinkedHashMap<>();
+        counts.put("sent", sent);
+        counts.put("rate", rate());
+        counts.put("refused", refused);
+        counts.put("rejected", rejected);
+        counts.put("trades", trades);
+        counts.put("violations", violations);
+        counts.put("longest_gap_ms", Math.round(longestGapNanos / 1e5) / 10.0);
+        counts.put("seconds", Math.round(elapsedNanos / 1e7) / 100.0);
+        return counts;
+    }
+
+    private static String row(String label, Object... cells) {
+        StringBuilder row = new StringBuilder(String.format(Locale.ROOT, "%-22s", label));
+        for (Object cell : cells) {
+            Object shown = cell instanceof Long number ? String.format(Locale.ROOT, "%,d", number) : cell;
+            row.append(String.format(Locale.ROOT, " %12s", shown));
+        }
+        return row.append('\n').toString();
+    }
+}

@@ -1,0 +1,88 @@
+package kestrel.protocol.funds;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes or reads answers to one session's requests: a zero byte, the session id, and answers to the end of the
+ * message. They may be out of number order, and may repeat.
+ *
+ * <p>An answer is one byte (accepted, too old, or a reason; the top bit says that the number is not the last plus
+ * one), then the difference in number if so, then {@code locked} if accepted.
+ */
+public final class AnswerRun {
+    private static final Reason[] REASONS = Reason.values();
+    private static final int TYPE = 0;
+    private static final int ACCEPTED = 0;
+    private static final int TOO_OLD = 1;
+    private static final int FIRST_REASON = 2;
+    private static final int JUMP = 0x80;
+
+    public long session;
+    public long number;
+    public boolean accepted;
+    /** What an accepted request added to the account's locks. */
+    public long locked;
+    /** Why it was refused or rejected. Null with {@link #accepted} false means too old: funds has forgotten its fate. */
+    public @Nullable Reason reason;
+
+    /** Whether the message from funds, which is not consumed, is a run. Any other is a {@link Reply}. */
+    public static boolean isNext(Decoder in) {
+        return in.hasRemaining() && in.array()[in.offset()] == TYPE;
+    }
+
+    public void start(long session, Encoder out) {
+        number = 0;
+        out.u8(TYPE).i64(session);
+    }
+
+    public void writeAccepted(long number, long locked, Encoder out) {
+        write(ACCEPTED, number, out);
+        out.varint(locked);
+    }
+
+    public void writeDenied(long number, Reason reason, Encoder out) {
+        write(FIRST_REASON + reason.ordinal(), number, out);
+    }
+
+    public void writeTooOld(long number, Encoder out) {
+        write(TOO_OLD, number, out);
+    }
+
+    public void readHeader(Decoder in) {
+        if (in.u8() != TYPE) {
+            throw new MalformedException("not a run of answers");
+        }
+        session = in.i64();
+        number = 0;
+    }
+
+    /** Fills the fields, or returns false at the end of the message. */
+    public boolean next(Decoder in) {
+        if (!in.hasRemaining()) {
+            return false;
+        }
+        int first = in.u8();
+        int code = first & ~JUMP;
+        if (code >= FIRST_REASON + REASONS.length) {
+            throw new MalformedException("unknown answer " + code);
+        }
+        number += (first & JUMP) != 0 ? in.signed() : 1;
+        accepted = code == ACCEPTED;
+        locked = accepted ? in.varint() : 0;
+        reason = code >= FIRST_REASON ? REASONS[code - FIRST_REASON] : null;
+        return true;
+    }
+
+    private void write(int code, long next, Encoder out) {
+        if (next == number + 1) {
+            out.u8(code);
+        } else {
+            out.u8(code | JUMP).signed(next - number);
+        }
+        number = next;
+    }
+}

@@ -1,0 +1,144 @@
+package kestrel.protocol.funds;
+
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+
+/**
+ * A client's message other than a {@link RequestRun}. Each gets one {@link Reply}. Those with a {@code callId} need no
+ * session, may be sent again at any time, and may get {@link Reply.Failed}.
+ */
+public sealed interface Call {
+    void write(Encoder out);
+
+    /** Reads a whole message. */
+    static Call read(Decoder in) {
+        int type = in.u8();
+        Call call = switch (type) {
+            case Attach.TYPE -> new Attach(in.i64(), in.varint(), in.flag());
+            case Close.TYPE -> new Close(in.i64(), in.varint());
+            case ReadBalances.TYPE -> new ReadBalances(in.varint(), in.varint());
+            case ListBalances.TYPE -> new ListBalances(in.varint(), in.count());
+            case ListOrders.TYPE -> new ListOrders(in.varint(), in.count());
+            case Transfers.TYPE -> Transfers.read(in);
+            case ReadProgress.TYPE -> new ReadProgress(in.varint());
+            default -> throw new MalformedException("unknown call " + type);
+        };
+        if (in.hasRemaining()) {
+            throw new MalformedException("bytes follow the end of a call");
+        }
+        return call;
+    }
+
+    /**
+     * Makes this connection the session's only source of requests. Answered by {@link Reply.Attached}.
+     *
+     * @param epoch higher than in any earlier attach of the session
+     * @param resuming true once any attach of the session to this partition has succeeded. Funds then refuses a session
+     *     that it has evicted, instead of taking its resent requests for new ones. So a new session waits for its first
+     *     attach to succeed before it sends requests; later attaches need no wait
+     */
+    record Attach(long session, long epoch, boolean resuming) implements Call {
+        static final int TYPE = 1;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).i64(session).varint(epoch).flag(resuming);
+        }
+    }
+
+    /** Lets funds forget the session's answers. Its orders stay. Answered by {@link Reply.Attached}. */
+    record Close(long session, long epoch) implements Call {
+        static final int TYPE = 2;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).i64(session).varint(epoch);
+        }
+    }
+
+    /** One account's balances, with every fill that anyone has been told about. Answered by {@link Reply.Balances}. */
+    record ReadBalances(long callId, long account) implements Call {
+        static final int TYPE = 3;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(account);
+        }
+    }
+
+    /**
+     * A page of the balances of all the key's accounts in this partition. Answered by {@link Reply.Balances}.
+     *
+     * @param cursor zero for the first page, which waits at the barrier, and then the last page's {@code nextCursor}
+     */
+    record ListBalances(long callId, int cursor) implements Call {
+        static final int TYPE = 4;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(cursor);
+        }
+    }
+
+    /** As {@link ListBalances}, for resting orders. Answered by {@link Reply.Orders}. */
+    record ListOrders(long callId, int cursor) implements Call {
+        static final int TYPE = 5;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(cursor);
+        }
+    }
+
+    /**
+     * Part of a batch of transfers, each row of which is applied once. Answered by {@link Reply.Transferred}. Chunks
+     * may be pipelined, up to {@link #MAX_IN_FLIGHT}; one that would leave a gap fails retryably. Every partition
+     * should get a chunk, even an empty one, so that each knows the batch's hash.
+     *
+     * @param contentHash any digest of the whole batch. The same {@code batchId} with another is a mismatch
+     * @param firstRow counts from zero over the batch's rows that belong to this partition
+     */
+    record Transfers(long callId, String batchId, String contentHash, long firstRow, List<Row> rows) implements Call {
+        public static final int MAX_ROWS = 4096;
+        public static final int MAX_IN_FLIGHT = 16;
+        public static final int MAX_TEXT_CHARS = 200;
+        static final int TYPE = 6;
+
+        /** A deposit, or with negative units a withdrawal. */
+        public record Row(long account, int asset, long units) {}
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).text(batchId).text(contentHash).varint(firstRow);
+            out.list(rows, (row, to) -> to.varint(row.account).varint(row.asset).signed(row.units));
+        }
+
+        private static Transfers read(Decoder in) {
+            Transfers chunk = new Transfers(
+                    in.varint(),
+                    in.text(),
+                    in.text(),
+                    in.varint(),
+                    in.list(row -> new Row(row.varint(), row.count(), row.signed())));
+            if (chunk.batchId.length() > MAX_TEXT_CHARS || chunk.contentHash.length() > MAX_TEXT_CHARS) {
+                throw new MalformedException("a batch id or hash is longer than " + MAX_TEXT_CHARS + " characters");
+            }
+            if (chunk.firstRow < 0 || chunk.rows.size() > MAX_ROWS) {
+                throw new MalformedException("a chunk of transfers is out of range");
+            }
+            return chunk;
+        }
+    }
+
+    /** Waits at the barrier on all shards, and then briefly for settlement. Answered by {@link Reply.Progress}. */
+    record ReadProgress(long callId) implements Call {
+        static final int TYPE = 7;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package kestrel.protocol.funds;
+
+import java.nio.charset.StandardCharsets;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+
+/** Who sent a message: what a gateway puts before the client's bytes. Mutable so that funds can reuse one. */
+public final class Envelope {
+    /** No message in either direction is larger, its envelope or connection id included. */
+    public static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+    private static final Key.Access[] ACCESSES = Key.Access.values();
+
+    /** The gateway's number for the client's connection. Replies start with it. */
+    public long connection;
+
+    public Key.Access access = Key.Access.READ;
+    public long firstAccount;
+    public long lastAccount;
+
+    private final Decoder keyId = new Decoder();
+
+    /** The bytes are the same for all of a connection's messages, so a gateway can make them once. */
+    public static Encoder write(long connection, Key key, Encoder out) {
+        out.varint(connection).text(key.id());
+        return out.code(key.access()).varint(key.firstAccount()).varint(key.lastAccount());
+    }
+
+    /** Leaves {@code in} at the client's message. */
+    public void read(Decoder in) {
+        connection = in.varint();
+        in.blob(keyId);
+        access = in.code(ACCESSES);
+        firstAccount = in.varint();
+        lastAccount = in.varint();
+    }
+
+    public boolean allows(Key.Access wanted, long account) {
+        return access.ordinal() >= wanted.ordinal() && account >= firstAccount && account <= lastAccount;
+    }
+
+    /** Valid, like {@link #keyTag}, while the message's bytes are. */
+    public String keyId() {
+        return new String(keyId.array(), keyId.offset(), keyId.remaining(), StandardCharsets.UTF_8);
+    }
+
+    /** The key's id as 64 bits (FNV-1a), which scope session ids. Operators choose key ids, and clients do not. */
+    public long keyTag() {
+        long hash = 0xCBF2_9CE4_8422_2325L;
+        for (int i = 0; i < keyId.remaining(); i++) {
+            hash = (hash ^ (keyId.array()[keyId.offset() + i] & 0xFF)) * 0x100_0000_01B3L;
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,125 @@
+package kestrel.protocol.funds;
+
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Reason;
+
+/** The answer to a {@link Call}. */
+public sealed interface Reply {
+    void write(Encoder out);
+
+    static Reply read(Decoder in) {
+        int type = in.u8();
+        return switch (type) {
+            case Attached.TYPE ->
+                new Attached(in.i64(), in.varint(), in.code(Attached.Status.values()), in.count(), in.varint());
+            case Failed.TYPE -> new Failed(in.varint(), in.code(Reason.values()));
+            case Balances.TYPE -> new Balances(in.varint(), in.count(), in.list(Balance::read));
+            case Orders.TYPE -> new Orders(in.varint(), in.count(), in.list(OpenOrder::read));
+            case Transferred.TYPE ->
+                new Transferred(
+                        in.varint(),
+                        in.varint(),
+                        in.count(),
+                        in.list(row -> new Transferred.Failure(row.varint(), row.code(Reason.values()))));
+            case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag());
+            default -> throw new MalformedException("unknown reply " + type);
+        };
+    }
+
+    /**
+     * Answers an attach or a close, and also a run of requests that was dropped.
+     *
+     * @param epoch that of the message answered; a client ignores any but its latest
+     * @param shortSession the session's number in shard logs ({@code Request.session})
+     * @param highestNumber the highest that has an answer
+     */
+    record Attached(long session, long epoch, Status status, int shortSession, long highestNumber) implements Reply {
+        static final int TYPE = 1;
+
+        public enum Status {
+            ATTACHED,
+            /** A later attach has taken the session over. */
+            STALE_EPOCH,
+            /** Never attached, or evicted. The fate of its unanswered requests is not known. */
+            UNKNOWN_SESSION,
+            /** The message was dropped, as this leader has not seen its attach. Attach again and resend. */
+            NOT_ATTACHED,
+            CLOSED
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).i64(session).varint(epoch).code(status);
+            out.varint(shortSession).varint(highestNumber);
+        }
+    }
+
+    /** The call may be sent again if the reason is retryable. */
+    record Failed(long callId, Reason reason) implements Reply {
+        static final int TYPE = 2;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).code(reason);
+        }
+    }
+
+    /** An account's rows are together, in order of asset. A {@code nextCursor} of zero ends a listing; no rows does not. */
+    record Balances(long callId, int nextCursor, List<Balance> rows) implements Reply {
+        static final int TYPE = 3;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(nextCursor).list(rows, Balance::write);
+        }
+    }
+
+    /** Rows are in no particular order. A {@code nextCursor} of zero ends the listing; no rows does not. */
+    record Orders(long callId, int nextCursor, List<OpenOrder> rows) implements Reply {
+        static final int TYPE = 4;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(nextCursor).list(rows, OpenOrder::write);
+        }
+    }
+
+    /**
+     * Every row of the chunk is decided for good.
+     *
+     * @param nextRow the batch's first undecided row, where a rerun could go on
+     * @param repeated how many of the chunk's rows had been decided before
+     * @param failures the chunk's rows that moved nothing, the same on every rerun
+     */
+    record Transferred(long callId, long nextRow, int repeated, List<Failure> failures) implements Reply {
+        static final int TYPE = 5;
+
+        /** Rows are numbered like {@link Call.Transfers#firstRow}. */
+        public record Failure(long row, Reason reason) {}
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(nextRow).varint(repeated);
+            out.list(failures, (failure, to) -> to.varint(failure.row).code(failure.reason));
+        }
+    }
+
+    /**
+     * How far matching and settlement have come.
+     *
+     * @param appliedStamps for each shard, the stamp of the last entry of its log that funds had applied at the barrier
+     * @param settled whether the ledger holds every trade up to those stamps, and the partition's transfers so far
+     */
+    record Progress(long callId, List<Long> appliedStamps, boolean settled) implements Reply {
+        static final int TYPE = 6;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).list(appliedStamps, (stamp, to) -> to.varint(stamp));
+            out.flag(settled);
+        }
+    }
+}

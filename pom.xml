@@ -17,6 +17,7 @@
     <module>platform</module>
     <module>state</module>
     <module>runtime</module>
+    <module>simworld</module>
     <module>log</module>
     <module>pipeline</module>
     <module>replication</module>

@@ -1,0 +1,113 @@
+package kestrel.simworld;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+final class SimFile implements Inode {
+    /** Far below a real sector, so that the tiny entries of a simulation tear too. */
+    private static final int TEAR_BYTES = 32;
+
+    private static final class Write {
+        final int position;
+        final byte[] bytes;
+
+        Write(int position, byte[] bytes) {
+            this.position = position;
+            this.bytes = bytes;
+        }
+    }
+
+    private final List<Write> unsynced = new ArrayList<>();
+    private boolean emptiedUnsynced;
+    private Contents visible = new Contents();
+    private Contents durable = new Contents();
+
+    Contents visible() {
+        return visible;
+    }
+
+    void write(int position, byte[] bytes, int offset, int length) {
+        visible.write(position, bytes, offset, length);
+        unsynced.add(new Write(position, Arrays.copyOfRange(bytes, offset, offset + length)));
+    }
+
+    void empty() {
+        visible.resize(0);
+        unsynced.clear();
+        emptiedUnsynced = true;
+    }
+
+    void sync() {
+        if (emptiedUnsynced) {
+            durable.resize(0);
+        }
+        unsynced.forEach(write -> durable.write(write.position, write.bytes, 0, write.bytes.length));
+        unsynced.clear();
+        emptiedUnsynced = false;
+    }
+
+    void dropUnsynced() {
+        visible = durable.copy();
+        unsynced.clear();
+        emptiedUnsynced = false;
+    }
+
+    /** Changes the medium itself, under any cache. */
+    void damage(Consumer<Contents> harm) {
+        sync();
+        harm.accept(durable);
+        dropUnsynced();
+    }
+
+    @Override
+    public long usedBytes() {
+        return visible.size();
+    }
+
+    @Override
+    public void losePower(RandomGenerator random) {
+        if (unsynced.isEmpty() && !emptiedUnsynced) {
+            return;
+        }
+        if (emptiedUnsynced && random.nextBoolean()) {
+            durable.resize(0);
+        }
+        double keep = random.nextInt(3) == 0 ? 0 : random.nextDouble();
+        for (Write write : unsynced) {
+            if (random.nextDouble() < keep) {
+                keepPartOf(write, random);
+            }
+        }
+        // The size may reach the disk without the data.
+        if (visible.size() > durable.size() && random.nextInt(4) == 0) {
+            durable.resize(visible.size());
+        }
+        dropUnsynced();
+    }
+
+    private void keepPartOf(Write write, RandomGenerator random) {
+        int length = write.bytes.length;
+        switch (random.nextInt(3)) {
+            case 0 -> durable.write(write.position, write.bytes, 0, length);
+            case 1 -> durable.write(write.position, write.bytes, 0, random.nextInt(length + 1));
+            default -> {
+                for (int at = 0; at < length; at += TEAR_BYTES) {
+                    if (random.nextInt(4) != 0) {
+                        durable.write(write.position + at, write.bytes, at, Math.min(TEAR_BYTES, length - at));
+                    }
+                }
+            }
+        }
+    }
+
+    @Override
+    public SimFile copy() {
+        SimFile copy = new SimFile();
+        copy.visible = visible.copy();
+        copy.durable = visible.copy();
+        return copy;
+    }
+}

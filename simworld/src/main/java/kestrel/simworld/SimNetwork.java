@@ -1,0 +1,170 @@
+package kestrel.simworld;
+
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import kestrel.platform.Address;
+import kestrel.platform.Connection;
+
+/**
+ * Connections that behave like TCP's. A cut loses nothing: it holds what is sent, which arrives some time after the
+ * cut heals, by when both ends may have moved on to newer connections.
+ */
+public final class SimNetwork {
+    private static final long CONNECT_TIMEOUT_NANOS = 1_000_000_000;
+    private static final long MOST_RETRANSMIT_NANOS = 200_000_000;
+
+    private record Port(SimProcess process, Supplier<Connection.Listener> listeners) {}
+
+    private record Route(Host from, Host to) {}
+
+    private final World world;
+    private final SplittableRandom random;
+    private final Map<Address, Port> ports = new HashMap<>();
+    private final Map<Route, Integer> cuts = new HashMap<>();
+    private final Set<SimConnection> open = new LinkedHashSet<>();
+    private final List<SimConnection> held = new ArrayList<>();
+    private long leastDelayNanos = 30_000;
+    private long mostDelayNanos = 300_000;
+    private double stallChance;
+    private long mostStallNanos = 1;
+    private int windowBytes = 256 << 10;
+
+    SimNetwork(World world, SplittableRandom random) {
+        this.world = world;
+        this.random = random;
+    }
+
+    /** The range of one-way delays. */
+    public void delay(Duration least, Duration most) {
+        leastDelayNanos = least.toNanos();
+        mostDelayNanos = most.toNanos();
+    }
+
+    /** Holds up a share of packets, and all behind them on the same connection. */
+    public void stalls(double chance, Duration most) {
+        stallChance = chance;
+        mostStallNanos = Math.max(1, most.toNanos());
+    }
+
+    /** How many unread bytes a connection takes before the rest count as unsent. */
+    public void window(int bytes) {
+        windowBytes = bytes;
+    }
+
+    /** Cuts one way. Cuts stack: each needs its own {@link #heal}. */
+    public void cut(Host from, Host to) {
+        cuts.merge(new Route(from, to), 1, Integer::sum);
+    }
+
+    public void cutBothWays(Host one, Host other) {
+        cut(one, other);
+        cut(other, one);
+    }
+
+    public void heal(Host from, Host to) {
+        cuts.computeIfPresent(new Route(from, to), (_, count) -> count == 1 ? null : count - 1);
+        releaseHeld();
+    }
+
+    public void healAll() {
+        cuts.clear();
+        releaseHeld();
+    }
+
+    /** Breaks each of a machine's connections with the given chance. Both ends hear, at different times. */
+    public void reset(Host host, double chance) {
+        for (SimConnection end : pick(host, chance)) {
+            end.reset();
+        }
+    }
+
+    /** Holds up what each of a machine's connections sends next, with the given chance. New connections overtake. */
+    public void stall(Host host, double chance, Duration duration) {
+        for (SimConnection end : pick(host, chance)) {
+            end.stall(duration.toNanos());
+        }
+    }
+
+    private List<SimConnection> pick(Host host, double chance) {
+        return open.stream()
+                .filter(end -> end.host() == host && random.nextDouble() < chance)
+                .toList();
+    }
+
+    void listen(SimProcess process, Address address, Supplier<Connection.Listener> listeners) {
+        Port taken = ports.get(address);
+        if (taken != null && taken.process.isAlive()) {
+            throw new UncheckedIOException(new BindException(address + " is in use"));
+        }
+        ports.put(address, new Port(process, listeners));
+    }
+
+    Connection connect(SimProcess process, Address address, Connection.Listener listener) {
+        SimConnection caller = new SimConnection(world, process, () -> listener);
+        world.after(nextDelayNanos(), () -> answer(caller, address));
+        return caller;
+    }
+
+    private void answer(SimConnection caller, Address address) {
+        Port port = ports.get(address);
+        if (port != null && !canTalk(caller.host(), port.process.host())) {
+            world.after(random.nextLong(CONNECT_TIMEOUT_NANOS), () -> caller.fail("connect timed out"));
+        } else if (port == null || !port.process.isAlive()) {
+            world.after(nextDelayNanos(), () -> caller.fail("connection refused"));
+        } else {
+            caller.join(new SimConnection(world, port.process, port.listeners));
+        }
+    }
+
+    private boolean canTalk(Host caller, Host callee) {
+        return callee.isPowered() && !isCut(caller, callee) && !isCut(callee, caller);
+    }
+
+    boolean isCut(Host from, Host to) {
+        return !cuts.isEmpty() && cuts.containsKey(new Route(from, to));
+    }
+
+    void holdUntilHealed(SimConnection sender) {
+        held.add(sender);
+    }
+
+    private void releaseHeld() {
+        List<SimConnection> waiting = List.copyOf(held);
+        held.clear();
+        waiting.forEach(sender -> world.after(nextRetransmitNanos(), sender::transmit));
+    }
+
+    long nextRetransmitNanos() {
+        return random.nextLong(MOST_RETRANSMIT_NANOS);
+    }
+
+    long nextDelayNanos() {
+        long nanos = random.nextLong(leastDelayNanos, mostDelayNanos + 1);
+        return stallChance > 0 && random.nextDouble() < stallChance ? nanos + random.nextLong(mostStallNanos) : nanos;
+    }
+
+    boolean toss() {
+        return random.nextBoolean();
+    }
+
+    int windowBytes() {
+        return windowBytes;
+    }
+
+    void opened(SimConnection end) {
+        open.add(end);
+    }
+
+    void closed(SimConnection end) {
+        open.remove(end);
+    }
+}

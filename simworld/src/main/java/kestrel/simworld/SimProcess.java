@@ -1,0 +1,201 @@
+package kestrel.simworld;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import kestrel.platform.Address;
+import kestrel.platform.Agent;
+import kestrel.platform.Connection;
+import kestrel.platform.Network;
+import kestrel.platform.Platform;
+import kestrel.platform.RarePath;
+import kestrel.platform.Worker;
+
+/** One life of a process, from its start until it is stopped. */
+final class SimProcess implements Platform, Network {
+    private static final long LEAST_TURN_NANOS = 5_000;
+    private static final long MOST_TURN_NANOS = 60_000;
+    private static final long LONGEST_SLEEP_NANOS = 3_600_000_000_000L;
+
+    private final World world;
+    private final Host host;
+    private final SplittableRandom timing;
+    private final SplittableRandom random;
+    private final long startNanos;
+    private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
+    private final Set<SimConnection> connections = new LinkedHashSet<>();
+    private final List<SimConnection> unflushed = new ArrayList<>();
+    private Agent agent = _ -> Agent.IDLE;
+    private boolean alive = true;
+    private boolean inTurn;
+    private long turnAtNanos = Long.MAX_VALUE;
+    private long busyUntilNanos;
+    private long pausedUntilNanos;
+
+    SimProcess(World world, Host host, SplittableRandom random) {
+        this.world = world;
+        this.host = host;
+        this.timing = random.split();
+        this.random = random;
+        this.startNanos = host.clockNanos();
+    }
+
+    @Override
+    public long nanos() {
+        return host.clockNanos() - startNanos;
+    }
+
+    @Override
+    public long wallMicros() {
+        return host.wallMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Network network() {
+        return this;
+    }
+
+    @Override
+    public Worker newWorker(String name) {
+        return new SimWorker(world, this, timing);
+    }
+
+    @Override
+    public void note(String message) {
+        world.note(host.name(), message);
+    }
+
+    @Override
+    public void reached(RarePath path) {
+        world.reached(path);
+    }
+
+    @Override
+    public void listen(Address address, Supplier<Connection.Listener> listeners) {
+        world.network().listen(this, address, listeners);
+    }
+
+    @Override
+    public Connection connect(Address address, Connection.Listener listener) {
+        return world.network().connect(this, address, listener);
+    }
+
+    Host host() {
+        return host;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    long pausedForNanos() {
+        return pausedUntilNanos - world.nanos();
+    }
+
+    void drive(Agent driven) {
+        agent = driven;
+        wake();
+    }
+
+    void post(Runnable callback) {
+        if (alive) {
+            callbacks.add(callback);
+            wake();
+        }
+    }
+
+    void wake() {
+        wakeAt(world.nanos());
+    }
+
+    void pause(long nanos) {
+        pausedUntilNanos = Math.max(pausedUntilNanos, world.nanos() + nanos);
+    }
+
+    void opened(SimConnection connection) {
+        connections.add(connection);
+    }
+
+    void closed(SimConnection connection) {
+        connections.remove(connection);
+    }
+
+    void flushLater(SimConnection connection) {
+        unflushed.add(connection);
+        if (!inTurn) {
+            wake();
+        }
+    }
+
+    void stop(boolean peersHear) {
+        alive = false;
+        callbacks.clear();
+        List.copyOf(connections).forEach(connection -> connection.abandon(peersHear));
+    }
+
+    /** Runs the process's code, and ends the process if that throws. */
+    void guard(Runnable code) {
+        try {
+            code.run();
+        } catch (Halt halt) {
+            if (halt.powerLost()) {
+                host.cutPower();
+            } else {
+                host.kill();
+            }
+        } catch (RuntimeException failure) {
+            host.crashed(failure);
+        }
+    }
+
+    private void wakeAt(long nanos) {
+        long atNanos = Math.max(nanos, Math.max(busyUntilNanos, pausedUntilNanos));
+        if (atNanos < turnAtNanos) {
+            turnAtNanos = atNanos;
+            world.after(atNanos - world.nanos(), this::turnIfDue);
+        }
+    }
+
+    private void turnIfDue() {
+        if (!alive || world.nanos() < turnAtNanos) {
+            return;
+        }
+        turnAtNanos = Long.MAX_VALUE;
+        if (pausedForNanos() > 0) {
+            wake();
+        } else {
+            guard(this::turn);
+        }
+    }
+
+    private void turn() {
+        inTurn = true;
+        busyUntilNanos = world.nanos() + timing.nextLong(LEAST_TURN_NANOS, MOST_TURN_NANOS);
+        for (int left = callbacks.size(); left > 0 && alive; left--) {
+            callbacks.remove().run();
+        }
+        if (!alive) {
+            return;
+        }
+        long nowNanos = nanos();
+        long dueNanos = agent.step(nowNanos);
+        unflushed.forEach(SimConnection::flush);
+        unflushed.clear();
+        inTurn = false;
+        busyUntilNanos += host.takeDiskNanos();
+        if (dueNanos != Agent.IDLE) {
+            long sleepNanos = dueNanos <= nowNanos ? 0 : Math.min(dueNanos - nowNanos, LONGEST_SLEEP_NANOS);
+            wakeAt(world.nanos() + host.trueNanos(sleepNanos));
+        }
+    }
+}

@@ -8,4 +8,10 @@
   </parent>
   <artifactId>kestrel-checker</artifactId>
   <description>Checks what clients saw against the promises, sharing no code with the services.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,4 +1,7 @@
-/** Checks what clients saw against the promises, sharing no code with the services. */
+/**
+ * Checks what clients sent and got back against the venue's promises. Prices are ticks, quantities are lots and money
+ * is units. Start at {@link kestrel.checker.Checker}.
+ */
 @NullMarked
 package kestrel.checker;
 

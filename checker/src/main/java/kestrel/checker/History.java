@@ -1,0 +1,69 @@
+package kestrel.checker;
+
+/**
+ * Takes down what clients do and see. One thread at a time may use an instance.
+ *
+ * <p>Record a request or a start <em>before</em> it leaves, and a report or an answer <em>after</em> it arrives. All
+ * requests and reports of one account on one pair go through one instance, in the order in which they happened, and
+ * their requests travel in one session. Every account that trades must have all its reports recorded.
+ */
+public interface History {
+    /** A deposit that was answered before the account's first request or read was sent. Cheap enough for millions. */
+    void funded(long account, int asset, long units);
+
+    /** Starts a batch of deposits and withdrawals that may race with trading. Returns this instance's token for it. */
+    long transfersStarted();
+
+    /** One transfer of the batch was applied; a withdrawal has negative units. Leave out those that were turned down. */
+    void transferApplied(long token, long account, int asset, long units);
+
+    /** Every applied transfer of the batch has been recorded. */
+    void transfersEnded(long token);
+
+    /** Record a retry after a refusal again, but not a resend that the client library makes by itself. */
+    void sentLimit(long account, long id, int pair, Side side, TimeInForce timeInForce, long price, long quantity);
+
+    /** {@code maxSpend} is 0 when the order has none. */
+    void sentMarket(long account, long id, int pair, Side side, long quantity, long maxSpend);
+
+    void sentCancel(long account, long id, int pair, long target);
+
+    void sentReplace(long account, long id, int pair, long target, long price, long quantity);
+
+    void refused(long account, long id, int pair);
+
+    void rejected(long account, long id, int pair, Rejection reason);
+
+    /** {@code pairSeq} is 0 when the report lacks it. */
+    void accepted(long account, long id, int pair, long pairSeq, long locked);
+
+    /** {@code id} is the order's, also when a replace caused the report. */
+    void resting(long account, long id, int pair, long pairSeq, Side side, long price, long quantity);
+
+    void fill(
+            long account,
+            long id,
+            int pair,
+            long pairSeq,
+            Side side,
+            long price,
+            long quantity,
+            long tradeSeq,
+            Liquidity liquidity,
+            long fee);
+
+    /** An order's {@code done} has the order's id; a cancel's or replace's own has its own. */
+    void done(long account, long id, int pair, long pairSeq, Outcome outcome);
+
+    /** Starts a balance read. Returns this instance's token for it; the read must end as answered or failed. */
+    long readStarted();
+
+    /** One row of the answer. Record the rows, then {@link #readAnswered}. */
+    void readBalance(long token, int asset, long total, long available, long locked);
+
+    /** With {@code allAssets}, an asset that had no row counts as zero; otherwise it is not checked. */
+    void readAnswered(long token, long account, boolean allAssets);
+
+    /** The read was refused or given up. */
+    void readFailed(long token);
+}

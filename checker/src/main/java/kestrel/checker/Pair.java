@@ -1,0 +1,28 @@
+package kestrel.checker;
+
+/**
+ * A pair's terms. Pair and asset ids are the caller's own, from 0 to {@link #MAX_ID}.
+ *
+ * @param basePerLot units of the base asset in one lot
+ * @param quotePerTickLot units of the quote asset that one lot costs at a price of one tick
+ */
+public record Pair(
+        int id,
+        int baseAsset,
+        int quoteAsset,
+        long basePerLot,
+        long quotePerTickLot,
+        int makerFeeBps,
+        int takerFeeBps,
+        int marketBandBps) {
+    public static final int MAX_ID = 65_535;
+
+    public Pair {
+        if ((id | baseAsset | quoteAsset) >>> Character.SIZE != 0 || baseAsset == quoteAsset) {
+            throw new IllegalArgumentException("pair " + id + " needs two assets, and ids from 0 to " + MAX_ID);
+        }
+        if (basePerLot <= 0 || quotePerTickLot <= 0 || (makerFeeBps | takerFeeBps | marketBandBps) < 0) {
+            throw new IllegalArgumentException("pair " + id + " needs a positive grid and no negative fee or band");
+        }
+    }
+}

@@ -1,0 +1,8 @@
+package kestrel.checker;
+
+/** The reason of a {@code rejected} report, as far as a client can judge it. */
+public enum Rejection {
+    INSUFFICIENT_FUNDS,
+    DUPLICATE_ID,
+    OTHER
+}

@@ -1,0 +1,6 @@
+package kestrel.checker;
+
+public enum Side {
+    BUY,
+    SELL
+}

@@ -1,0 +1,8 @@
+package kestrel.checker;
+
+public enum TimeInForce {
+    GTC,
+    IOC,
+    FOK,
+    POST_ONLY
+}

@@ -1,0 +1,8 @@
+package kestrel.checker;
+
+public record Violation(Promise promise, String message) {
+    @Override
+    public String toString() {
+        return promise + ": " + message;
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.runtime;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import kestrel.platform.DiskFile;
+
+/** An open file. Several threads may use it at once. */
+final class ChannelFile implements DiskFile {
+    private static final int PIECE_BYTES = 512 * 1024;
+
+    /** Given a heap buffer, the JDK would keep a direct one as large as the largest call, for each thread. */
+    private static final ThreadLocal<ByteBuffer> PIECE =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PIECE_BYTES));
+
+    private final Path path;
+    private final FileChannel channel;
+
+    ChannelFile(Path path, FileChannel channel) {
+        this.path = path;
+        this.channel = channel;
+    }
+
+    @Override
+    public long size() {
+        try {
+            return channel.size();
+        } catch (IOException e) {
+            throw FolderDisk.failed("measure", path, e);
+        }
+    }
+
+    @Override
+    public int read(long position, byte[] into, int offset, int length) {
+        ByteBuffer piece = PIECE.get();
+        int done = 0;
+        try {
+            while (done < length) {
+                int count = channel.read(piece.clear().limit(Math.min(length - done, PIECE_BYTES)), position + done);
+                if (count < 0) {
+                    break;
+                }
+                piece.get(0, into, offset + done, count);
+                done += count;
+            }
+        } catch (IOException e) {
+            throw FolderDisk.failed("read", path, e);
+        }
+        return done;
+    }
+
+    @Override
+    public void write(long position, byte[] bytes, int offset, int length) {
+        ByteBuffer piece = PIECE.get();
+        try {
+            for (int done = 0; done < length; ) {
+                piece.clear()
+                        .put(bytes, offset + done, Math.min(length - done, PIECE_BYTES))
+                        .flip();
+                done += channel.write(piece, position + done);
+            }
+        } catch (IOException e) {
+            throw FolderDisk.failed("write", path, e);
+        }
+    }
+
+    /** This is fdatasync, which covers whatever reading the data needs, the size included, and skips timestamps. */
+    @Override
+    public void sync() {
+        try {
+            channel.force(false);
+        } catch (IOException e) {
+            throw FolderDisk.failed("sync", path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw FolderDisk.failed("close", path, e);
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package kestrel.runtime;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import kestrel.platform.Agent;
+import kestrel.platform.Network;
+import kestrel.platform.Platform;
+import kestrel.platform.Worker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The platform on a real machine. The thread that creates a loop owns it; other threads may only call {@link #post}
+ * and {@link #stop}. {@link LoopThread} runs one in the background.
+ */
+public final class EventLoop implements Platform, AutoCloseable {
+    /** A poll that took longer may have been interrupted by a pause of the whole process. */
+    private static final long SUSPICIOUS_POLL_NANOS = 5_000_000;
+
+    private static final int MAX_REPEATED_POLLS = 2;
+    private static final long MAX_BLOCK_NANOS = 1_000_000_000;
+    private static final long SELECTOR_PRECISION_NANOS = 1_000_000;
+    private static final long SHORT_PARK_NANOS = 50_000;
+
+    /**
+     * How a loop waits and reports.
+     *
+     * @param spin whether to keep a core busy instead of blocking when idle
+     * @param notes where {@link Platform#note} goes
+     */
+    public record Options(boolean spin, Transport transport, Consumer<String> notes) {
+        /** Blocks when idle, and writes notes to standard error with the time. */
+        public static Options defaults() {
+            return new Options(
+                    false,
+                    Transport.best(),
+                    note -> System.err.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + note));
+        }
+
+        public Options withSpin(boolean newSpin) {
+            return new Options(newSpin, transport, notes);
+        }
+
+        public Options withNotes(Consumer<String> newNotes) {
+            return new Options(spin, transport, newNotes);
+        }
+    }
+
+    private final Options options;
+    private final long startNanos = System.nanoTime();
+    private final ManualIoEventLoop netty;
+    private final SocketNetwork network;
+    private final List<ThreadWorker> workers = new ArrayList<>();
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final RandomGenerator random = new SecureRandom();
+    private volatile boolean stopping;
+    private volatile boolean closed;
+
+    public EventLoop() {
+        this(Options.defaults());
+    }
+
+    public EventLoop(Options options) {
+        this.options = options;
+        netty = new ManualIoEventLoop(
+                Thread.currentThread(), options.transport().handlers());
+        network = new SocketNetwork(this, netty, options.transport());
+    }
+
+    /**
+     * Drives the agent until {@link #stop}, and may then be called again. Throws whatever the agent, a callback or a
+     * worker threw, after which nothing more runs or is sent.
+     */
+    public void run(Agent agent) {
+        try {
+            // Netty recycles its buffers and queue entries only on threads that it knows.
+            FastThreadLocalThread.runWithFastThreadLocal(() -> turnUntilStopped(agent));
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+        stopping = false;
+        Throwable thrown = failure.get();
+        if (thrown != null) {
+            throw unchecked(thrown);
+        }
+    }
+
+    /** Makes {@link #run} return after the current turn. Safe from any thread. */
+    public void stop() {
+        stopping = true;
+        wake();
+    }
+
+    /** Runs the task on the loop's thread, before a step. Safe from any thread. Does nothing once closed. */
+    public void post(Runnable task) {
+        try {
+            netty.execute(() -> {
+                try {
+                    if (isDelivering()) {
+                        task.run();
+                    }
+                } catch (RuntimeException | Error e) {
+                    fail(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            if (!closed) {
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    @Override
+    public long wallMicros() {
+        Instant now = Instant.now();
+        return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + now.get(ChronoField.MICRO_OF_SECOND);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public Worker newWorker(String name) {
+        ThreadWorker worker = new ThreadWorker(this, name);
+        workers.add(worker);
+        return worker;
+    }
+
+    @Override
+    public void note(String message) {
+        options.notes().accept(message);
+    }
+
+    /** Closes every socket, and waits for the tasks that workers have begun. No callback runs. */
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        network.close();
+        workers.forEach(ThreadWorker::close);
+        var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!netty.isTerminated()) {
+            netty.runNow();
+        }
+    }
+
+    /** Netty swallows what a handler throws, so callbacks report it here. The first failure wins. */
+    void fail(Throwable thrown) {
+        if (failure.compareAndSet(null, thrown)) {
+            wake();
+        }
+    }
+
+    boolean isDelivering() {
+        return !closed && failure.get() == null;
+    }
+
+    static RuntimeException unchecked(Throwable thrown) {
+        if (thrown instanceof Error error) {
+            throw error;
+        }
+        return thrown instanceof RuntimeException exception ? exception : new IllegalStateException(thrown);
+    }
+
+    private void wake() {
+        post(() -> {});
+    }
+
+    private void turnUntilStopped(Agent agent) {
+        long dueNanos = 0;
+        while (!stopping && isDelivering()) {
+            long nowNanos = poll(dueNanos);
+            if (!isDelivering()) {
+                return;
+            }
+            dueNanos = agent.step(nowNanos);
+            if (isDelivering() && network.flush()) {
+                dueNanos = nowNanos;
+            }
+        }
+    }
+
+    /** Returns a time by which the network has been read, so that a paused process does not blame its peers. */
+    private long poll(long dueNanos) {
+        long beforeNanos = nanos();
+        waitForEvents(dueNanos <= beforeNanos ? 0 : Math.min(dueNanos - beforeNanos, MAX_BLOCK_NANOS));
+        long nowNanos = nanos();
+        for (int i = 0; i < MAX_REPEATED_POLLS && nowNanos - beforeNanos > SUSPICIOUS_POLL_NANOS; i++) {
+            beforeNanos = nowNanos;
+            netty.runNow();
+            nowNanos = nanos();
+        }
+        return nowNanos;
+    }
+
+    private void waitForEvents(long waitNanos) {
+        if (waitNanos == 0 || options.spin()) {
+            netty.runNow();
+        } else if (options.transport() == Transport.EPOLL) {
+            netty.run(waitNanos);
+        } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {
+            netty.run(waitNanos - SELECTOR_PRECISION_NANOS);
+        } else if (netty.runNow() == 0) {
+            LockSupport.parkNanos(Math.min(waitNanos, SHORT_PARK_NANOS));
+            netty.runNow();
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package kestrel.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import kestrel.platform.Disk;
+import kestrel.platform.DiskFile;
+
+/** A disk that is a folder of the file system. The folder is created with the first file. */
+public final class FolderDisk implements Disk {
+    private final Path root;
+
+    public FolderDisk(Path root) {
+        this.root = root.toAbsolutePath().normalize();
+    }
+
+    @Override
+    public DiskFile open(String path) {
+        Path file = resolve(path);
+        try {
+            return new ChannelFile(file, FileChannel.open(file, READ, WRITE));
+        } catch (IOException e) {
+            throw failed("open", file, e);
+        }
+    }
+
+    @Override
+    public DiskFile create(String path) {
+        Path file = resolve(path);
+        try {
+            createFoldersAbove(file);
+            return new ChannelFile(file, FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING));
+        } catch (IOException e) {
+            throw failed("create", file, e);
+        }
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return Files.exists(resolve(path));
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        try (Stream<Path> children = Files.list(resolve(folder))) {
+            return children.map(child -> child.getFileName().toString())
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw failed("list", resolve(folder), e);
+        }
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        try {
+            Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw failed("rename", resolve(from), e);
+        }
+    }
+
+    @Override
+    public void delete(String path) {
+        try {
+            Files.deleteIfExists(resolve(path));
+        } catch (IOException e) {
+            throw failed("delete", resolve(path), e);
+        }
+    }
+
+    @Override
+    public void syncFolder(String folder) {
+        try {
+            sync(resolve(folder));
+        } catch (IOException e) {
+            throw failed("sync", resolve(folder), e);
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        Path existing = root;
+        while (!Files.exists(existing)) {
+            existing = Objects.requireNonNull(existing.getParent());
+        }
+        // One system call, where a FileStore would read the mount table.
+        return existing.toFile().getUsableSpace();
+    }
+
+    static UncheckedIOException failed(String verb, Path path, IOException cause) {
+        String message = cause.getMessage();
+        String reason = message == null || message.equals(path.toString())
+                ? cause.getClass().getSimpleName()
+                : message;
+        return new UncheckedIOException("cannot " + verb + " " + path + ": " + reason, cause);
+    }
+
+    private Path resolve(String path) {
+        Path resolved = root.resolve(path).normalize();
+        if (!resolved.startsWith(root)) {
+            throw new IllegalArgumentException(path + " is outside " + root);
+        }
+        return resolved;
+    }
+
+    /** Synchronized, so that no thread relies on a folder that another has created but not yet synced. */
+    private synchronized void createFoldersAbove(Path path) throws IOException {
+        Path folder = Objects.requireNonNull(path.getParent());
+        if (!Files.isDirectory(folder)) {
+            createFoldersAbove(folder);
+            Files.createDirectories(folder);
+            sync(Objects.requireNonNull(folder.getParent()));
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package kestrel.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import kestrel.platform.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts one connection's bytes into frames. */
+final class FrameReader {
+    static final int READ_BYTES = 64 * 1024;
+
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The memory that one loop's readers share. */
+    static final class Space {
+        private static final int MAX_SPARES = 64;
+        private static final int MIN_SPARE_BYTES = 1024;
+
+        private final byte[] wholeFrames = new byte[READ_BYTES];
+        private final ArrayDeque<byte[]> spares = new ArrayDeque<>();
+
+        private byte[] take(int length) {
+            byte[] spare = spares.pollLast();
+            return spare != null && spare.length >= length
+                    ? spare
+                    : new byte[Math.clamp(length + (long) length / 2, MIN_SPARE_BYTES, Integer.MAX_VALUE - 8)];
+        }
+
+        private void giveBack(byte[] spare) {
+            if (spares.size() < MAX_SPARES) {
+                spares.addLast(spare);
+            }
+        }
+    }
+
+    private final Space space;
+    private int maxFrameBytes = Connection.FIRST_FRAME_LIMIT;
+    private boolean stopped;
+
+    // The frame that the last read ended in the middle of.
+    private int headerBytes;
+    private int length;
+    private byte @Nullable [] body;
+    private int bodyBytes;
+
+    FrameReader(Space space) {
+        this.space = space;
+    }
+
+    void limit(int maxBytes) {
+        maxFrameBytes = maxBytes;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Returns false if a frame is over the limit. */
+    boolean read(ByteBuf received, Connection.Listener listener) {
+        while (received.isReadable() && !stopped) {
+            if (headerBytes == 0) {
+                readWholeFrames(received, listener);
+            }
+            if (!stopped && !continueSplitFrame(received, listener)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void readWholeFrames(ByteBuf received, Connection.Listener listener) {
+        int end = Math.min(received.readableBytes(), READ_BYTES);
+        if (end < Integer.BYTES || received.getIntLE(received.readerIndex()) > end - Integer.BYTES) {
+            return;
+        }
+        byte[] bytes = space.wholeFrames;
+        received.getBytes(received.readerIndex(), bytes, 0, end);
+        int at = 0;
+        while (!stopped && end - at >= Integer.BYTES) {
+            int frameBytes = (int) INTS.get(bytes, at);
+            if (!isAllowed(frameBytes) || frameBytes > end - at - Integer.BYTES) {
+                break;
+            }
+            listener.onFrame(bytes, at + Integer.BYTES, frameBytes);
+            at += Integer.BYTES + frameBytes;
+        }
+        received.skipBytes(at);
+    }
+
+    private boolean continueSplitFrame(ByteBuf received, Connection.Listener listener) {
+        for (; headerBytes < Integer.BYTES; headerBytes++) {
+            if (!received.isReadable()) {
+                return true;
+            }
+            length |= received.readUnsignedByte() << (Byte.SIZE * headerBytes);
+        }
+        if (body == null) {
+            if (!isAllowed(length)) {
+                return false;
+            }
+            body = space.take(length);
+        }
+        int piece = Math.min(length - bodyBytes, received.readableBytes());
+        received.readBytes(body, bodyBytes, piece);
+        bodyBytes += piece;
+        if (bodyBytes == length) {
+            byte[] whole = body;
+            listener.onFrame(whole, 0, length);
+            space.giveBack(whole);
+            body = null;
+            headerBytes = 0;
+            length = 0;
+            bodyBytes = 0;
+        }
+        return true;
+    }
+
+    private boolean isAllowed(int frameBytes) {
+        return frameBytes >= 0 && frameBytes <= maxFrameBytes;
+    }
+}

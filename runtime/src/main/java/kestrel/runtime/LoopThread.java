@@ -1,0 +1,83 @@
+package kestrel.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import kestrel.platform.Agent;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link EventLoop} on a daemon thread of its own. Every method is safe from any thread. */
+public final class LoopThread implements AutoCloseable {
+    private final Thread thread;
+    private final EventLoop loop;
+    private final CompletableFuture<@Nullable Void> ended;
+
+    private LoopThread(Thread thread, EventLoop loop, CompletableFuture<@Nullable Void> ended) {
+        this.thread = thread;
+        this.loop = loop;
+        this.ended = ended;
+    }
+
+    /** Returns once {@code setUp} has run on the new thread, and throws what it threw. */
+    public static LoopThread start(String name, EventLoop.Options options, Function<EventLoop, Agent> setUp) {
+        CompletableFuture<EventLoop> started = new CompletableFuture<>();
+        CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+        Thread thread = Thread.ofPlatform().name(name).daemon().start(() -> {
+            try (EventLoop loop = new EventLoop(options)) {
+                Agent agent = setUp.apply(loop);
+                started.complete(loop);
+                loop.run(agent);
+            } catch (RuntimeException | Error e) {
+                started.completeExceptionally(e);
+                ended.completeExceptionally(e);
+            }
+            ended.complete(null);
+        });
+        return new LoopThread(thread, join(started), ended);
+    }
+
+    /** See {@link EventLoop#post}. */
+    public void post(Runnable task) {
+        loop.post(task);
+    }
+
+    /** Runs {@code task} on the loop's thread and waits for its result. Throws if the loop ends first. */
+    public <T> T call(Supplier<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        post(() -> result.complete(task.get()));
+        return await(result);
+    }
+
+    /** Waits for something that the loop completes. Throws its failure, or the loop's if that ends first. */
+    public <T> T await(CompletableFuture<T> result) {
+        var _ = join(CompletableFuture.anyOf(result, ended).thenApply(_ -> true));
+        if (!result.isDone()) {
+            throw new IllegalStateException(thread.getName() + " has stopped");
+        }
+        return join(result);
+    }
+
+    /** Completes once the loop has closed, exceptionally if something in it threw. */
+    public CompletionStage<@Nullable Void> ended() {
+        return ended.minimalCompletionStage();
+    }
+
+    /** Stops the loop, waits for it unless called from it, and throws what made it fail, if anything did. */
+    @Override
+    public void close() {
+        loop.stop();
+        if (!Thread.currentThread().equals(thread)) {
+            join(ended);
+        }
+    }
+
+    private static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() == null ? e : EventLoop.unchecked(e.getCause());
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package kestrel.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import java.util.Objects;
+import kestrel.platform.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** One socket. It holds buffers only while bytes are in passage, so an idle connection is small. */
+final class SocketConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private static final int MIN_BUFFER_BYTES = 256;
+    private static final int MAX_BUFFER_BYTES = 128 * 1024;
+    /** No sender's bound on unsent bytes is below this. */
+    private static final int MUCH_BYTES = 16 * 1024;
+
+    private enum State {
+        CONNECTING,
+        OPEN,
+        CLOSED
+    }
+
+    private final EventLoop loop;
+    private final SocketNetwork network;
+    private final Listener listener;
+    private final FrameReader reader;
+    private @Nullable Channel channel;
+    private State state = State.CONNECTING;
+    private boolean paused;
+    private String closeCause = "closed by the peer";
+
+    private @Nullable ByteBuf filling;
+    private int nextBufferBytes = MIN_BUFFER_BYTES;
+    private long bytesThisTurn;
+
+    SocketConnection(EventLoop loop, SocketNetwork network, Listener listener, FrameReader reader) {
+        this.loop = loop;
+        this.network = network;
+        this.listener = listener;
+        this.reader = reader;
+    }
+
+    void attach(Channel socket) {
+        channel = socket;
+        socket.config().setAutoRead(!paused);
+        socket.pipeline().addLast(this);
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        if (state != State.OPEN) {
+            return;
+        }
+        if (bytesThisTurn == 0) {
+            network.flushLater(this);
+        }
+        bytesThisTurn += Integer.BYTES + (long) length;
+        room(Integer.BYTES).writeIntLE(length);
+        for (int copied = 0; copied < length; ) {
+            int piece = Math.min(length - copied, MAX_BUFFER_BYTES);
+            ByteBuf buffer = room(piece);
+            buffer.writeBytes(bytes, offset + copied, piece);
+            copied += piece;
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (filling != null && loop.isDelivering()) {
+            // Sized by the last write, so that a slow peer's queue holds little more than it counts.
+            nextBufferBytes = Math.clamp(2L * filling.readableBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+            queueFilling();
+            socket().flush();
+        }
+    }
+
+    /** Returns whether much was sent this turn. */
+    boolean endTurn() {
+        flush();
+        boolean much = bytesThisTurn >= MUCH_BYTES;
+        bytesThisTurn = 0;
+        return much;
+    }
+
+    @Override
+    public long unsentBytes() {
+        ChannelOutboundBuffer queued = state == State.OPEN ? socket().unsafe().outboundBuffer() : null;
+        return (queued == null ? 0 : queued.totalPendingWriteBytes()) + (filling == null ? 0 : filling.readableBytes());
+    }
+
+    @Override
+    public void limitFrames(int maxBytes) {
+        reader.limit(maxBytes);
+    }
+
+    @Override
+    public void pauseReading(boolean pause) {
+        paused = pause;
+        if (channel != null && state != State.CLOSED) {
+            channel.config().setAutoRead(!pause);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (state != State.CLOSED) {
+            flush();
+            release();
+        }
+    }
+
+    boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    /** Call only from the loop itself, never from inside a call that the listener's owner made. */
+    void lost(String cause) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        release();
+        try {
+            if (loop.isDelivering()) {
+                listener.onClose(cause);
+            }
+        } catch (RuntimeException | Error e) {
+            loop.fail(e);
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        try {
+            if (state == State.CONNECTING && loop.isDelivering()) {
+                state = State.OPEN;
+                listener.onOpen(this);
+            }
+        } catch (RuntimeException | Error e) {
+            loop.fail(e);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf received = (ByteBuf) message;
+        try {
+            if (state == State.OPEN && loop.isDelivering() && !reader.read(received, listener)) {
+                lost("a frame is larger than the limit");
+            }
+        } catch (RuntimeException | Error e) {
+            loop.fail(e);
+        } finally {
+            received.release();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        lost(closeCause);
+    }
+
+    /** A failed write arrives here inside {@link #flush}. Netty reports the close later, from the loop. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error) {
+            loop.fail(cause);
+        }
+        closeCause = SocketNetwork.describe(cause);
+        var _ = context.close();
+    }
+
+    private Channel socket() {
+        return Objects.requireNonNull(channel);
+    }
+
+    /** Full buffers queue up unflushed, and leave together in one gathering write. */
+    private ByteBuf room(int bytes) {
+        if (filling != null && filling.writableBytes() < bytes) {
+            nextBufferBytes = Math.min(4 * filling.capacity(), MAX_BUFFER_BYTES);
+            queueFilling();
+        }
+        if (filling == null) {
+            filling = socket().alloc().directBuffer(Math.max(bytes, nextBufferBytes));
+        }
+        return filling;
+    }
+
+    private void queueFilling() {
+        ByteBuf full = Objects.requireNonNull(filling);
+        filling = null;
+        var _ = socket().write(full, socket().voidPromise());
+    }
+
+    private void release() {
+        state = State.CLOSED;
+        reader.stop();
+        if (filling != null) {
+            filling.release();
+            filling = null;
+        }
+        if (channel != null) {
+            var _ = channel.close();
+        }
+    }
+}

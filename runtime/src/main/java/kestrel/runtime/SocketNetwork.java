@@ -1,0 +1,205 @@
+package kestrel.runtime;
+
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.util.NetUtil;
+import io.netty.util.ResourceLeakDetector;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import kestrel.platform.Address;
+import kestrel.platform.Connection;
+import kestrel.platform.Network;
+import kestrel.platform.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** TCP connections on one event loop. */
+final class SocketNetwork implements Network {
+    private static final int READS_PER_TURN = 4;
+    private static final int ACCEPT_BACKLOG = 16_384;
+    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+    private static final long ACCEPT_RETRY_MILLIS = 250;
+
+    private static final int PAGE_BYTES = 8192;
+    /** With the page size, gives pool chunks of 1 MiB. */
+    private static final int MAX_ORDER = 7;
+
+    static {
+        // Sampling for leaks records stack traces on the hot path.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+
+    private final EventLoop loop;
+    private final EventLoopGroup netty;
+    private final Transport transport;
+    private final PooledByteBufAllocator buffers =
+            new PooledByteBufAllocator(true, 0, 1, PAGE_BYTES, MAX_ORDER, 0, 0, false);
+    private final RecvByteBufAllocator reads =
+            new FixedRecvByteBufAllocator(FrameReader.READ_BYTES).maxMessagesPerRead(READS_PER_TURN);
+    private final FrameReader.Space space = new FrameReader.Space();
+    private final Set<Channel> channels = new HashSet<>();
+    private final List<SocketConnection> unflushed = new ArrayList<>();
+    private @Nullable Worker resolver;
+
+    SocketNetwork(EventLoop loop, EventLoopGroup netty, Transport transport) {
+        this.loop = loop;
+        this.netty = netty;
+        this.transport = transport;
+    }
+
+    @Override
+    public void listen(Address address, Supplier<Connection.Listener> listeners) {
+        InetSocketAddress local = resolve(address);
+        if (local.isUnresolved()) {
+            throw cannotListen(address, new IOException("unknown host"));
+        }
+        Channel server = transport.newServerSocket();
+        server.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        server.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+        server.pipeline().addLast(new Acceptor(listeners));
+        register(server);
+        // On the loop's own thread, registering and binding finish at once.
+        ChannelFuture bound = server.bind(local);
+        if (!bound.isSuccess()) {
+            var _ = server.close();
+            throw cannotListen(address, bound.cause());
+        }
+    }
+
+    @Override
+    public Connection connect(Address address, Connection.Listener listener) {
+        SocketConnection connection = new SocketConnection(loop, this, listener, new FrameReader(space));
+        if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+            loop.post(() -> dial(connection, resolve(address)));
+        } else {
+            if (resolver == null) {
+                resolver = loop.newWorker("resolver");
+            }
+            resolver.submit(() -> resolve(address), remote -> dial(connection, remote));
+        }
+        return connection;
+    }
+
+    void flushLater(SocketConnection connection) {
+        unflushed.add(connection);
+    }
+
+    /** Returns whether so much left that a sender which was holding back should have another turn. */
+    boolean flush() {
+        boolean madeRoom = false;
+        for (int i = 0; i < unflushed.size(); i++) {
+            madeRoom |= unflushed.get(i).endTurn();
+        }
+        unflushed.clear();
+        return madeRoom;
+    }
+
+    void close() {
+        List.copyOf(channels).forEach(channel -> {
+            var _ = channel.close();
+        });
+    }
+
+    /** Netty's native errors start with the system call and its code. */
+    static String describe(Throwable cause) {
+        String message = cause.getMessage();
+        return message == null ? cause.toString() : message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+    }
+
+    private static UncheckedIOException cannotListen(Address address, Throwable cause) {
+        return new UncheckedIOException("cannot listen on " + address + ": " + describe(cause), new IOException(cause));
+    }
+
+    private static InetSocketAddress resolve(Address address) {
+        return new InetSocketAddress(address.host(), address.port());
+    }
+
+    private void dial(SocketConnection connection, InetSocketAddress remote) {
+        if (connection.isClosed()) {
+            return;
+        }
+        if (remote.isUnresolved()) {
+            connection.lost("unknown host " + remote.getHostString());
+            return;
+        }
+        Channel channel;
+        try {
+            channel = transport.newSocket();
+        } catch (ChannelException e) {
+            connection.lost(describe(e));
+            return;
+        }
+        adopt(channel, connection);
+        var _ = channel.connect(remote).addListener(result -> {
+            if (!result.isSuccess()) {
+                loop.post(() -> connection.lost(describe(result.cause())));
+            }
+        });
+    }
+
+    private void adopt(Channel channel, SocketConnection connection) {
+        channel.config()
+                .setAllocator(buffers)
+                .setRecvByteBufAllocator(reads)
+                .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+        try {
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        } catch (ChannelException e) {
+            // The peer has reset the socket already, which the first read reports.
+            loop.note("cannot set up a connection: " + describe(e));
+        }
+        connection.attach(channel);
+        register(channel);
+    }
+
+    private void register(Channel channel) {
+        channels.add(channel);
+        var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
+        var _ = netty.register(channel);
+    }
+
+    private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private final Supplier<Connection.Listener> listeners;
+
+        Acceptor(Supplier<Connection.Listener> listeners) {
+            this.listeners = listeners;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            Channel channel = (Channel) accepted;
+            if (!loop.isDelivering()) {
+                channel.unsafe().closeForcibly();
+                return;
+            }
+            try {
+                adopt(channel, new SocketConnection(loop, SocketNetwork.this, listeners.get(), new FrameReader(space)));
+            } catch (RuntimeException | Error e) {
+                channel.unsafe().closeForcibly();
+                loop.fail(e);
+            }
+        }
+
+        /** Typically the process is out of file descriptors. Waiting keeps the loop from spinning on that. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            loop.note("cannot accept a connection: " + describe(cause));
+            var config = context.channel().config().setAutoRead(false);
+            var _ = netty.schedule(() -> config.setAutoRead(true), ACCEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package kestrel.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import kestrel.platform.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** A worker with a thread of its own, which is never interrupted: that would close the file that it is using. */
+final class ThreadWorker implements Worker {
+    private final EventLoop loop;
+    private final ExecutorService executor;
+    private volatile @Nullable Throwable failure;
+
+    ThreadWorker(EventLoop loop, String name) {
+        this.loop = loop;
+        executor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+    }
+
+    @Override
+    public <T> void submit(Supplier<T> task, Consumer<T> done) {
+        executor.execute(() -> {
+            try {
+                // After a failed write or sync, later tasks could make a hole look durable.
+                if (loop.isDelivering()) {
+                    T result = task.get();
+                    loop.post(() -> done.accept(result));
+                }
+            } catch (RuntimeException | Error e) {
+                failure = e;
+                loop.fail(e);
+            }
+        });
+    }
+
+    @Override
+    public void drain() {
+        CompletableFuture.runAsync(() -> {}, executor).join();
+        if (!loop.isDelivering()) {
+            throw new IllegalStateException("the process is stopping, so work was left undone", failure);
+        }
+    }
+
+    void close() {
+        executor.close();
+    }
+}

@@ -1,0 +1,48 @@
+package kestrel.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import kestrel.platform.Disk;
+import kestrel.platform.DiskFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderDiskTest {
+    @Test
+    void aLargeWriteIsReadBackUpToTheEndOfTheFile(@TempDir Path folder) {
+        byte[] bytes = new byte[1_300_000];
+        new Random(1).nextBytes(bytes);
+        try (DiskFile file = new FolderDisk(folder).create("log/deep/a")) {
+            file.write(10, bytes, 0, bytes.length);
+            file.sync();
+            byte[] read = new byte[2_000_000];
+            assertThat(file.size()).isEqualTo(bytes.length + 10L);
+            assertThat(file.read(10, read, 0, read.length)).isEqualTo(bytes.length);
+            assertThat(Arrays.copyOf(read, bytes.length)).isEqualTo(bytes);
+        }
+    }
+
+    @Test
+    void filesAreListedRenamedAndDeleted(@TempDir Path folder) {
+        Disk disk = new FolderDisk(folder.resolve("missing"));
+        assertThat(disk.list("")).isEmpty();
+        assertThat(disk.freeBytes()).isPositive();
+        disk.create("log/b").close();
+        disk.create("log/c").close();
+        disk.rename("log/c", "log/a");
+        disk.syncFolder("log");
+        assertThat(disk.list("log")).containsExactly("a", "b");
+        disk.delete("log/a");
+        disk.delete("log/a");
+        assertThat(disk.exists("log/a")).isFalse();
+        assertThatThrownBy(() -> disk.open("log/a"))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("log/a");
+        assertThatThrownBy(() -> disk.create("../outside")).isInstanceOf(IllegalArgumentException.class);
+    }
+}

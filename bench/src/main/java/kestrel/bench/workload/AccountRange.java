@@ -1,0 +1,22 @@
+package kestrel.bench.workload;
+
+/** The accounts from {@code first} to {@code last}, both included. */
+public record AccountRange(long first, long last) {
+    public long size() {
+        return last - first + 1;
+    }
+
+    public boolean contains(long account) {
+        return account >= first && account <= last;
+    }
+
+    /** One of {@code parts} ranges of nearly equal size that together cover this one. */
+    public AccountRange part(int index, int parts) {
+        return new AccountRange(first + size() * index / parts, first + size() * (index + 1) / parts - 1);
+    }
+
+    /** The index of the {@link #part} that holds an account. */
+    public int partOf(long account, int parts) {
+        return (int) (((account - first + 1) * parts - 1) / size());
+    }
+}

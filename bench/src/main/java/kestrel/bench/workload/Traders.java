@@ -1,0 +1,95 @@
+package kestrel.bench.workload;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import kestrel.bench.workload.Population.Role;
+
+/** Picks the account and pair of one sender's next order, among that sender's accounts. */
+final class Traders {
+    /** With the other accounts' orders, this gives pair 0 a fifth of all messages. */
+    private static final double BUSIEST_SHARE = 0.25;
+
+    private static final int TABLE_SIZE = 1 << 14;
+
+    /** The last pick. */
+    long account;
+
+    int pair;
+
+    private final Population population;
+    private final AccountRange range;
+    private final SplittableRandom random;
+    private final boolean onePair;
+    private final long[] makers;
+    private final double share;
+    private final double makerChance;
+    private final int[] makerPairs = new int[TABLE_SIZE];
+
+    Traders(Population population, AccountRange range, Workload workload, SplittableRandom random) {
+        this.population = population;
+        this.range = range;
+        this.random = random;
+        onePair = workload == Workload.ONE_PAIR;
+        makers = IntStream.range(0, workload.activeMakers())
+                .mapToLong(population::maker)
+                .filter(range::contains)
+                .toArray();
+        double byMakers = workload.makerShare() * makers.length / workload.activeMakers();
+        double byOthers = (1 - workload.makerShare())
+                * range.size()
+                / population.accounts().size();
+        share = byMakers + byOthers;
+        makerChance = share == 0 ? 0 : byMakers / share;
+        if (!onePair) {
+            fillByZipf(population.pairs());
+        }
+    }
+
+    /** This sender's part of the whole rate. */
+    double share() {
+        return share;
+    }
+
+    void pickAny() {
+        if (random.nextDouble() < makerChance) {
+            pair = makerPairs[random.nextInt(TABLE_SIZE)];
+            pickMaker();
+        } else {
+            pickRetail();
+        }
+    }
+
+    /** Keeps the pair. Returns false, and keeps the account too, if this sender has no market maker. */
+    boolean pickMaker() {
+        if (makers.length > 0) {
+            account = makers[random.nextInt(makers.length)];
+        }
+        return makers.length > 0;
+    }
+
+    void pickRetail() {
+        do {
+            account = random.nextLong(range.first(), range.last() + 1);
+        } while (population.role(account) != Role.RETAIL || (onePair && population.homePair(account) != 0));
+        pair = onePair ? 0 : population.heldPair(account, random.nextInt() >>> 1);
+    }
+
+    /** What an order on the picked pair costs. */
+    long cost(long ticks, long lots) {
+        return population.listing().pairs().get(pair).cost(ticks, lots);
+    }
+
+    /** After the busiest pair, the one of rank n gets a share in proportion to 1/n. */
+    private void fillByZipf(int pairs) {
+        double sum = IntStream.range(1, pairs).mapToDouble(p -> 1.0 / (p + 1)).sum();
+        double covered = BUSIEST_SHARE;
+        int next = 0;
+        for (int i = 0; i < TABLE_SIZE; i++) {
+            while (next < pairs - 1 && i + 0.5 > covered * TABLE_SIZE) {
+                next++;
+                covered += (1 - BUSIEST_SHARE) / (next + 1) / sum;
+            }
+            makerPairs[i] = next;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package kestrel.bench.workload;
+
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import kestrel.protocol.Words;
+
+/** A shape of traffic. Each differs from {@link #DEFAULT} only in what its name says. */
+public enum Workload {
+    DEFAULT,
+    /** No bursts. */
+    STEADY,
+    ONE_PAIR,
+    /** One account sends everything but the orders that trade with it. */
+    ONE_ACCOUNT,
+    /** Two messages in five trade. */
+    HEAVY_TRADING,
+    /** The default traffic over 10,000 connections, of which the market makers' are hot. */
+    MANY_CONNECTIONS,
+    /** Adds balance reads, and orders that need money freed by the cancel or fill just before them. */
+    READS,
+    /** Every two seconds, one of the quietest pairs suddenly gets half of the traffic. */
+    QUIET_PAIR,
+    /** Adds orders that each sweep 3,000 resting orders. */
+    SWEEPS,
+    /** Every two seconds, a fifth of the open orders are cancelled at one instant. */
+    CANCEL_WAVES,
+    /** Adds accounts that lock all that they have, and then ask for more. */
+    LAST_UNIT;
+
+    public static Workload parse(String text) {
+        return Arrays.stream(values())
+                .filter(workload -> workload.toString().equals(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no workload is called " + text + "; there are "
+                        + Arrays.stream(values()).map(Workload::toString).collect(Collectors.joining(", "))));
+    }
+
+    /** Market makers that send. */
+    int activeMakers() {
+        return this == ONE_ACCOUNT ? 1 : Population.MAKERS;
+    }
+
+    /** The share of orders that market makers send. */
+    double makerShare() {
+        return this == ONE_ACCOUNT ? 1 : 0.7;
+    }
+
+    @Override
+    public String toString() {
+        return Words.of(this).replace('_', '-');
+    }
+}

@@ -1,0 +1,160 @@
+package kestrel.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import kestrel.protocol.Action;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.TimeInForce;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TrafficTest {
+    private static final long SECOND = 1_000_000_000;
+    private static final Listing LISTING = new Listing(
+            1,
+            40,
+            IntStream.range(0, 104).mapToObj(id -> new Asset(id, "A" + id, 8)).toList(),
+            IntStream.range(0, 400)
+                    .mapToObj(id -> new Pair(id, "P" + id, 4 + id / 4, id % 4, 1_000_000, 10_000, 1, 2, 1000, id % 40))
+                    .toList());
+    private static final Population POPULATION = new Population(LISTING, 2_000_000, 400);
+
+    private static void generate(
+            Workload workload, long rate, int seconds, int senders, long seed, ObjLongConsumer<Message> sink) {
+        Message message = new Message();
+        for (int i = 0; i < senders; i++) {
+            AccountRange range = POPULATION.accounts().part(i, senders);
+            Traffic traffic = new Traffic(POPULATION, range, new TrafficPlan(workload, rate, seed, 0));
+            while (traffic.dueNanos() < seconds * SECOND) {
+                long due = traffic.dueNanos();
+                traffic.next(message);
+                if (!range.contains(message.request.account)) {
+                    throw new AssertionError("another sender's account: " + message.request);
+                }
+                sink.accept(message, due);
+            }
+        }
+    }
+
+    @Test
+    void theDefaultHasTheStatedMixSkewAndBursts() {
+        long[] byAction = new long[3];
+        long[] byPair = new long[400];
+        long[] byMillisecond = new long[4000];
+        Map<Long, Long> byAccount = new HashMap<>();
+        Set<String> types = new HashSet<>();
+        generate(Workload.DEFAULT, 300_000, 4, 3, 1, (message, due) -> {
+            Request request = message.request;
+            byMillisecond[(int) (due / 1_000_000)]++;
+            if (due >= 2 * SECOND) {
+                byAction[request.action.ordinal()]++;
+                byPair[request.pair]++;
+                byAccount.merge(request.account, 1L, Long::sum);
+                types.add(request.market ? "MARKET" : request.tif.name());
+            }
+        });
+
+        double sent = Arrays.stream(byAction).sum();
+        assertThat(sent).isCloseTo(600_000, withinPercentage(1));
+        assertThat(byAction[0] / sent).isBetween(0.45, 0.475);
+        assertThat(byAction[1] / sent).isBetween(0.445, 0.47);
+        assertThat(byAction[2] / sent).isBetween(0.075, 0.085);
+        assertThat(byPair[0] / sent).isBetween(0.18, 0.22);
+        assertThat(byPair).doesNotContain(0);
+        assertThat(types).containsExactlyInAnyOrder("GTC", "IOC", "FOK", "POST_ONLY", "MARKET");
+        long topTen = byAccount.values().stream()
+                .sorted((a, b) -> Long.compare(b, a))
+                .limit(10)
+                .reduce(0L, Long::sum);
+        assertThat(topTen / sent).isBetween(0.65, 0.75);
+        assertThat(byAccount).hasSizeGreaterThan(80_000);
+        assertThat(Arrays.stream(byMillisecond).max().orElseThrow()).isBetween(2900L, 3300L);
+    }
+
+    @Test
+    void accountsHoldFiveAssetsOnAverageAndTenHoldAll() {
+        int[] held = new int[200_001];
+        Population population = new Population(LISTING, held.length - 1, 400);
+        for (long account = 1; account < held.length; account++) {
+            population.holdings(account, (holder, _, _) -> held[(int) holder]++);
+        }
+        assertThat(Arrays.stream(held).average().orElseThrow()).isBetween(4.95, 5.05);
+        assertThat(Arrays.stream(held).filter(count -> count == 104)).hasSize(10);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyShapeKeepsItsRateAndCancelsWhatItPlaces(Workload workload) {
+        Set<List<Long>> open = new HashSet<>();
+        long[] sent = {0};
+        generate(workload, 10_000, 5, 4, 2, (message, _) -> {
+            Request request = message.request;
+            sent[0]++;
+            if (message.kind == Message.Kind.READ) {
+                return;
+            }
+            List<Long> order = List.of(request.account, request.order());
+            boolean mayRest = request.tif == TimeInForce.GTC || request.tif == TimeInForce.POST_ONLY;
+            if (request.action == Action.CANCEL) {
+                assertThat(open.remove(order)).isTrue();
+            } else if (request.action == Action.REPLACE) {
+                assertThat(open.contains(order)).isTrue();
+            } else if (mayRest && Math.abs(request.price - Population.MID) >= 3) {
+                assertThat(open.add(order)).isTrue();
+            }
+        });
+        assertThat(sent[0]).isCloseTo(50_000, withinPercentage(5));
+        assertThat(open).hasSizeBetween(1500, 4500);
+    }
+
+    @Test
+    void aSeedFixesTheTraffic() {
+        List<List<String>> runs = new ArrayList<>();
+        for (long seed : new long[] {7, 7, 8}) {
+            List<String> run = new ArrayList<>();
+            generate(Workload.DEFAULT, 1000, 1, 2, seed, (message, due) -> run.add(due + " " + message.request));
+            runs.add(run);
+        }
+        assertThat(runs.get(0)).isEqualTo(runs.get(1)).isNotEqualTo(runs.get(2));
+    }
+
+    @Test
+    void generatingAllocatesNothing() {
+        Traffic traffic =
+                new Traffic(POPULATION, POPULATION.accounts(), new TrafficPlan(Workload.READS, 300_000, 3, 0));
+        Message message = new Message();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        for (int i = 0; i < 1_000_000; i++) {
+            traffic.next(message);
+        }
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200_000);
+    }
+
+    @Test
+    void anAccountIsFoundInThePartThatHoldsIt() {
+        AccountRange range = new AccountRange(5, 1004);
+        for (int parts : new int[] {1, 3, 7, 1000}) {
+            for (long account = 5; account <= 1004; account++) {
+                assertThat(range.part(range.partOf(account, parts), parts).contains(account))
+                        .isTrue();
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package kestrel.cli;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.cluster.CommandException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code kestrel} command. Each subcommand is a {@code Runnable}, or a {@code Callable} that gives the exit code,
+ * and fails by throwing {@link CommandException}.
+ */
+@Command(
+        name = "kestrel",
+        description = "Runs and uses a Kestrel Exchange cluster.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = "%nAlso: kestrel test [--all] checks the format, lints and tests.")
+public final class Main {
+    private static final int FAILED = 1;
+    private static final int MISUSED = 2;
+
+    /** In the order in which help lists them. */
+    private static List<Class<?>> commands() {
+        List<Class<?>> commands = new ArrayList<>();
+        return commands;
+    }
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(run(args));
+    }
+
+    /** Returns the exit code. */
+    static int run(String... args) {
+        CommandLine line = new CommandLine(new Main());
+        // Modelling a command is slow enough to show in a node's restart, so only the one asked for is modelled.
+        List<Class<?>> named = commands().stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        (named.isEmpty() ? commands() : named).forEach(line::addSubcommand);
+        if (args.length == 0) {
+            line.usage(System.err);
+            return MISUSED;
+        }
+        return line.setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((e, _) -> misused(e))
+                .setExecutionExceptionHandler((e, _, _) -> failed(e))
+                .execute(args);
+    }
+
+    private static int misused(ParameterException e) {
+        String command = e.getCommandLine().getCommandSpec().qualifiedName();
+        System.err.println("kestrel: " + e.getMessage() + " (see " + command + " --help)");
+        return MISUSED;
+    }
+
+    private static int failed(Exception e) {
+        boolean expected = e instanceof CommandException || e instanceof UncheckedIOException;
+        System.err.println("kestrel: " + (e.getMessage() == null ? e : e.getMessage()));
+        if (!expected) {
+            e.printStackTrace(System.err);
+        }
+        return FAILED;
+    }
+}

@@ -1,0 +1,187 @@
+package kestrel.matching;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.function.IntConsumer;
+import kestrel.protocol.Side;
+import kestrel.state.Invariant;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/**
+ * The resting orders of a shard's pairs. An order is named by its slot, is found by account and client order id, and
+ * waits in its level's doubly linked queue.
+ */
+final class Books {
+    /** The previous and the next order in the queue. */
+    private static final int NEIGHBOURS = 0;
+    /** Whether the order is post-only, and its level. */
+    private static final int PLACE = 1;
+
+    private static final int TOTAL = 2;
+    private static final int OPEN = 3;
+    private static final int FIELDS = 4;
+
+    private final RecordTable orders;
+    private final Levels levels;
+
+    Books(Memory memory) {
+        orders = memory.newTable(FIELDS);
+        levels = new Levels(memory);
+    }
+
+    int size() {
+        return orders.size();
+    }
+
+    void forEach(IntConsumer action) {
+        for (int order = 1; order < orders.slotLimit(); order++) {
+            if (orders.inUse(order)) {
+                action.accept(order);
+            }
+        }
+    }
+
+    int find(long account, long clientOrderId) {
+        return orders.find(account, clientOrderId);
+    }
+
+    long account(int order) {
+        return orders.keyA(order);
+    }
+
+    long clientOrderId(int order) {
+        return orders.keyB(order);
+    }
+
+    int pair(int order) {
+        return levels.pair(level(order));
+    }
+
+    Side side(int order) {
+        return levels.side(level(order));
+    }
+
+    long price(int order) {
+        return levels.price(level(order));
+    }
+
+    boolean isPostOnly(int order) {
+        return Halves.high(orders.get(order, PLACE)) != 0;
+    }
+
+    /** In lots, including what has filled. */
+    long total(int order) {
+        return orders.get(order, TOTAL);
+    }
+
+    long open(int order) {
+        return orders.get(order, OPEN);
+    }
+
+    /** The order with priority among those on {@code side} whose price is {@code limit} or better, if any. */
+    int front(int pair, Side side, long limit) {
+        int level = levels.best(Levels.ladder(pair, side));
+        return level != NONE && levels.rank(level) <= Levels.rank(side, limit) ? levels.first(level) : NONE;
+    }
+
+    /** Zero if the side is empty. */
+    long bestPrice(int pair, Side side) {
+        int level = levels.best(Levels.ladder(pair, side));
+        return level == NONE ? 0 : levels.price(level);
+    }
+
+    /** Whether {@code lots} rest on {@code side} at {@code limit} or better, ahead of any order of {@code account}. */
+    boolean offers(int pair, Side side, long limit, long lots, long account) {
+        int ladder = Levels.ladder(pair, side);
+        return levels.ladderLots(ladder) >= lots
+                && levelsHold(ladder, Levels.rank(side, limit), lots)
+                && !ownsAnyOfFirst(ladder, lots, account);
+    }
+
+    /** Puts an order at the back of its price's queue. */
+    void add(long account, long clientOrderId, int pair, Side side, long price, long total, long open, boolean post) {
+        Invariant.check(find(account, clientOrderId) == NONE, "an account's open orders have different ids");
+        int level = levels.findOrInsert(Levels.ladder(pair, side), Levels.rank(side, price));
+        int order = orders.insert(account, clientOrderId);
+        int last = levels.last(level);
+        orders.set(order, NEIGHBOURS, Halves.of(last, NONE));
+        orders.set(order, PLACE, Halves.of(post ? 1 : 0, level));
+        orders.set(order, TOTAL, total);
+        orders.set(order, OPEN, open);
+        if (last != NONE) {
+            Halves.setLow(orders, last, NEIGHBOURS, order);
+        }
+        levels.setQueue(level, last == NONE ? order : levels.first(level), order);
+        levels.addLots(level, open);
+    }
+
+    /** Takes fewer lots than are open. */
+    void fill(int order, long lots) {
+        orders.add(order, OPEN, -lots);
+        levels.addLots(level(order), -lots);
+    }
+
+    /** Lowers an order's total by fewer lots than are open. It keeps its place. */
+    void shrink(int order, long lots) {
+        orders.add(order, TOTAL, -lots);
+        fill(order, lots);
+    }
+
+    void remove(int order) {
+        int level = level(order);
+        int previous = Halves.high(orders.get(order, NEIGHBOURS));
+        int next = next(order);
+        levels.addLots(level, -open(order));
+        orders.remove(order);
+        if (previous == NONE && next == NONE) {
+            levels.remove(level);
+            return;
+        }
+        if (previous == NONE) {
+            levels.setQueue(level, next, levels.last(level));
+        } else {
+            Halves.setLow(orders, previous, NEIGHBOURS, next);
+        }
+        if (next == NONE) {
+            levels.setQueue(level, levels.first(level), previous);
+        } else {
+            Halves.setHigh(orders, next, NEIGHBOURS, previous);
+        }
+    }
+
+    private boolean levelsHold(int ladder, long worstRank, long lots) {
+        long missing = lots;
+        for (int level = levels.best(ladder);
+                level != NONE && levels.rank(level) <= worstRank;
+                level = levels.after(level)) {
+            missing -= levels.lots(level);
+            if (missing <= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The ladder must hold at least {@code lots}. */
+    private boolean ownsAnyOfFirst(int ladder, long lots, long account) {
+        int order = levels.first(levels.best(ladder));
+        long missing = lots;
+        while (account(order) != account) {
+            missing -= open(order);
+            if (missing <= 0) {
+                return false;
+            }
+            order = next(order) != NONE ? next(order) : levels.first(levels.after(level(order)));
+        }
+        return true;
+    }
+
+    private int level(int order) {
+        return Halves.low(orders.get(order, PLACE));
+    }
+
+    private int next(int order) {
+        return Halves.low(orders.get(order, NEIGHBOURS));
+    }
+}

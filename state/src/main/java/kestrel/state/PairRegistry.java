@@ -1,0 +1,73 @@
+package kestrel.state;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Pair;
+import org.jspecify.annotations.Nullable;
+
+/** The pairs that a derived service has been told about, and how far each one's two sequences have come. */
+public final class PairRegistry {
+    private final LongArray pairSeqs;
+    private final LongArray tradeSeqs;
+    private @Nullable Pair[] terms = new Pair[0];
+
+    public PairRegistry(Memory memory) {
+        pairSeqs = memory.newArray();
+        tradeSeqs = memory.newArray();
+    }
+
+    /** Lists a pair, or changes its fees or band. Its assets and grid give open orders their meaning, so they stay. */
+    public void list(Pair pair) {
+        if (pair.id() >= terms.length) {
+            terms = Arrays.copyOf(terms, Math.max(pair.id() + 1, terms.length * 2));
+        }
+        Pair old = terms[pair.id()];
+        Invariant.check(
+                old == null
+                        || (old.base() == pair.base()
+                                && old.quote() == pair.quote()
+                                && old.lotUnits() == pair.lotUnits()
+                                && old.tickLotUnits() == pair.tickLotUnits()),
+                "a listed pair keeps its assets and its grid");
+        terms[pair.id()] = pair;
+    }
+
+    public Pair get(int id) {
+        Pair pair = id >= 0 && id < terms.length ? terms[id] : null;
+        if (pair == null) {
+            throw Invariant.broken("pair " + id + " is used before it is listed");
+        }
+        return pair;
+    }
+
+    public List<Pair> all() {
+        return Arrays.stream(terms).filter(Objects::nonNull).toList();
+    }
+
+    public long nextPairSeq(int id) {
+        return pairSeqs.add(id, 1);
+    }
+
+    public long nextTradeSeq(int id) {
+        return tradeSeqs.add(id, 1);
+    }
+
+    public long lastPairSeq(int id) {
+        return pairSeqs.get(id);
+    }
+
+    public long lastTradeSeq(int id) {
+        return tradeSeqs.get(id);
+    }
+
+    public void save(Encoder out) {
+        out.list(all(), Pair::write);
+    }
+
+    public void load(Decoder in) {
+        in.list(Pair::read).forEach(this::list);
+    }
+}

@@ -1,0 +1,106 @@
+package kestrel.settlement;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.state.Invariant;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/** The balances of record. No part of one is ever negative. */
+final class Balances {
+    private static final int FREE = 0;
+    private static final int LOCKED = 1;
+    private static final int FIELDS = 2;
+
+    private final RecordTable table;
+    /** By asset: the sum of all free and locked units. */
+    private final LongArray held;
+    /** By asset: deposits minus withdrawals. */
+    private final LongArray netDeposits;
+
+    private int assetLimit;
+
+    Balances(Memory memory) {
+        table = memory.newTable(FIELDS);
+        held = memory.newArray();
+        netDeposits = memory.newArray();
+    }
+
+    /** Moves units from free to locked, or back if they are negative. */
+    void lock(long account, int asset, long units) {
+        int slot = table.findOrInsert(account, asset);
+        change(slot, FREE, -units);
+        change(slot, LOCKED, units);
+    }
+
+    /** One posting of a trade: what is paid was locked, and what is received is free. */
+    void settle(long account, int asset, long units) {
+        change(table.findOrInsert(account, asset), units < 0 ? LOCKED : FREE, units);
+        held.add(asset, units);
+    }
+
+    void transfer(long account, int asset, long units) {
+        change(table.findOrInsert(account, asset), FREE, units);
+        held.add(asset, units);
+        netDeposits.add(asset, units);
+        assetLimit = Math.max(assetLimit, asset + 1);
+    }
+
+    void checkConserved(int asset) {
+        checkTotal(asset, held.get(asset));
+    }
+
+    /** After a load, adds every balance up again, since the running totals could not notice a wrong page. */
+    void recount(int assets) {
+        assetLimit = assets;
+        long[] totals = new long[assets];
+        forEach((account, asset, free, locked) ->
+                totals[asset] = Math.addExact(totals[asset], Math.addExact(free, locked)));
+        for (int asset = 0; asset < assets; asset++) {
+            checkTotal(asset, totals[asset]);
+        }
+    }
+
+    /** Every asset that was ever deposited has an id below this. */
+    int assetLimit() {
+        return assetLimit;
+    }
+
+    long netDeposits(int asset) {
+        return netDeposits.get(asset);
+    }
+
+    long free(long account, int asset) {
+        return part(account, asset, FREE);
+    }
+
+    long locked(long account, int asset) {
+        return part(account, asset, LOCKED);
+    }
+
+    void forEach(BalanceVisitor visitor) {
+        for (int slot = 1; slot < table.slotLimit(); slot++) {
+            visitor.balance(table.keyA(slot), (int) table.keyB(slot), table.get(slot, FREE), table.get(slot, LOCKED));
+        }
+    }
+
+    private long part(long account, int asset, int field) {
+        int slot = table.find(account, asset);
+        return slot == NONE ? 0 : table.get(slot, field);
+    }
+
+    private void change(int slot, int field, long units) {
+        if (table.add(slot, field, units) < 0) {
+            throw Invariant.broken("account %d would have a negative %s balance of asset %d"
+                    .formatted(table.keyA(slot), field == FREE ? "free" : "locked", table.keyB(slot)));
+        }
+    }
+
+    private void checkTotal(int asset, long total) {
+        if (total != netDeposits.get(asset)) {
+            throw Invariant.broken("accounts hold %d units of asset %d, but deposits minus withdrawals are %d"
+                    .formatted(total, asset, netDeposits.get(asset)));
+        }
+    }
+}

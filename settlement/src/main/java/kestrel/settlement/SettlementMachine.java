@@ -1,0 +1,159 @@
+package kestrel.settlement;
+
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
+import kestrel.protocol.SliceReader;
+import kestrel.protocol.Trade;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.LedgerWriter;
+import kestrel.protocol.ledger.PostingSink;
+import kestrel.state.DerivedMachine;
+import kestrel.state.Invariant;
+import kestrel.state.Memory;
+import kestrel.state.PairRegistry;
+
+/**
+ * Moves the balances of record by the lanes' merged logs, and writes the ledger. It trusts none of its input: a gap or
+ * a repeat in a pair's sequences, a negative balance or money that does not add up stops it.
+ */
+public final class SettlementMachine implements DerivedMachine {
+    private final int transferLane;
+    private final PairRegistry pairs;
+    private final Balances balances;
+    private final PostingSink settle;
+    private final SliceReader slice = new SliceReader();
+    private final ResultReader results = new ResultReader();
+    private final LedgerWriter ledger = new LedgerWriter();
+    private final LedgerTrade settled = new LedgerTrade();
+
+    public SettlementMachine(Memory memory, int shards) {
+        transferLane = shards;
+        pairs = new PairRegistry(memory);
+        balances = new Balances(memory);
+        settle = balances::settle;
+    }
+
+    @Override
+    public void apply(int source, long stamp, Decoder in, Encoder out) {
+        ledger.wrap(out, source);
+        if (source == transferLane) {
+            applyTransfers(in);
+        } else {
+            applyResults(in);
+        }
+    }
+
+    @Override
+    public void save(Encoder out) {
+        pairs.save(out);
+        out.varint(balances.assetLimit());
+    }
+
+    @Override
+    public void load(Decoder in) {
+        pairs.load(in);
+        balances.recount(in.count());
+    }
+
+    public List<Pair> pairs() {
+        return pairs.all();
+    }
+
+    public long lastPairSeq(int pair) {
+        return pairs.lastPairSeq(pair);
+    }
+
+    public long lastTradeSeq(int pair) {
+        return pairs.lastTradeSeq(pair);
+    }
+
+    /** Deposits minus withdrawals, in units. */
+    public long netDeposits(int asset) {
+        return balances.netDeposits(asset);
+    }
+
+    public long free(long account, int asset) {
+        return balances.free(account, asset);
+    }
+
+    public long locked(long account, int asset) {
+        return balances.locked(account, asset);
+    }
+
+    /** Every balance that was ever used, in no particular order. */
+    public void forEachBalance(BalanceVisitor visitor) {
+        balances.forEach(visitor);
+    }
+
+    private void applyTransfers(Decoder in) {
+        slice.wrap(in);
+        while (slice.hasNext()) {
+            switch (slice.next()) {
+                case TRANSFER -> {
+                    Transfer transfer = slice.transfer;
+                    balances.transfer(transfer.account, transfer.asset, transfer.units);
+                    ledger.transfer(transfer);
+                }
+                case PAIR -> {
+                    pairs.list(slice.pair());
+                    ledger.pair(slice.pair());
+                }
+                default -> throw Invariant.broken("the transfer lane holds only transfers and listings");
+            }
+        }
+    }
+
+    private void applyResults(Decoder in) {
+        results.wrap(in);
+        Request request = results.request;
+        while (results.hasNext()) {
+            switch (results.next()) {
+                case REQUEST -> {
+                    checkSequence("pair_seq", results.pairSeq, pairs.nextPairSeq(request.pair));
+                    lock(request.account, request.side, request.locked);
+                }
+                case TRADE -> applyTrade(request, results.trade);
+                default -> lock(results.account, results.side, -results.released);
+            }
+        }
+    }
+
+    private void applyTrade(Request taker, Trade trade) {
+        checkSequence("trade_seq", trade.tradeSeq, pairs.nextTradeSeq(taker.pair));
+        settled.set(pairs.get(taker.pair), taker, results.pairSeq, trade);
+        Invariant.check(
+                trade.price > 0
+                        && trade.quantity > 0
+                        && isPartOf(settled.fee(Side.BUY), settled.baseUnits)
+                        && isPartOf(settled.fee(Side.SELL), settled.quoteUnits),
+                "a trade's amounts are positive, and its fees are within them");
+        settled.postings(settle);
+        lock(taker.account, taker.side, -trade.takerReleased);
+        balances.checkConserved(settled.base);
+        balances.checkConserved(settled.quote);
+        ledger.trade(settled);
+    }
+
+    private void lock(long account, Side side, long units) {
+        if (units != 0) {
+            balances.lock(account, pairs.get(results.request.pair).paidAsset(side), units);
+        }
+    }
+
+    private void checkSequence(String name, long actual, long expected) {
+        if (actual != expected) {
+            throw Invariant.broken(
+                    "pair %d has %s %d where %d is next".formatted(results.request.pair, name, actual, expected));
+        }
+    }
+
+    private static boolean isPartOf(long fee, long received) {
+        return fee >= 0 && fee <= received;
+    }
+}

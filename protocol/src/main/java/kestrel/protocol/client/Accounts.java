@@ -1,0 +1,110 @@
+package kestrel.protocol.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+
+/** Which accounts' reports a client wants: the union of some slices. */
+public record Accounts(List<Slice> slices) {
+    public static final int MAX_SLICES = 256;
+
+    /** The accounts from {@code first} to {@code last}, inclusive, with {@code account % modulus == residue}. */
+    public record Slice(long first, long last, int modulus, int residue) {
+        public Slice {
+            if (!isValid(first, last, modulus, residue)) {
+                throw new IllegalArgumentException("accounts need 0 <= first <= last and 0 <= residue < modulus");
+            }
+        }
+
+        public boolean contains(long account) {
+            return account >= first && account <= last && (modulus == 1 || account % modulus == residue);
+        }
+
+        private static boolean isValid(long first, long last, int modulus, int residue) {
+            return first >= 0 && first <= last && residue >= 0 && residue < modulus;
+        }
+
+        private static Slice read(Decoder in) {
+            long first = in.varint();
+            long last = in.varint();
+            int modulus = in.count();
+            int residue = in.count();
+            if (!isValid(first, last, modulus, residue)) {
+                throw new MalformedException("a slice of accounts is out of range");
+            }
+            return new Slice(first, last, modulus, residue);
+        }
+    }
+
+    public Accounts {
+        if (slices.size() > MAX_SLICES) {
+            throw new IllegalArgumentException("at most " + MAX_SLICES + " slices of accounts");
+        }
+        slices = List.copyOf(slices);
+    }
+
+    /** Every account of the key. */
+    public static Accounts all() {
+        return range(0, Long.MAX_VALUE);
+    }
+
+    public static Accounts none() {
+        return new Accounts(List.of());
+    }
+
+    public static Accounts range(long first, long last) {
+        return new Accounts(List.of(new Slice(first, last, 1, 0)));
+    }
+
+    /** The accounts with {@code account % modulus == residue}. */
+    public static Accounts modulo(int modulus, int residue) {
+        return new Accounts(List.of(new Slice(0, Long.MAX_VALUE, modulus, residue)));
+    }
+
+    public Accounts plus(Accounts other) {
+        List<Slice> both = new ArrayList<>(slices);
+        both.addAll(other.slices);
+        return new Accounts(both);
+    }
+
+    /** Only those from {@code first} to {@code last}. */
+    public Accounts within(long first, long last) {
+        return new Accounts(slices.stream()
+                .filter(slice -> Math.max(slice.first, first) <= Math.min(slice.last, last))
+                .map(slice -> new Slice(
+                        Math.max(slice.first, first), Math.min(slice.last, last), slice.modulus, slice.residue))
+                .toList());
+    }
+
+    public boolean isEmpty() {
+        return slices.isEmpty();
+    }
+
+    public boolean contains(long account) {
+        for (int i = 0; i < slices.size(); i++) {
+            if (slices.get(i).contains(account)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public void write(Encoder out) {
+        out.list(
+                slices,
+                (slice, to) -> to.varint(slice.first)
+                        .varint(slice.last)
+                        .varint(slice.modulus)
+                        .varint(slice.residue));
+    }
+
+    public static Accounts read(Decoder in) {
+        List<Slice> slices = in.list(Slice::read);
+        if (slices.size() > MAX_SLICES) {
+            throw new MalformedException("more than " + MAX_SLICES + " slices of accounts");
+        }
+        return new Accounts(slices);
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.protocol.client;
+
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+
+/** A frame from a client, other than {@link Frames#FUNDS}. */
+public sealed interface ClientMessage {
+    void write(Encoder out);
+
+    /** Reads the rest of a frame whose first byte is {@code type}. */
+    static ClientMessage read(int type, Decoder in) {
+        ClientMessage message = switch (type) {
+            case Logon.TYPE -> Logon.read(in);
+            case Subscribe.TYPE -> new Subscribe(Accounts.read(in), ReportCursor.read(in));
+            case Ping.TYPE -> new Ping();
+            case Sync.TYPE -> new Sync(in.varint(), in.list(Decoder::varint));
+            default -> throw new MalformedException("unknown frame type " + type);
+        };
+        if (in.hasRemaining()) {
+            throw new MalformedException("bytes follow the end of a message");
+        }
+        return message;
+    }
+
+    /**
+     * The first frame of a connection.
+     *
+     * @param knownVenue the venue version whose listing the client has, or -1
+     */
+    record Logon(int version, String keyId, String secret, long knownVenue) implements ClientMessage {
+        static final int TYPE = 'K';
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(version).text(keyId).text(secret).signed(knownVenue);
+        }
+
+        private static Logon read(Decoder in) {
+            int version = in.count();
+            if (version != Frames.VERSION) {
+                // Another version may have other fields, and deserves a better answer than "malformed".
+                in.skip(in.remaining());
+                return new Logon(version, "", "", -1);
+            }
+            return new Logon(version, in.text(), in.text(), in.signed());
+        }
+
+        @Override
+        public String toString() {
+            return "Logon[version=" + version + ", keyId=" + keyId + "]";
+        }
+    }
+
+    /** Starts the reports, once a connection. Where the cursor is unset they start at the gateway's own position. */
+    record Subscribe(Accounts accounts, ReportCursor cursor) implements ClientMessage {
+        static final int TYPE = 2;
+
+        @Override
+        public void write(Encoder out) {
+            accounts.write(out.u8(TYPE));
+            cursor.write(out);
+        }
+    }
+
+    /** Answered by {@link GatewayMessage.Status}. */
+    record Ping() implements ClientMessage {
+        static final int TYPE = 3;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE);
+        }
+    }
+
+    /** Answered by {@link GatewayMessage.Synced} after each shard's reports up to its stamp. Replaces any before it. */
+    record Sync(long id, List<Long> stamps) implements ClientMessage {
+        static final int TYPE = 4;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(id).list(stamps, (stamp, to) -> to.varint(stamp));
+        }
+    }
+}

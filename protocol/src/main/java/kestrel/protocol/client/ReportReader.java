@@ -1,0 +1,82 @@
+package kestrel.protocol.client;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestCodec;
+import kestrel.protocol.Side;
+import kestrel.protocol.Subject;
+
+/** Reads what a {@link ReportWriter} wrote. Each field keeps its value until a record sets it again. */
+public final class ReportReader {
+    private static final Subject[] SUBJECTS = Subject.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    public int shard;
+    public long positionAfter;
+    public int chainAfter;
+    public final Request request = new Request();
+    public int pair;
+    public long pairSeq;
+    public Side side = Side.BUY;
+    public long price;
+    public long quantity;
+    public long tradeSeq;
+    public long fee;
+    public long makerAccount;
+    public long makerOrder;
+    public Subject subject = Subject.REQUEST;
+    public Outcome outcome = Outcome.FILLED;
+
+    private final RequestCodec codec = RequestCodec.forAccepted();
+
+    /** Reads on from just after the frame's type. */
+    public void readHeader(Decoder in) {
+        shard = in.count();
+        positionAfter = in.varint();
+        chainAfter = in.i32();
+        codec.reset();
+    }
+
+    public ReportRecord next(Decoder in) {
+        int firstByte = in.u8();
+        ReportRecord kind = ReportRecord.of(firstByte);
+        side = (firstByte & ReportRecord.SELL) != 0 ? Side.SELL : Side.BUY;
+        switch (kind) {
+            case ACCEPTED -> {
+                codec.read(firstByte, in, request);
+                side = request.side;
+                pair = request.pair;
+                pairSeq = in.varint();
+            }
+            case CAUSE -> {
+                pair = in.count();
+                pairSeq = in.varint();
+            }
+            case TAKER_FILL -> readFill(in);
+            case MAKER_FILL -> {
+                readFill(in);
+                makerAccount = in.varint();
+                makerOrder = in.varint();
+            }
+            case RESTING -> quantity = in.varint();
+            case DONE -> {
+                int code = firstByte >> ReportRecord.SUBJECT_SHIFT;
+                if (code >= SUBJECTS.length) {
+                    throw new MalformedException("unknown subject");
+                }
+                subject = SUBJECTS[code];
+                outcome = in.code(OUTCOMES);
+            }
+        }
+        return kind;
+    }
+
+    private void readFill(Decoder in) {
+        tradeSeq = in.varint();
+        price = in.varint();
+        quantity = in.varint();
+        fee = in.varint();
+    }
+}

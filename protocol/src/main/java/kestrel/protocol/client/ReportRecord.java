@@ -1,0 +1,37 @@
+package kestrel.protocol.client;
+
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.RequestCodec;
+import kestrel.protocol.Side;
+
+/** What a frame of reports is made of. Any record but the first kind starts with its ordinal shifted left by two. */
+public enum ReportRecord {
+    /** A request of a subscribed account, and its pair sequence number. Its events follow. */
+    ACCEPTED,
+    /** The pair and sequence number of someone else's request, whose effects on subscribed makers follow. */
+    CAUSE,
+    TAKER_FILL,
+    MAKER_FILL,
+    RESTING,
+    DONE;
+
+    static final int SELL = 1 << 5;
+    static final int SUBJECT_SHIFT = 6;
+
+    private static final ReportRecord[] VALUES = values();
+
+    int firstByte(Side side) {
+        return ordinal() << 2 | (side == Side.SELL ? SELL : 0);
+    }
+
+    static ReportRecord of(int firstByte) {
+        if (RequestCodec.startsRequest(firstByte)) {
+            return ACCEPTED;
+        }
+        int code = (firstByte >> 2) & 7;
+        if (code == 0 || code >= VALUES.length) {
+            throw new MalformedException("unknown report record " + firstByte);
+        }
+        return VALUES[code];
+    }
+}

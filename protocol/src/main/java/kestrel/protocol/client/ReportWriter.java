@@ -1,0 +1,69 @@
+package kestrel.protocol.client;
+
+import kestrel.protocol.Encoder;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.RequestCodec;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
+import kestrel.protocol.Trade;
+
+/**
+ * Writes one client's part of one entry of a shard's log as a frame: the shard, the cursor after the entry, and
+ * records. Nothing in it names the other side of a trade.
+ */
+public final class ReportWriter {
+    private final RequestCodec codec = RequestCodec.forAccepted();
+    private Encoder out = new Encoder(0);
+    private int pair;
+    private long pairSeq;
+
+    public void start(int shard, long positionAfter, int chainAfter, Encoder frame) {
+        out = frame.clear()
+                .u8(Frames.REPORTS)
+                .varint(shard)
+                .varint(positionAfter)
+                .i32(chainAfter);
+        codec.reset();
+        pairSeq = 0;
+    }
+
+    /** The reader's current record, for the account that made the request. */
+    public void forRequester(LaneRecord kind, ResultReader result) {
+        switch (kind) {
+            case REQUEST -> {
+                codec.write(result.request, out);
+                out.varint(result.pairSeq);
+                pair = result.request.pair;
+                pairSeq = result.pairSeq;
+            }
+            case TRADE -> fill(ReportRecord.TAKER_FILL, result.request.side, result.trade, result.trade.takerFee);
+            case RESTING -> out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
+            default -> done(result);
+        }
+    }
+
+    /** The reader's current trade, or its maker's {@code done}, for the maker. */
+    public void forMaker(LaneRecord kind, ResultReader result) {
+        if (kind != LaneRecord.TRADE) {
+            done(result);
+            return;
+        }
+        if (pairSeq != result.pairSeq || pair != result.request.pair) {
+            pair = result.request.pair;
+            pairSeq = result.pairSeq;
+            out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
+        }
+        fill(ReportRecord.MAKER_FILL, result.request.side.opposite(), result.trade, result.trade.makerFee);
+        out.varint(result.trade.makerAccount).varint(result.trade.makerOrder);
+    }
+
+    private void fill(ReportRecord kind, Side side, Trade trade, long fee) {
+        out.u8(kind.firstByte(side)).varint(trade.tradeSeq).varint(trade.price).varint(trade.quantity);
+        out.varint(fee);
+    }
+
+    private void done(ResultReader result) {
+        out.u8(ReportRecord.DONE.firstByte(result.side) | result.subject.ordinal() << ReportRecord.SUBJECT_SHIFT);
+        out.code(result.outcome);
+    }
+}

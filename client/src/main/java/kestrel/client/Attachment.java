@@ -1,0 +1,136 @@
+package kestrel.client;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.Frames;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.RequestRun;
+
+/** The session's dealings with one funds partition: attaching, sending and resending. */
+final class Attachment {
+    /** A safety net: gateways say when to attach again, so this fires only if a message was lost unnoticed. */
+    private static final long STALL_NANOS = 3_000_000_000L;
+
+    /** Puts a restarted client above whatever attaches its earlier run made after the checkpoint. */
+    private static final long RESTART_EPOCH_GAP = 1_000_000;
+
+    final Window window;
+
+    private final int partition;
+    private final long session;
+    private final RequestRun run = new RequestRun();
+    private long epoch;
+    private boolean known;
+    private int shortSession = -1;
+    private boolean attachDue = true;
+    private boolean attaching;
+    private long highestAtStart = -1;
+    private boolean started;
+    private long nextToSend = 1;
+    private boolean progressed;
+    private long progressNanos;
+
+    Attachment(int partition, long session, int windowSize, long wallMicros) {
+        this.partition = partition;
+        this.session = session;
+        window = new Window(windowSize);
+        epoch = Math.max(0, wallMicros);
+    }
+
+    /** Whether new requests may be numbered: any that an earlier run of the session left open have their answers. */
+    boolean isStarted() {
+        if (!started && highestAtStart >= 0 && !window.hasUnanswered()) {
+            window.skipTo(highestAtStart + 1);
+            started = true;
+        }
+        return started;
+    }
+
+    boolean isWaiting() {
+        return attachDue || attaching || window.open() > 0;
+    }
+
+    boolean isOwn(Request accepted) {
+        return accepted.session == shortSession;
+    }
+
+    void attachAgain() {
+        attachDue = true;
+    }
+
+    void onAnswers() {
+        progressed = true;
+    }
+
+    /** Throws {@link ClientException} if the session cannot go on. */
+    void onAttached(Reply.Attached reply) {
+        if (reply.epoch() != epoch) {
+            return;
+        }
+        progressed = true;
+        switch (reply.status()) {
+            case ATTACHED -> {
+                attaching = false;
+                known = true;
+                shortSession = reply.shortSession();
+                if (highestAtStart < 0) {
+                    highestAtStart = reply.highestNumber();
+                }
+            }
+            case NOT_ATTACHED -> attachDue = true;
+            case STALE_EPOCH -> throw new ClientException("session_taken", "another client has taken the session over");
+            case UNKNOWN_SESSION, CLOSED ->
+                throw new ClientException("session_expired", "funds no longer knows the session");
+        }
+    }
+
+    /** Sends what is due, and returns whether that included an attach. */
+    boolean flush(long nowNanos, Dialer gateway, Encoder out) {
+        if (progressed || !(attaching || nextToSend > window.answeredUpTo() + 1)) {
+            progressed = false;
+            progressNanos = nowNanos;
+        }
+        boolean attach = attachDue || nowNanos - progressNanos > STALL_NANOS;
+        if (attach) {
+            attachDue = false;
+            attaching = true;
+            progressNanos = nowNanos;
+            nextToSend = 1;
+            new Call.Attach(session, ++epoch, known).write(Frames.startFunds(partition, out));
+            gateway.send(out);
+        }
+        long mark = window.answeredUpTo();
+        nextToSend = Math.max(nextToSend, mark + 1);
+        while (nextToSend < window.nextNumber()) {
+            run.start(session, epoch, mark, Frames.startFunds(partition, out));
+            long end = Math.min(window.nextNumber(), nextToSend + RequestRun.MAX_REQUESTS);
+            for (; nextToSend < end; nextToSend++) {
+                Window.Slot slot = window.unanswered(nextToSend);
+                if (slot != null) {
+                    run.write(slot.request, out);
+                }
+            }
+            gateway.send(out);
+        }
+        return attach;
+    }
+
+    void sendClose(Dialer gateway, Encoder out) {
+        new Call.Close(session, epoch).write(Frames.startFunds(partition, out));
+        gateway.send(out);
+    }
+
+    void write(Encoder out) {
+        out.varint(epoch).flag(known).signed(shortSession);
+        window.write(out);
+    }
+
+    void restore(Decoder in) {
+        epoch = Math.max(epoch, in.varint() + RESTART_EPOCH_GAP);
+        known = in.flag();
+        shortSession = (int) in.signed();
+        window.restore(in);
+    }
+}

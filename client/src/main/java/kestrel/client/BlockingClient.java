@@ -1,0 +1,165 @@
+package kestrel.client;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import kestrel.platform.Agent;
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+
+/**
+ * A {@link Client} with a thread of its own. Any thread may call it, except the listener's, which is that thread.
+ * Methods throw {@link ClientException} if they fail or the client has stopped.
+ */
+public final class BlockingClient implements AutoCloseable {
+    private record Offer(Request request, long tag, CompletableFuture<Void> taken) {}
+
+    /** What the client's thread owns. Each calling thread has at most one offer waiting. */
+    private static final class Driver implements Agent {
+        final Client client;
+        final Thread thread = Thread.currentThread();
+        final ArrayDeque<Offer> offers = new ArrayDeque<>();
+
+        Driver(Client client) {
+            this.client = client;
+        }
+
+        @Override
+        public long step(long nowNanos) {
+            offerWaiting();
+            long due = client.step(nowNanos);
+            return offerWaiting() ? nowNanos : due;
+        }
+
+        private boolean offerWaiting() {
+            int before = offers.size();
+            ClientException failure = client.failure();
+            while (!offers.isEmpty()) {
+                if (failure != null) {
+                    offers.removeFirst().taken.completeExceptionally(failure);
+                } else if (client.offer(offers.getFirst().request, offers.getFirst().tag)) {
+                    offers.removeFirst().taken.complete(null);
+                } else {
+                    break;
+                }
+            }
+            return offers.size() < before;
+        }
+    }
+
+    private final LoopThread loop;
+    private final Driver driver;
+
+    private BlockingClient(ClientOptions options, ReportListener listener) {
+        CompletableFuture<Driver> made = new CompletableFuture<>();
+        loop = LoopThread.start("kestrel-client", EventLoop.Options.defaults(), platform -> {
+            made.complete(new Driver(new Client(platform, options, listener)));
+            return made.join();
+        });
+        driver = made.join();
+    }
+
+    /** Returns once the client is ready, or throws with what kept it from being so within the timeout. */
+    public static BlockingClient connect(ClientOptions options, Duration timeout, ReportListener listener) {
+        BlockingClient connecting = new BlockingClient(options, listener);
+        try {
+            boolean ready = connecting.await(client -> client.whenReady()
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+            if (!ready) {
+                throw new ClientException("timed_out", connecting.get(Client::describe));
+            }
+            return connecting;
+        } catch (RuntimeException e) {
+            connecting.close();
+            throw e;
+        }
+    }
+
+    public Markets markets() {
+        return get(Client::markets);
+    }
+
+    /** Waits for room in the window, but not for the answer, which goes to the listener with the tag. */
+    public void send(Request request, long tag) {
+        Offer offer = new Offer(request, tag, new CompletableFuture<>());
+        await(_ -> {
+            driver.offers.add(offer);
+            return offer.taken;
+        });
+    }
+
+    public int outstanding() {
+        return get(Client::outstanding);
+    }
+
+    public List<Balance> balances(long account) {
+        return await(client -> client.balances(account));
+    }
+
+    /** {@code rows} runs on the client's thread. */
+    public void listBalances(Consumer<Balance> rows) {
+        await(client -> client.listBalances(rows));
+    }
+
+    /** {@code rows} runs on the client's thread. */
+    public void listOrders(Consumer<OpenOrder> rows) {
+        await(client -> client.listOrders(rows));
+    }
+
+    public Reply.Progress progress() {
+        return await(Client::progress);
+    }
+
+    /** See {@link Client#transfer}. */
+    public TransferBatch.Result transfer(TransferBatch batch, LongConsumer progress) {
+        return await(client -> client.transfer(batch, progress));
+    }
+
+    /** See {@link Client#sync}. */
+    public void sync() {
+        await(Client::sync);
+    }
+
+    public Checkpoint checkpoint() {
+        return get(Client::checkpoint);
+    }
+
+    /** As {@link #close}, for a session that will not be resumed. See {@link Client#endSession}. */
+    public void endSession() {
+        get(client -> {
+            client.endSession();
+            return true;
+        });
+        close();
+    }
+
+    /** Throws what the listener threw, if it did. */
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private <T> T get(Function<Client, T> question) {
+        return await(client -> CompletableFuture.completedFuture(question.apply(client)));
+    }
+
+    private <T> T await(Function<Client, CompletableFuture<T>> start) {
+        if (Thread.currentThread().equals(driver.thread)) {
+            throw new IllegalStateException("a listener cannot wait for its own client");
+        }
+        CompletableFuture<Client> turn = new CompletableFuture<>();
+        CompletableFuture<T> result = turn.thenCompose(start);
+        loop.post(() -> turn.complete(driver.client));
+        return loop.await(result);
+    }
+}

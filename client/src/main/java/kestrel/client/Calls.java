@@ -1,0 +1,144 @@
+package kestrel.client;
+
+import java.util.Iterator;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Words;
+import kestrel.protocol.client.Frames;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** Calls to funds that wait for their replies. They are idempotent, so each is simply sent until it has one. */
+final class Calls {
+    /** Bounds what a reconnect resends at once; the rest wait their turn. */
+    private static final int MAX_IN_FLIGHT = 1024;
+
+    private static final int MAX_OPEN = 1 << 16;
+    private static final long RETRY_NANOS = 20_000_000;
+
+    private static final class Open {
+        final long id;
+        final int partition;
+        final Call call;
+        final long deadlineNanos;
+        final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        boolean inFlight;
+        long retryNanos;
+
+        @Nullable
+        Reason lastRefusal;
+
+        Open(long id, int partition, Call call, long deadlineNanos) {
+            this.id = id;
+            this.partition = partition;
+            this.call = call;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final Platform platform;
+    private final Dialer gateway;
+    private final long timeoutNanos;
+    private final Runnable wake;
+    private final TreeMap<Long, Open> open = new TreeMap<>();
+    private final TreeMap<Long, Open> unsent = new TreeMap<>();
+    private long lastId;
+    private @Nullable ClientException failure;
+
+    Calls(Platform platform, Dialer gateway, long timeoutNanos, Runnable wake) {
+        this.platform = platform;
+        this.gateway = gateway;
+        this.timeoutNanos = timeoutNanos;
+        this.wake = wake;
+    }
+
+    boolean isWaiting() {
+        return !open.isEmpty();
+    }
+
+    /** {@code call} is given the call id. */
+    <R extends Reply> CompletableFuture<R> make(int partition, LongFunction<Call> call, Class<R> replyType) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        if (open.size() >= MAX_OPEN) {
+            return CompletableFuture.failedFuture(new ClientException(Reason.OVERLOADED, "too many open calls"));
+        }
+        long id = ++lastId;
+        Open made = new Open(id, partition, call.apply(id), platform.nanos() + timeoutNanos);
+        open.put(id, made);
+        unsent.put(id, made);
+        wake.run();
+        return made.reply.thenApply(replyType::cast);
+    }
+
+    void resend(int partition) {
+        for (Open call : open.values()) {
+            if (call.partition == partition && call.inFlight) {
+                call.inFlight = false;
+                unsent.put(call.id, call);
+            }
+        }
+    }
+
+    void onReply(long id, Reply reply) {
+        Open call = open.get(id);
+        if (call == null) {
+            return;
+        }
+        if (!(reply instanceof Reply.Failed(long _, Reason reason))) {
+            remove(call).complete(reply);
+        } else if (reason.retryable()) {
+            call.inFlight = false;
+            call.lastRefusal = reason;
+            call.retryNanos = platform.nanos() + RETRY_NANOS;
+            unsent.put(id, call);
+        } else {
+            remove(call).completeExceptionally(new ClientException(reason, "funds rejected the call"));
+        }
+    }
+
+    long step(long nowNanos, Encoder out) {
+        while (!open.isEmpty() && open.firstEntry().getValue().deadlineNanos <= nowNanos) {
+            Open late = open.firstEntry().getValue();
+            String cause = late.lastRefusal == null ? gateway.describe() : Words.of(late.lastRefusal);
+            remove(late).completeExceptionally(new ClientException("timed_out", "no reply from funds; " + cause));
+        }
+        if (open.isEmpty()) {
+            return Agent.IDLE;
+        }
+        long due = open.firstEntry().getValue().deadlineNanos;
+        Iterator<Open> waiting = unsent.values().iterator();
+        while (gateway.isConnected() && waiting.hasNext() && open.size() - unsent.size() < MAX_IN_FLIGHT) {
+            Open call = waiting.next();
+            if (call.retryNanos > nowNanos) {
+                due = Math.min(due, call.retryNanos);
+            } else {
+                waiting.remove();
+                call.inFlight = true;
+                call.call.write(Frames.startFunds(call.partition, out));
+                gateway.send(out);
+            }
+        }
+        return due;
+    }
+
+    void fail(ClientException cause) {
+        failure = cause;
+        while (!open.isEmpty()) {
+            remove(open.firstEntry().getValue()).completeExceptionally(cause);
+        }
+    }
+
+    private CompletableFuture<Reply> remove(Open call) {
+        open.remove(call.id);
+        unsent.remove(call.id);
+        return call.reply;
+    }
+}

@@ -1,0 +1,42 @@
+package kestrel.client;
+
+import kestrel.protocol.Bytes;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+
+/** What a restarted client needs: the session id, the cursor and the open requests. It holds no secret. */
+public final class Checkpoint {
+    private static final int VERSION = 1;
+
+    private final byte[] bytes;
+
+    private Checkpoint(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /** Throws {@link MalformedException} if the bytes are damaged or of another version. */
+    public static Checkpoint fromBytes(byte[] saved) {
+        int length = saved.length - Integer.BYTES;
+        if (length < 1 || Bytes.getInt(saved, length) != Bytes.crc32c(saved, 0, length)) {
+            throw new MalformedException("the checkpoint is damaged");
+        }
+        if (saved[0] != VERSION) {
+            throw new MalformedException("unknown checkpoint version " + saved[0]);
+        }
+        return new Checkpoint(saved.clone());
+    }
+
+    public byte[] toBytes() {
+        return bytes.clone();
+    }
+
+    static Checkpoint of(Encoder body) {
+        Encoder out = new Encoder().u8(VERSION).raw(body);
+        return new Checkpoint(out.i32(Bytes.crc32c(out.array(), 0, out.size())).toArray());
+    }
+
+    Decoder body() {
+        return new Decoder().wrap(bytes, 1, bytes.length - 1 - Integer.BYTES);
+    }
+}

@@ -1,0 +1,376 @@
+package kestrel.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ClientMessage;
+import kestrel.protocol.client.GatewayMessage;
+import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.AnswerRun;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session with the venue, which reconnects, resends and resumes by itself.
+ *
+ * <p>It belongs to its platform's thread, where its listener runs and its futures complete. Call {@link #step} every
+ * turn, after offering requests, which leave together in that step. {@link ClientGroup} drives many clients on one
+ * thread, and {@link BlockingClient} brings a thread of its own. A future that fails does so with a {@link
+ * ClientException} as the cause.
+ */
+public final class Client implements Agent {
+    private record Unsent(Request request, long tag) {}
+
+    private final Platform platform;
+    private final ReportListener listener;
+    private final Accounts accounts;
+    private final int window;
+    private final Runnable wake;
+    private final Dialer gateway;
+    private final Calls calls;
+    private final Syncs syncs;
+    private final Reporter reporter;
+    private final long session;
+    private final List<Attachment> attachments = new ArrayList<>();
+    private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
+    private final Encoder out = new Encoder();
+    private final CompletableFuture<Markets> whenReady = new CompletableFuture<>();
+    private ReportCursor cursor = new ReportCursor(0);
+    private @Nullable Markets markets;
+    private boolean subscribed;
+    private boolean ready;
+    private boolean midFrame;
+    private boolean workDue;
+    private @Nullable ClientException failure;
+
+    public Client(Platform platform, ClientOptions options, ReportListener listener) {
+        this(platform, options, listener, () -> {});
+    }
+
+    Client(Platform platform, ClientOptions options, ReportListener listener, Runnable wake) {
+        this.platform = platform;
+        this.listener = listener;
+        this.wake = wake;
+        accounts = options.accounts;
+        window = options.window;
+        gateway = new Dialer(platform, options, new Inbox());
+        calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
+        syncs = new Syncs(gateway);
+        reporter = new Reporter(listener, accounts);
+        if (options.checkpoint == null) {
+            session = platform.random().nextLong();
+        } else {
+            Decoder saved = options.checkpoint.body();
+            session = saved.i64();
+            cursor = ReportCursor.read(saved);
+            addAttachments(saved.count());
+            attachments.forEach(attachment -> attachment.restore(saved));
+        }
+    }
+
+    /** Whether requests can be offered. Once true it stays so, through reconnects, until the client stops. */
+    public boolean isReady() {
+        return ready;
+    }
+
+    /** Completes when the client is first ready. It keeps trying for as long as no gateway turns it down. */
+    public CompletableFuture<Markets> whenReady() {
+        return whenReady.copy();
+    }
+
+    /** The latest listing. There is one once the client is ready, and before its first report. */
+    public Markets markets() {
+        if (markets == null) {
+            throw new IllegalStateException("the client has not logged on yet: " + describe());
+        }
+        return markets;
+    }
+
+    /**
+     * Copies a request, to be sent until it has an answer. The tag comes back with that answer and with its events.
+     *
+     * @return false, having done nothing, if the client is not ready or its window is full
+     */
+    public boolean offer(Request request, long tag) {
+        if (!ready || outstanding() >= window) {
+            return false;
+        }
+        Listing listing = markets().listing();
+        if (couldMissEvents(request, listing)) {
+            unsent.add(new Unsent(new Request().copyFrom(request), tag));
+        } else if (!attachments.get(listing.partitionOf(request.account)).window.add(request, tag)) {
+            return false;
+        }
+        wake();
+        return true;
+    }
+
+    /** Requests that wait for an answer or, if the client gets their account's reports, for a first matching event. */
+    public int outstanding() {
+        int count = unsent.size();
+        for (int i = 0; i < attachments.size(); i++) {
+            count += attachments.get(i).window.open();
+        }
+        return count;
+    }
+
+    /** One account's balances, with every fill that any client has been told about. */
+    public CompletableFuture<List<Balance>> balances(long account) {
+        return query(queries -> queries.balances(account));
+    }
+
+    /** All the key's balances, read a page at a time. Each partition lists its own part of the fee account. */
+    public CompletableFuture<Void> listBalances(Consumer<Balance> rows) {
+        return query(queries -> queries.listBalances(rows));
+    }
+
+    /** All the key's resting orders, read a page at a time. */
+    public CompletableFuture<Void> listOrders(Consumer<OpenOrder> rows) {
+        return query(queries -> queries.listOrders(rows));
+    }
+
+    /** How far the shards have got with all that funds has answered, and whether settlement has caught up. */
+    public CompletableFuture<Reply.Progress> progress() {
+        return query(Queries::progress);
+    }
+
+    /** Needs an operator's key. {@code progress} hears how many rows are decided so far. */
+    public CompletableFuture<TransferBatch.Result> transfer(TransferBatch batch, LongConsumer progress) {
+        return whenReady.thenCompose(first -> new TransferSender(calls, first.listing(), batch, progress).start());
+    }
+
+    /**
+     * Completes once the listener has had every event caused by the requests that funds has answered so far, to this
+     * client or to any other.
+     */
+    public CompletableFuture<Void> sync() {
+        return progress().thenCompose(progress -> syncs.await(progress.appliedStamps()));
+    }
+
+    /**
+     * The state after exactly the reports told so far, for {@link ClientOptions#resume}.
+     *
+     * @throws IllegalStateException inside {@link ReportListener#onReport}, where the cursor may lie between reports
+     */
+    public Checkpoint checkpoint() {
+        if (midFrame) {
+            throw new IllegalStateException("a checkpoint cannot be taken inside onReport");
+        }
+        Encoder body = new Encoder().i64(session);
+        cursor.write(body);
+        return Checkpoint.of(body.list(attachments, Attachment::write));
+    }
+
+    public long session() {
+        return session;
+    }
+
+    public long reconnects() {
+        return gateway.reconnects();
+    }
+
+    /** Where the client is connected, or why it is not. */
+    public String describe() {
+        return failure == null ? gateway.describe() : String.valueOf(failure.getMessage());
+    }
+
+    /** Why the client has stopped, if it has. */
+    public @Nullable ClientException failure() {
+        return failure;
+    }
+
+    /** Stops, without telling the listener. The session stays, so a checkpoint can resume it; orders stay too. */
+    public void close() {
+        stop(new ClientException("closed", "the client was closed"));
+    }
+
+    /** As {@link #close}, and lets funds forget the session at once if nothing is outstanding. */
+    public void endSession() {
+        if (ready && outstanding() == 0) {
+            attachments.forEach(attachment -> attachment.sendClose(gateway, out));
+        }
+        close();
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        if (failure == null && !ready && isStarted()) {
+            ready = true;
+            whenReady.complete(markets());
+        }
+        refuseUnsent();
+        workDue = !unsent.isEmpty();
+        boolean waiting = calls.isWaiting() || syncs.isWaiting();
+        for (int partition = 0; partition < attachments.size(); partition++) {
+            Attachment attachment = attachments.get(partition);
+            if (gateway.isConnected() && attachment.flush(nowNanos, gateway, out)) {
+                calls.resend(partition);
+            }
+            waiting |= attachment.isWaiting();
+        }
+        long due = calls.step(nowNanos, out);
+        if (failure != null) {
+            return IDLE;
+        }
+        due = Math.min(due, gateway.step(nowNanos, waiting));
+        return workDue ? nowNanos : due;
+    }
+
+    private void wake() {
+        workDue = true;
+        wake.run();
+    }
+
+    private <T> CompletableFuture<T> query(Function<Queries, CompletableFuture<T>> query) {
+        return whenReady.thenCompose(first -> query.apply(new Queries(calls, first.listing())));
+    }
+
+    private boolean isStarted() {
+        return subscribed && attachments.stream().allMatch(Attachment::isStarted);
+    }
+
+    /** Until a shard's reports have a starting point, they might start after this request's events. */
+    private boolean couldMissEvents(Request request, Listing listing) {
+        return request.pair >= 0
+                && request.pair < listing.pairs().size()
+                && cursor.position(listing.pairs().get(request.pair).shard()) == ReportCursor.UNSET
+                && accounts.contains(request.account);
+    }
+
+    private void refuseUnsent() {
+        for (int left = unsent.size(); left > 0 && !unsent.isEmpty(); left--) {
+            Unsent refused = unsent.removeFirst();
+            reporter.deny(refused.request, refused.tag, Reason.SHARD_RECOVERING);
+        }
+    }
+
+    private void addAttachments(int partitions) {
+        while (attachments.size() < partitions) {
+            attachments.add(new Attachment(attachments.size(), session, window, platform.wallMicros()));
+        }
+    }
+
+    private boolean stop(ClientException cause) {
+        if (failure != null) {
+            return false;
+        }
+        failure = cause;
+        ready = false;
+        gateway.close();
+        whenReady.completeExceptionally(cause);
+        calls.fail(cause);
+        syncs.fail(cause);
+        return true;
+    }
+
+    /** What the gateway sends. */
+    private final class Inbox implements Dialer.Owner {
+        @Override
+        public void wake() {
+            Client.this.wake();
+        }
+
+        @Override
+        public void onListing(Listing listing) {
+            if (attachments.isEmpty()) {
+                cursor = new ReportCursor(listing.shards());
+                addAttachments(listing.partitions());
+            }
+            if (cursor.shards() != listing.shards() || attachments.size() != listing.partitions()) {
+                onFailure(new ClientException("session_expired", "the session belongs to another venue"));
+            }
+            markets = new Markets(listing);
+        }
+
+        @Override
+        public void onConnected() {
+            gateway.send(new ClientMessage.Subscribe(accounts, cursor));
+            attachments.forEach(Attachment::attachAgain);
+            syncs.sendFirst();
+        }
+
+        @Override
+        public void onFunds(int partition, Decoder message) {
+            Attachment attachment = attachment(partition);
+            if (AnswerRun.isNext(message)) {
+                attachment.onAnswers();
+                midFrame = true;
+                reporter.onAnswers(attachment.window, message);
+                midFrame = false;
+                return;
+            }
+            Reply reply = Reply.read(message);
+            switch (reply) {
+                case Reply.Attached attached -> onAttached(attachment, attached);
+                case Reply.Failed failed -> calls.onReply(failed.callId(), reply);
+                case Reply.Balances balances -> calls.onReply(balances.callId(), reply);
+                case Reply.Orders orders -> calls.onReply(orders.callId(), reply);
+                case Reply.Transferred transferred -> calls.onReply(transferred.callId(), reply);
+                case Reply.Progress progress -> calls.onReply(progress.callId(), reply);
+            }
+        }
+
+        @Override
+        public void onReports(Decoder frame) {
+            midFrame = true;
+            reporter.onReports(frame, cursor, attachments, markets().listing());
+            midFrame = false;
+        }
+
+        @Override
+        public void onMessage(GatewayMessage message) {
+            switch (message) {
+                case GatewayMessage.Status(int _, ReportCursor reached)
+                when reached.shards() == cursor.shards() -> {
+                    subscribed = true;
+                    for (int shard = 0; shard < cursor.shards(); shard++) {
+                        cursor.advance(shard, reached.position(shard), reached.chain(shard));
+                    }
+                }
+                case GatewayMessage.Reattach(int partition) ->
+                    attachment(partition).attachAgain();
+                case GatewayMessage.Synced(long id) -> syncs.onSynced(id);
+                default -> {}
+            }
+        }
+
+        @Override
+        public void onFailure(ClientException cause) {
+            if (stop(cause)) {
+                refuseUnsent();
+                attachments.forEach(attachment -> reporter.abandon(attachment.window));
+                listener.onFailure(cause);
+            }
+        }
+
+        private void onAttached(Attachment attachment, Reply.Attached reply) {
+            try {
+                attachment.onAttached(reply);
+            } catch (ClientException e) {
+                onFailure(e);
+            }
+        }
+
+        private Attachment attachment(int partition) {
+            if (partition >= attachments.size()) {
+                throw new MalformedException("unknown partition " + partition);
+            }
+            return attachments.get(partition);
+        }
+    }
+}

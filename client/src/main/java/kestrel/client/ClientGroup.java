@@ -1,0 +1,78 @@
+package kestrel.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+
+/** Drives many clients on one thread. A turn steps only those with something to do, so idle ones cost little. */
+public final class ClientGroup implements Agent {
+    private static final long MIN_SWEEP_NANOS = 5_000_000;
+
+    private final class Member {
+        final Client client;
+        boolean awake;
+        long dueNanos = IDLE;
+
+        Member(ClientOptions options, ReportListener listener) {
+            client = new Client(platform, options, listener, this::wake);
+        }
+
+        void wake() {
+            if (!awake) {
+                awake = true;
+                woken.add(this);
+            }
+        }
+    }
+
+    private final Platform platform;
+    private final List<Member> members = new ArrayList<>();
+    private final ArrayDeque<Member> woken = new ArrayDeque<>();
+    private long earliestNanos = IDLE;
+    private long nextSweepNanos;
+
+    public ClientGroup(Platform platform) {
+        this.platform = platform;
+    }
+
+    /** A new client, which the group steps from now on. */
+    public Client add(ClientOptions options, ReportListener listener) {
+        Member member = new Member(options, listener);
+        members.add(member);
+        member.wake();
+        return member.client;
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        if (nowNanos >= Math.max(earliestNanos, nextSweepNanos)) {
+            sweep(nowNanos);
+        }
+        for (int left = woken.size(); left > 0; left--) {
+            Member member = woken.removeFirst();
+            member.dueNanos = member.client.step(nowNanos);
+            member.awake = false;
+            if (member.dueNanos <= nowNanos) {
+                member.wake();
+            } else {
+                earliestNanos = Math.min(earliestNanos, member.dueNanos);
+            }
+        }
+        return woken.isEmpty() ? Math.max(earliestNanos, nextSweepNanos) : nowNanos;
+    }
+
+    private void sweep(long nowNanos) {
+        nextSweepNanos = nowNanos + MIN_SWEEP_NANOS;
+        earliestNanos = IDLE;
+        for (int i = 0; i < members.size(); i++) {
+            Member member = members.get(i);
+            if (member.dueNanos <= nowNanos) {
+                member.wake();
+            } else {
+                earliestNanos = Math.min(earliestNanos, member.dueNanos);
+            }
+        }
+    }
+}

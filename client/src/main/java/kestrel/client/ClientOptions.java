@@ -1,0 +1,81 @@
+package kestrel.client;
+
+import java.time.Duration;
+import java.util.List;
+import kestrel.platform.Address;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.RequestRun;
+import org.jspecify.annotations.Nullable;
+
+/** How a client connects. A client reads its options once, when it is made. */
+public final class ClientOptions {
+    /** Half of what funds remembers, so that one slow answer does not stop the rest at once. */
+    public static final int MAX_WINDOW = RequestRun.WINDOW / 2;
+
+    final List<Address> gateways;
+    final String keyId;
+    final String secret;
+    Accounts accounts = Accounts.all();
+    int window = 1 << 16;
+    long silenceNanos = Duration.ofMillis(200).toNanos();
+    long heartbeatNanos = Duration.ofMillis(500).toNanos();
+    long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
+
+    @Nullable
+    Checkpoint checkpoint;
+
+    /** The client tries the gateways in order, so rotate the list to spread many clients. */
+    public ClientOptions(List<Address> gateways, String keyId, String secret) {
+        require(!gateways.isEmpty(), "a client needs a gateway's address");
+        require(keyId.length() + secret.length() <= 1000, "the key id and secret are too long");
+        this.gateways = List.copyOf(gateways);
+        this.keyId = keyId;
+        this.secret = secret;
+    }
+
+    /** Whose reports to get; by default all the key's accounts. Requests are answered whatever this is. */
+    public ClientOptions accounts(Accounts wanted) {
+        accounts = wanted;
+        return this;
+    }
+
+    /** How many requests may wait for an answer or a first matching event. */
+    public ClientOptions window(int requests) {
+        require(requests >= 1 && requests <= MAX_WINDOW, "the window must be from 1 to " + MAX_WINDOW);
+        window = requests;
+        return this;
+    }
+
+    /** How long a gateway may be silent, while the client waits for something, before the client tries another. */
+    public ClientOptions silence(Duration limit) {
+        require(limit.toMillis() >= 4, "the silence limit must be at least 4 ms");
+        silenceNanos = limit.toNanos();
+        return this;
+    }
+
+    /** How often a client that waits for nothing checks its gateway and advances its cursor. */
+    public ClientOptions heartbeat(Duration interval) {
+        require(interval.toMillis() >= 1 && interval.toSeconds() < 10, "heartbeats must be from 1 ms to under 10 s");
+        heartbeatNanos = interval.toNanos();
+        return this;
+    }
+
+    /** How long a read, a page or a chunk of transfers is retried before it fails as {@code timed_out}. */
+    public ClientOptions callTimeout(Duration limit) {
+        require(limit.isPositive(), "the call timeout must be positive");
+        callTimeoutNanos = limit.toNanos();
+        return this;
+    }
+
+    /** Takes over a saved session: resends its open requests, and goes on from its cursor. */
+    public ClientOptions resume(Checkpoint saved) {
+        checkpoint = saved;
+        return this;
+    }
+
+    private static void require(boolean holds, String problem) {
+        if (!holds) {
+            throw new IllegalArgumentException(problem);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package kestrel.client;
+
+/** What a {@link Report} says. */
+public enum Event {
+    /** No effect, and may be sent again. */
+    REFUSED,
+    /** No effect, and final. */
+    REJECTED,
+    /** Saved. Comes before the request's other events. */
+    ACCEPTED,
+    RESTING,
+    FILL,
+    /** The one final outcome of an accepted request. */
+    DONE,
+    /** The request may or may not have been accepted: the client has stopped, or funds has forgotten its answer. */
+    UNKNOWN
+}

@@ -1,0 +1,89 @@
+package kestrel.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import kestrel.protocol.Listing;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
+
+/** Reads that span pages or partitions. */
+final class Queries {
+    private record Page<T>(List<T> rows, int nextCursor) {}
+
+    private interface Pages<T> {
+        CompletableFuture<Page<T>> read(int partition, int cursor);
+    }
+
+    private final Calls calls;
+    private final Listing listing;
+
+    Queries(Calls calls, Listing listing) {
+        this.calls = calls;
+        this.listing = listing;
+    }
+
+    CompletableFuture<List<Balance>> balances(long account) {
+        return calls.make(listing.partitionOf(account), id -> new Call.ReadBalances(id, account), Reply.Balances.class)
+                .thenApply(Reply.Balances::rows);
+    }
+
+    CompletableFuture<Void> listBalances(Consumer<Balance> rows) {
+        return list(
+                rows,
+                (partition, cursor) -> calls.make(
+                                partition, id -> new Call.ListBalances(id, cursor), Reply.Balances.class)
+                        .thenApply(page -> new Page<>(page.rows(), page.nextCursor())));
+    }
+
+    CompletableFuture<Void> listOrders(Consumer<OpenOrder> rows) {
+        return list(
+                rows,
+                (partition, cursor) -> calls.make(partition, id -> new Call.ListOrders(id, cursor), Reply.Orders.class)
+                        .thenApply(page -> new Page<>(page.rows(), page.nextCursor())));
+    }
+
+    CompletableFuture<Reply.Progress> progress() {
+        CompletableFuture<Reply.Progress> all = calls.make(0, Call.ReadProgress::new, Reply.Progress.class);
+        for (int partition = 1; partition < listing.partitions(); partition++) {
+            all = all.thenCombine(calls.make(partition, Call.ReadProgress::new, Reply.Progress.class), Queries::merge);
+        }
+        return all;
+    }
+
+    private static Reply.Progress merge(Reply.Progress one, Reply.Progress other) {
+        List<Long> stamps = IntStream.range(0, one.appliedStamps().size())
+                .mapToObj(shard -> Math.max(
+                        one.appliedStamps().get(shard), other.appliedStamps().get(shard)))
+                .toList();
+        return new Reply.Progress(one.callId(), stamps, one.settled() && other.settled());
+    }
+
+    private <T> CompletableFuture<Void> list(Consumer<T> rows, Pages<T> pages) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        listFrom(0, 0, rows, pages, done);
+        return done;
+    }
+
+    private <T> void listFrom(
+            int partition, int cursor, Consumer<T> rows, Pages<T> pages, CompletableFuture<Void> done) {
+        var _ = pages.read(partition, cursor)
+                .thenAccept(page -> {
+                    page.rows.forEach(rows);
+                    if (page.nextCursor != 0) {
+                        listFrom(partition, page.nextCursor, rows, pages, done);
+                    } else if (partition + 1 < listing.partitions()) {
+                        listFrom(partition + 1, 0, rows, pages, done);
+                    } else {
+                        done.complete(null);
+                    }
+                })
+                .exceptionally(failure -> {
+                    done.completeExceptionally(failure);
+                    return null;
+                });
+    }
+}

@@ -1,0 +1,113 @@
+package kestrel.client;
+
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Side;
+import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
+
+/** One event. The client reuses the object, so {@link #copy} what must outlive the listener's call. */
+public final class Report {
+    public Event event = Event.ACCEPTED;
+    public long account;
+    public long clientOrderId;
+    public int pair;
+
+    /** For {@code REFUSED} and {@code REJECTED}. */
+    public @Nullable Reason reason;
+
+    /** For {@code DONE}. */
+    public @Nullable Outcome outcome;
+
+    /** For matching events; otherwise zero. */
+    public long pairSeq;
+
+    /** The order's side. A cancel has none; a replace has one only where it is {@code ACCEPTED} and locks more. */
+    public @Nullable Side side;
+
+    /** In ticks: of the request in an answer, of the order in {@code RESTING}, of the trade in {@code FILL}. */
+    public long price;
+
+    /** In lots: asked for in an answer, open in {@code RESTING}, traded in {@code FILL}. */
+    public long quantity;
+
+    public long tradeSeq;
+
+    /** Whether a fill's liquidity is {@code maker}. */
+    public boolean maker;
+
+    /** For a fill, in units of the asset received. */
+    public long fee;
+
+    /** For {@code ACCEPTED}: what the request added to the account's locks, in units of the asset paid. */
+    public long locked;
+
+    /** Whether this answers, or is the requester's side of, a request offered to this client. If so it has a tag. */
+    public boolean own;
+
+    public long tag;
+
+    /** Whether this is the first matching event of the tagged request. */
+    public boolean firstResult;
+
+    public Report copy() {
+        Report copy = new Report().start(event, account, clientOrderId, pair);
+        copy.reason = reason;
+        copy.outcome = outcome;
+        copy.pairSeq = pairSeq;
+        copy.side = side;
+        copy.price = price;
+        copy.quantity = quantity;
+        copy.tradeSeq = tradeSeq;
+        copy.maker = maker;
+        copy.fee = fee;
+        copy.locked = locked;
+        copy.own = own;
+        copy.tag = tag;
+        copy.firstResult = firstResult;
+        return copy;
+    }
+
+    /** The reason or outcome as users see it, or an empty string. */
+    public String reasonText() {
+        return reason != null ? Words.of(reason) : outcome != null ? Words.of(outcome) : "";
+    }
+
+    Report start(Event newEvent, long newAccount, long id, int newPair) {
+        event = newEvent;
+        account = newAccount;
+        clientOrderId = id;
+        pair = newPair;
+        reason = null;
+        outcome = null;
+        pairSeq = 0;
+        side = null;
+        price = 0;
+        quantity = 0;
+        tradeSeq = 0;
+        maker = false;
+        fee = 0;
+        locked = 0;
+        own = false;
+        tag = 0;
+        firstResult = false;
+        return this;
+    }
+
+    @Override
+    public String toString() {
+        return "%s %s account=%d id=%d pair=%d pairSeq=%d side=%s price=%d quantity=%d tradeSeq=%d locked=%d"
+                .formatted(
+                        Words.of(event),
+                        reasonText(),
+                        account,
+                        clientOrderId,
+                        pair,
+                        pairSeq,
+                        side,
+                        price,
+                        quantity,
+                        tradeSeq,
+                        locked);
+    }
+}

@@ -1,0 +1,13 @@
+package kestrel.client;
+
+/** Hears from a client, on the client's thread. It may offer requests and make calls. */
+@FunctionalInterface
+public interface ReportListener {
+    /** Each report comes once, and in order within an account and pair. */
+    void onReport(Report report);
+
+    /** The client has stopped for good, after reporting each request with no answer as {@link Event#UNKNOWN}. */
+    default void onFailure(ClientException failure) {
+        throw failure;
+    }
+}

@@ -1,0 +1,48 @@
+package kestrel.client;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Reply;
+
+/** Deposits and withdrawals that are applied once, however often a batch with this id and these rows is sent. */
+public final class TransferBatch {
+    /**
+     * How a batch went.
+     *
+     * @param repeated rows that an earlier sending had already decided
+     * @param failures rows that moved nothing, by index in the batch; they are the same on every rerun
+     */
+    public record Result(long repeated, List<Reply.Transferred.Failure> failures) {}
+
+    final String id;
+    final List<Call.Transfers.Row> rows;
+    final String contentHash;
+
+    /** Reads all the rows to hash them, so make a large batch off the client's thread. The list is not copied. */
+    public TransferBatch(String id, List<Call.Transfers.Row> rows) {
+        if (id.isEmpty() || id.length() > Call.Transfers.MAX_TEXT_CHARS) {
+            throw new IllegalArgumentException("a batch id has 1 to " + Call.Transfers.MAX_TEXT_CHARS + " characters");
+        }
+        this.id = id;
+        this.rows = rows;
+        contentHash = hash(rows);
+    }
+
+    private static String hash(List<Call.Transfers.Row> rows) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            Encoder bytes = new Encoder();
+            for (Call.Transfers.Row row : rows) {
+                bytes.clear().varint(row.account()).varint(row.asset()).signed(row.units());
+                digest.update(bytes.array(), 0, bytes.size());
+            }
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

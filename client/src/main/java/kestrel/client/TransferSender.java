@@ -1,0 +1,91 @@
+package kestrel.client;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import kestrel.protocol.Listing;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Reply;
+
+/**
+ * Sends a batch in pipelined chunks. Partitions take turns, so that the first finds a reused batch id before any other
+ * moves money.
+ */
+final class TransferSender {
+    private final Calls calls;
+    private final Listing listing;
+    private final TransferBatch batch;
+    private final LongConsumer progress;
+    private final CompletableFuture<TransferBatch.Result> result = new CompletableFuture<>();
+    private final List<Reply.Transferred.Failure> failures = new ArrayList<>();
+    private int partition;
+    private int nextIndex;
+    private long nextRow;
+    private int inFlight;
+    private long decided;
+    private long repeated;
+
+    TransferSender(Calls calls, Listing listing, TransferBatch batch, LongConsumer progress) {
+        this.calls = calls;
+        this.listing = listing;
+        this.batch = batch;
+        this.progress = progress;
+    }
+
+    CompletableFuture<TransferBatch.Result> start() {
+        sendChunk();
+        return result;
+    }
+
+    private void sendChunk() {
+        List<Call.Transfers.Row> rows = new ArrayList<>();
+        int[] indexes = new int[Math.min(Call.Transfers.MAX_ROWS, batch.rows.size())];
+        for (; nextIndex < batch.rows.size() && rows.size() < indexes.length; nextIndex++) {
+            Call.Transfers.Row row = batch.rows.get(nextIndex);
+            if (listing.partitionOf(row.account()) == partition) {
+                indexes[rows.size()] = nextIndex;
+                rows.add(row);
+            }
+        }
+        long firstRow = nextRow;
+        nextRow += rows.size();
+        inFlight++;
+        var _ = calls.make(
+                        partition,
+                        id -> new Call.Transfers(id, batch.id, batch.contentHash, firstRow, rows),
+                        Reply.Transferred.class)
+                .thenAccept(reply -> {
+                    reply.failures()
+                            .forEach(failure -> failures.add(new Reply.Transferred.Failure(
+                                    indexes[(int) (failure.row() - firstRow)], failure.reason())));
+                    repeated += reply.repeated();
+                    decided += rows.size();
+                    progress.accept(decided);
+                    onChunkDecided();
+                })
+                .exceptionally(failure -> {
+                    result.completeExceptionally(failure);
+                    return null;
+                });
+    }
+
+    private void onChunkDecided() {
+        inFlight--;
+        while (!result.isDone() && nextIndex < batch.rows.size() && inFlight < Call.Transfers.MAX_IN_FLIGHT / 2) {
+            sendChunk();
+        }
+        if (inFlight > 0 || result.isDone()) {
+            return;
+        }
+        if (++partition < listing.partitions()) {
+            nextIndex = 0;
+            nextRow = 0;
+            sendChunk();
+        } else {
+            failures.sort(Comparator.comparingLong(Reply.Transferred.Failure::row));
+            result.complete(new TransferBatch.Result(repeated, List.copyOf(failures)));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package kestrel.client;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestCodec;
+import kestrel.protocol.funds.RequestRun;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's open requests, by number. They sit in a ring that grows up to a limit. A request that has its answer
+ * and still waits for matching is moved aside when the ring needs its place, so that one stopped shard cannot block
+ * the others.
+ */
+final class Window {
+    enum State {
+        CLOSED,
+        UNANSWERED,
+        /** Accepted by funds, with the report left to the shard's event. */
+        ACCEPTED_QUIETLY,
+        ACCEPTED
+    }
+
+    /** Reused once it is closed. */
+    static final class Slot {
+        final Request request = new Request();
+        long tag;
+        State state = State.CLOSED;
+    }
+
+    private static final State[] STATES = State.values();
+
+    private final int maxCapacity;
+    private final Map<Long, Slot> aside = new TreeMap<>();
+    private Slot[] ring = {new Slot(), new Slot()};
+    private long next = 1;
+    private long answeredUpTo;
+    private int open;
+
+    Window(int size) {
+        maxCapacity = Math.min(RequestRun.WINDOW, Integer.highestOneBit(size * 4 - 1));
+    }
+
+    long nextNumber() {
+        return next;
+    }
+
+    /** Every number up to this one has its answer. */
+    long answeredUpTo() {
+        while (answeredUpTo + 1 < next && unanswered(answeredUpTo + 1) == null) {
+            answeredUpTo++;
+        }
+        return answeredUpTo;
+    }
+
+    boolean hasUnanswered() {
+        return answeredUpTo() + 1 < next;
+    }
+
+    int open() {
+        return open;
+    }
+
+    /** Gives the request the next number, or returns false if the oldest unanswered one is too far back. */
+    boolean add(Request request, long tag) {
+        if (next - answeredUpTo > RequestRun.WINDOW && next - answeredUpTo() > RequestRun.WINDOW) {
+            return false;
+        }
+        return put(request, next, tag, State.UNANSWERED, maxCapacity);
+    }
+
+    /** Leaves numbers that an earlier run of the session used. */
+    void skipTo(long number) {
+        if (number > next) {
+            if (!hasUnanswered()) {
+                answeredUpTo = number - 1;
+            }
+            next = number;
+        }
+    }
+
+    @Nullable
+    Slot find(long number) {
+        Slot slot = ring[index(number)];
+        if (slot.request.number == number && slot.state != State.CLOSED) {
+            return slot;
+        }
+        return aside.isEmpty() ? null : aside.get(number);
+    }
+
+    @Nullable
+    Slot unanswered(long number) {
+        Slot slot = ring[index(number)];
+        return slot.request.number == number && slot.state == State.UNANSWERED ? slot : null;
+    }
+
+    void close(Slot slot) {
+        slot.state = State.CLOSED;
+        open--;
+        if (ring[index(slot.request.number)] != slot) {
+            aside.remove(slot.request.number);
+        }
+    }
+
+    void write(Encoder out) {
+        List<Slot> slots = new ArrayList<>(aside.values());
+        Arrays.stream(ring).filter(slot -> slot.state != State.CLOSED).forEach(slots::add);
+        slots.sort(Comparator.comparingLong(slot -> slot.request.number));
+        RequestCodec codec = RequestCodec.forSent();
+        out.varint(answeredUpTo()).varint(next);
+        out.list(
+                slots,
+                (slot, to) -> codec.write(slot.request, to.code(slot.state).signed(slot.tag)));
+    }
+
+    void restore(Decoder in) {
+        answeredUpTo = in.varint();
+        long savedNext = in.varint();
+        RequestCodec codec = RequestCodec.forSent();
+        Request request = new Request();
+        for (int left = in.count(); left > 0; left--) {
+            State state = in.code(STATES);
+            long tag = in.signed();
+            codec.read(in.u8(), in, request);
+            if (!put(request, request.number, tag, state, RequestRun.WINDOW)) {
+                throw new MalformedException("the checkpoint's requests span more than a window");
+            }
+        }
+        next = savedNext;
+    }
+
+    private boolean put(Request request, long number, long tag, State state, int capacityLimit) {
+        Slot slot = ring[index(number)];
+        while (slot.state != State.CLOSED) {
+            if (ring.length < (slot.state == State.UNANSWERED ? capacityLimit : maxCapacity)) {
+                grow();
+            } else if (slot.state == State.UNANSWERED) {
+                return false;
+            } else {
+                aside.put(slot.request.number, slot);
+                ring[index(number)] = new Slot();
+            }
+            slot = ring[index(number)];
+        }
+        slot.request.copyFrom(request).number = number;
+        slot.tag = tag;
+        slot.state = state;
+        next = number + 1;
+        open++;
+        return true;
+    }
+
+    private void grow() {
+        Slot[] old = ring;
+        ring = new Slot[old.length * 2];
+        for (int i = 0; i < old.length; i++) {
+            int place = old[i].state == State.CLOSED ? i : index(old[i].request.number);
+            ring[place] = old[i];
+            ring[place ^ old.length] = new Slot();
+        }
+    }
+
+    private int index(long number) {
+        return (int) number & (ring.length - 1);
+    }
+}

@@ -30,6 +30,7 @@
     <module>cluster</module>
     <module>audit</module>
     <module>checker</module>
+    <module>witness</module>
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>

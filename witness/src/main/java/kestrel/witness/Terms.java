@@ -1,0 +1,67 @@
+package kestrel.witness;
+
+import java.util.List;
+import kestrel.checker.Outcome;
+import kestrel.checker.Pair;
+import kestrel.checker.Rejection;
+import kestrel.checker.Side;
+import kestrel.checker.TimeInForce;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Reason;
+
+/** The venue's words in the checker's. */
+public final class Terms {
+    private Terms() {}
+
+    public static List<Pair> pairs(Listing listing) {
+        return listing.pairs().stream()
+                .map(pair -> new Pair(
+                        pair.id(),
+                        pair.base(),
+                        pair.quote(),
+                        pair.lotUnits(),
+                        pair.tickLotUnits(),
+                        pair.makerFeeBps(),
+                        pair.takerFeeBps(),
+                        pair.marketBandBps()))
+                .toList();
+    }
+
+    static Side of(kestrel.protocol.Side side) {
+        return switch (side) {
+            case BUY -> Side.BUY;
+            case SELL -> Side.SELL;
+        };
+    }
+
+    static TimeInForce of(kestrel.protocol.TimeInForce tif) {
+        return switch (tif) {
+            case GTC -> TimeInForce.GTC;
+            case IOC -> TimeInForce.IOC;
+            case FOK -> TimeInForce.FOK;
+            case POST_ONLY -> TimeInForce.POST_ONLY;
+        };
+    }
+
+    static Outcome of(kestrel.protocol.Outcome outcome) {
+        return switch (outcome) {
+            case FILLED -> Outcome.FILLED;
+            case CANCELLED -> Outcome.CANCELLED;
+            case EXPIRED -> Outcome.EXPIRED;
+            case WOULD_CROSS -> Outcome.WOULD_CROSS;
+            case NOT_FILLABLE -> Outcome.NOT_FILLABLE;
+            case SELF_TRADE -> Outcome.SELF_TRADE;
+            case APPLIED -> Outcome.APPLIED;
+            case TOO_LATE -> Outcome.TOO_LATE;
+            case SHORT_LOCK -> Outcome.SHORT_LOCK;
+        };
+    }
+
+    static Rejection of(Reason reason) {
+        return switch (reason) {
+            case INSUFFICIENT_FUNDS -> Rejection.INSUFFICIENT_FUNDS;
+            case DUPLICATE_ID -> Rejection.DUPLICATE_ID;
+            default -> Rejection.OTHER;
+        };
+    }
+}

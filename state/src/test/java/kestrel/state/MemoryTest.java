@@ -1,0 +1,71 @@
+package kestrel.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Encoder;
+import org.junit.jupiter.api.Test;
+
+class MemoryTest {
+    private static final long PAGE = LongArray.PAGE_WORDS;
+
+    private final Memory memory = new Memory();
+    private final LongArray array = memory.newArray();
+    /** Each as "page=first word". */
+    private final List<String> handedOver = new ArrayList<>();
+
+    @Test
+    void anArrayIsZeroUntilWrittenAndHoldsOnlyWhatWasTouched() {
+        array.set(50_000_000, 7);
+
+        assertThat(array.get(50_000_000)).isEqualTo(7);
+        assertThat(array.get(0)).isZero();
+        assertThat(array.get(90_000_000)).isZero();
+        assertThat(memory.bytes()).isBetween(1L, 1L << 20);
+    }
+
+    @Test
+    void aPageIsHandedOverOnceAndBeforeItsFirstWrite() {
+        array.set(0, 1);
+        array.set(3 * PAGE, 2);
+        startCapture();
+
+        array.set(3 * PAGE, 20);
+        array.add(3 * PAGE, 200);
+        assertThat(handedOver).containsExactly("3=2");
+
+        assertThat(memory.sweep(1)).isFalse();
+        array.set(0, 10);
+        assertThat(memory.sweep(1_000)).isTrue();
+        assertThat(handedOver).containsExactly("3=2", "0=1");
+    }
+
+    @Test
+    void pagesThatWereEmptyAtTheStartAreLeftOut() {
+        array.set(0, 1);
+        startCapture();
+
+        array.set(PAGE, 5);
+        array.set(1_000 * PAGE, 6);
+
+        assertThat(memory.sweep(10_000)).isTrue();
+        assertThat(handedOver).containsExactly("0=1");
+    }
+
+    @Test
+    void aStoppedCaptureHandsOverNothingMore() {
+        array.set(0, 1);
+        startCapture();
+        memory.stopCapture();
+
+        array.set(0, 2);
+
+        assertThat(memory.sweep(1)).isTrue();
+        assertThat(handedOver).isEmpty();
+    }
+
+    private void startCapture() {
+        memory.startCapture(new Encoder(), (id, page, words, offset) -> handedOver.add(page + "=" + words[offset]));
+    }
+}

@@ -1,0 +1,91 @@
+package kestrel.matching;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
+import kestrel.protocol.SliceWriter;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Trade;
+import kestrel.protocol.Words;
+import kestrel.state.Memory;
+
+/** Sends requests to a shard, locking as funds would, and gives back their events as text. Ids count from 1. */
+final class Desk {
+    static final int PAIR = 7;
+
+    private final MatchingMachine machine = new MatchingMachine(new Memory());
+    private final Pair pair;
+    private long lastId;
+
+    /** A lot and a tick are one unit each, there are no fees, and the band is 10%. */
+    Desk() {
+        this(new Pair(PAIR, "A-B", 0, 1, 1, 1, 0, 0, 1000, 0));
+    }
+
+    Desk(Pair pair) {
+        this.pair = pair;
+        list(pair);
+    }
+
+    void list(Pair listed) {
+        Encoder slice = new Encoder();
+        new SliceWriter(slice).pair(listed);
+        machine.apply(0, 0, new Decoder().wrap(slice), new Encoder());
+    }
+
+    List<String> limit(long account, Side side, long lots, long price) {
+        return limit(account, side, lots, price, TimeInForce.GTC);
+    }
+
+    List<String> limit(long account, Side side, long lots, long price, TimeInForce tif) {
+        return send(new Request().limit(account, ++lastId, PAIR, side, tif, price, lots), pair.paid(side, price, lots));
+    }
+
+    List<String> market(long account, Side side, long lots, long locked) {
+        return send(new Request().market(account, ++lastId, PAIR, side, lots, 0), locked);
+    }
+
+    List<String> cancel(long account, long target) {
+        return send(new Request().cancel(account, ++lastId, PAIR, target), 0);
+    }
+
+    List<String> replace(long account, long target, Side side, long lots, long price, long addedLock) {
+        Request request = new Request().replace(account, ++lastId, PAIR, target, price, lots);
+        request.side = side;
+        return send(request, addedLock);
+    }
+
+    List<String> send(Request request, long locked) {
+        request.locked = locked;
+        Encoder slice = new Encoder();
+        new SliceWriter(slice).request(request);
+        Encoder out = new Encoder();
+        machine.apply(0, 0, new Decoder().wrap(slice), out);
+
+        List<String> events = new ArrayList<>();
+        ResultReader in = new ResultReader().wrap(new Decoder().wrap(out));
+        while (in.hasNext()) {
+            switch (in.next()) {
+                case TRADE -> events.add(describe(in.trade));
+                case RESTING -> events.add("#" + in.clientOrderId + " rests " + in.quantity + frees(in.released));
+                case DONE -> events.add("#" + in.clientOrderId + " " + Words.of(in.outcome) + frees(in.released));
+                default -> {}
+            }
+        }
+        return events;
+    }
+
+    private static String describe(Trade trade) {
+        String fees = trade.makerFee + trade.takerFee == 0 ? "" : " fees " + trade.makerFee + "/" + trade.takerFee;
+        return trade.quantity + "@" + trade.price + " with #" + trade.makerOrder + fees + frees(trade.takerReleased);
+    }
+
+    private static String frees(long units) {
+        return units == 0 ? "" : " frees " + units;
+    }
+}

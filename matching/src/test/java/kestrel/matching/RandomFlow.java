@@ -1,0 +1,115 @@
+package kestrel.matching;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+
+/** Accepted requests of every kind. Few accounts and narrow prices make the rules' corners common. */
+final class RandomFlow {
+    private static final int[] FEES = {0, 1, 25, 9_999, 10_000, 20_000};
+    private static final int[] BANDS = {0, 1, 150, 1_000, 10_000, Integer.MAX_VALUE};
+
+    private final Random random;
+    private final int accounts;
+    private final int priceRange;
+    private final long lowestPrice;
+    private final List<Pair> pairs = new ArrayList<>();
+    private final List<Request> placed = new ArrayList<>();
+    private long lastId;
+
+    RandomFlow(Random random, int accounts, int priceRange) {
+        this.random = random;
+        this.accounts = accounts;
+        this.priceRange = priceRange;
+        lowestPrice = new long[] {1, 100, 1_000_000}[random.nextInt(3)];
+        for (int left = 1 + random.nextInt(3); left > 0; left--) {
+            pairs.add(terms(left * 40, 1 + random.nextInt(1000), 1 + random.nextInt(50)));
+        }
+    }
+
+    List<Pair> pairs() {
+        return pairs;
+    }
+
+    /** One of the pairs, with new fees and a new band. */
+    Pair changedPair() {
+        Pair old = pick(pairs);
+        return terms(old.id(), old.lotUnits(), old.tickLotUnits());
+    }
+
+    Request next() {
+        int dice = random.nextInt(10);
+        Request request = placed.isEmpty() || dice < 6 ? order() : amendment(dice < 8);
+        request.number = lastId;
+        return request;
+    }
+
+    private Request order() {
+        Pair pair = pick(pairs);
+        Side side = pick(List.of(Side.values()));
+        long account = 1L + random.nextInt(accounts);
+        Request order = new Request();
+        if (random.nextInt(10) == 0) {
+            order.market(account, ++lastId, pair.id(), side, quantity() * 3, 0);
+            order.locked = side == Side.SELL
+                    ? pair.baseUnits(order.quantity)
+                    : random.nextLong(pair.cost(lowestPrice + priceRange, order.quantity * 2));
+        } else {
+            TimeInForce tif = random.nextBoolean() ? TimeInForce.GTC : pick(List.of(TimeInForce.values()));
+            order.limit(account, ++lastId, pair.id(), side, tif, price(side), quantity());
+            order.locked = pair.paid(side, order.price, order.quantity);
+            placed.add(order);
+        }
+        return order;
+    }
+
+    private Request amendment(boolean cancel) {
+        int reach = random.nextBoolean() ? placed.size() : Math.min(8, placed.size());
+        Request target = placed.get(placed.size() - 1 - random.nextInt(reach));
+        long account = random.nextInt(20) == 0 ? 1 + random.nextInt(accounts) : target.account;
+        int pair = random.nextInt(20) == 0 ? pick(pairs).id() : target.pair;
+        if (cancel) {
+            return new Request().cancel(account, ++lastId, pair, target.clientOrderId);
+        }
+        long price = random.nextBoolean() ? target.price : price(target.side);
+        Request replace = new Request().replace(account, ++lastId, pair, target.clientOrderId, price, quantity());
+        replace.side = target.side;
+        Pair terms = pairs.stream().filter(p -> p.id() == pair).findAny().orElseThrow();
+        long whole = terms.paid(target.side, price, replace.quantity);
+        replace.locked = switch (random.nextInt(4)) {
+            case 0 -> 0;
+            case 1 -> whole;
+            default -> Math.max(0, whole - target.locked);
+        };
+        return replace;
+    }
+
+    /** Mostly on its own side of the middle, so that books grow deep. */
+    private long price(Side side) {
+        int offset = random.nextInt(priceRange);
+        if (random.nextInt(4) > 0) {
+            offset = offset / 2 + (side == Side.SELL ? priceRange / 2 : 0);
+        }
+        return lowestPrice + offset;
+    }
+
+    private long quantity() {
+        return 1L + random.nextInt(random.nextInt(8) == 0 ? 60 : 10);
+    }
+
+    private Pair terms(int id, long lotUnits, long tickLotUnits) {
+        return new Pair(id, "P" + id, 1, 0, lotUnits, tickLotUnits, pick(FEES), pick(FEES), pick(BANDS), 0);
+    }
+
+    private int pick(int[] values) {
+        return values[random.nextInt(values.length)];
+    }
+
+    private <T> T pick(List<T> items) {
+        return items.get(random.nextInt(items.size()));
+    }
+}

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-checker</artifactId>
+      <artifactId>kestrel-witness</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

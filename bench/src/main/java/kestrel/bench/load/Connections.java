@@ -1,0 +1,96 @@
+package kestrel.bench.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import kestrel.bench.workload.AccountRange;
+import kestrel.client.Client;
+import kestrel.client.ClientGroup;
+import kestrel.client.ClientOptions;
+import kestrel.client.ReportListener;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.client.Accounts;
+
+/** One thread's clients. Each has a range of accounts, and neighbours start on different gateways. */
+final class Connections implements Agent {
+    /**
+     * Which connections a thread makes.
+     *
+     * @param options makes a client's options, with the gateways rotated by its number
+     * @param first the number of the thread's first connection
+     * @param openEnded whether the last one also takes the accounts above the range, which earlier runs may have used
+     */
+    record Plan(IntFunction<ClientOptions> options, AccountRange range, int first, int count, boolean openEnded) {}
+
+    private final Plan plan;
+    private final ClientGroup group;
+    private final List<Client> traders = new ArrayList<>();
+    private final List<Client> all = new ArrayList<>();
+    private final Client[] readers = new Client[2];
+
+    Connections(Platform platform, Plan plan, ReportListener listener) {
+        this.plan = plan;
+        group = new ClientGroup(platform);
+        for (int i = 0; i < plan.count; i++) {
+            AccountRange part = plan.range.part(i, plan.count);
+            long last = plan.openEnded && i == plan.count - 1 ? Long.MAX_VALUE : part.last();
+            ClientOptions options = plan.options.apply(plan.first + i).window(ClientOptions.MAX_WINDOW);
+            traders.add(group.add(options.accounts(Accounts.range(part.first(), last)), listener));
+        }
+        all.addAll(traders);
+        for (int i = 0; i < readers.length; i++) {
+            readers[i] = group.add(plan.options.apply(plan.first + i + 1).accounts(Accounts.none()), listener);
+            all.add(readers[i]);
+        }
+    }
+
+    Client of(long account) {
+        return traders.get(indexOf(account));
+    }
+
+    /** A client that gets no reports, and started on another gateway than the account's own. */
+    Client elsewhere(long account) {
+        return readers[indexOf(account) % readers.length];
+    }
+
+    CompletableFuture<Void> whenReady() {
+        return each(all, Client::whenReady);
+    }
+
+    /** Completes once every event of the requests answered so far has been heard. */
+    CompletableFuture<Void> sync() {
+        return each(traders, Client::sync);
+    }
+
+    long reconnects() {
+        return all.stream().mapToLong(Client::reconnects).sum();
+    }
+
+    String describe() {
+        return all.stream()
+                .filter(client -> !client.isReady() || client.outstanding() > 0)
+                .findFirst()
+                .orElse(all.getFirst())
+                .describe();
+    }
+
+    void endSessions() {
+        all.forEach(Client::endSession);
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        return group.step(nowNanos);
+    }
+
+    private int indexOf(long account) {
+        return plan.range.partOf(Math.min(account, plan.range.last()), plan.count);
+    }
+
+    private static CompletableFuture<Void> each(List<Client> clients, Function<Client, CompletableFuture<?>> call) {
+        return CompletableFuture.allOf(clients.stream().map(call).toArray(CompletableFuture<?>[]::new));
+    }
+}

@@ -1,0 +1,209 @@
+package kestrel.bench.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import kestrel.bench.Summary;
+import kestrel.bench.workload.AccountRange;
+import kestrel.bench.workload.Traffic;
+import kestrel.checker.Checker;
+import kestrel.client.Client;
+import kestrel.client.ClientOptions;
+import kestrel.cluster.CommandException;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+import kestrel.witness.Witness;
+
+/** The sending threads, as seen from the thread that directs a run. Every method throws if a sender has failed. */
+public final class Load implements AutoCloseable {
+    /** Longer than any recovery should take. */
+    public static final Duration PATIENCE = Duration.ofSeconds(90);
+    /** Above every id that traffic uses. */
+    private static final long FIRST_CHORE_ID = 1L << 62;
+
+    private record Lane(LoopThread thread, Sender sender) {}
+
+    private final AccountRange accounts;
+    private final List<Lane> lanes = new ArrayList<>();
+    private long nextChoreId = FIRST_CHORE_ID;
+
+    /** {@code options} makes a client's options, with the gateways rotated by the number that it is given. */
+    public Load(LoadPlan plan, IntFunction<ClientOptions> options, Origin origin) {
+        accounts = plan.population().accounts();
+        int pairs = plan.population().listing().pairs().size();
+        for (int i = 0; i < plan.threads(); i++) {
+            AccountRange range = accounts.part(i, plan.threads());
+            int first = plan.connections() * i / plan.threads();
+            int count = plan.connections() * (i + 1) / plan.threads() - first;
+            var connections = new Connections.Plan(options, range, first, count, i == plan.threads() - 1);
+            Traffic traffic = new Traffic(plan.population(), range, plan.traffic());
+            CompletableFuture<Sender> sender = new CompletableFuture<>();
+            LoopThread thread =
+                    LoopThread.start("sender-" + i, EventLoop.Options.defaults().withSpin(plan.spin()), loop -> {
+                        sender.complete(new Sender(loop, connections, traffic, origin, pairs));
+                        return sender.join();
+                    });
+            lanes.add(new Lane(thread, sender.join()));
+        }
+    }
+
+    public void awaitConnections() {
+        require(awaitAll(sender -> sender.connections.whenReady()), "the clients could not connect");
+    }
+
+    /** Waits for a call made on a client that gets no reports. The client's own timeouts bound the wait. */
+    public <T> T call(Function<Client, CompletableFuture<T>> call) {
+        Lane lane = lanes.getFirst();
+        return lane.thread.await(lane.thread.call(() -> call.apply(lane.sender.connections.elsewhere(1))));
+    }
+
+    public void recordInto(Checker checker) {
+        forEach(sender -> sender.recordInto(new Witness(checker.newHistory())));
+    }
+
+    /** Cancels orders, untimed, and waits for the results. */
+    public void cancel(List<OpenOrder> orders) {
+        for (int i = 0; i < lanes.size(); i++) {
+            int index = i;
+            Iterator<OpenOrder> own = orders.stream()
+                    .filter(order -> accounts.partOf(Math.min(order.account(), accounts.last()), lanes.size()) == index)
+                    .iterator();
+            long[] id = {nextChoreId};
+            Lane lane = lanes.get(i);
+            lane.thread.post(() -> lane.sender.run(request -> {
+                boolean more = own.hasNext();
+                if (more) {
+                    OpenOrder order = own.next();
+                    request.cancel(order.account(), id[0]++, order.pair(), order.clientOrderId());
+                }
+                return more;
+            }));
+        }
+        nextChoreId += orders.size();
+        require(drain(), "cancels got no result");
+    }
+
+    public void placeDeepOrders() {
+        forEach(sender -> sender.run(sender.traffic::nextDeepOrder));
+        require(drain(), "the deep book's orders got no result");
+    }
+
+    /** Starts the traffic. Times here are those of {@link System#nanoTime}. */
+    public void start(long startNanos, long measureFromNanos, boolean readAfterFills) {
+        forEach(sender -> {
+            sender.meter.measureFrom(measureFromNanos);
+            sender.start(startNanos, readAfterFills);
+        });
+    }
+
+    /** Results of requests sent from now on are also reported as {@code result_NAME_us}. */
+    public void beginPhase(String name) {
+        forEach(sender -> sender.meter.beginPhase(name));
+    }
+
+    public void stopAt(long nanos) {
+        forEach(sender -> sender.stopAt(nanos));
+    }
+
+    /**
+     * After the stop, waits up to {@code grace} for what is overdue to be sent and answered, and then sends nothing
+     * more. Returns whether everything was sent.
+     */
+    public boolean finishSchedule(Duration grace) {
+        awaitAll(Sender::whenIdle, grace);
+        return sum(sender -> sender.abandonSchedule() ? 1 : 0) == 0;
+    }
+
+    /** Waits for every result, then for every maker's fill. Returns false if results stopped coming. */
+    public boolean drain() {
+        long before = -1;
+        for (long results = results(); results > before; results = results()) {
+            before = results;
+            if (awaitAll(Sender::whenIdle)) {
+                return awaitAll(sender -> sender.connections.sync());
+            }
+        }
+        return false;
+    }
+
+    /** Requests that have got a result, the untimed ones included. */
+    public long results() {
+        return sum(Sender::results);
+    }
+
+    public long refusals() {
+        return sum(sender -> sender.meter.refusals());
+    }
+
+    public long inFlight() {
+        return sum(Sender::inFlight);
+    }
+
+    public Summary summary() {
+        Summary summary = new Summary();
+        forEach(sender -> summary.add(sender.finish()));
+        summary.figure("withdrawn", sum(sender -> sender.meter.withdrawn()));
+        summary.figure("reconnects", sum(sender -> sender.connections.reconnects()));
+        summary.figure("failed_reads", sum(Sender::failedReads));
+        return summary;
+    }
+
+    /** Stops recording and sending, so that the checker can finish even if answers are still on their way. */
+    public void disconnect() {
+        forEach(sender -> sender.connections.endSessions());
+    }
+
+    @Override
+    public void close() {
+        lanes.forEach(lane -> lane.thread.close());
+    }
+
+    private void require(boolean done, String problem) {
+        if (!done) {
+            Lane lane = lanes.getFirst();
+            throw new CommandException("%s within %d s: %s"
+                    .formatted(problem, PATIENCE.toSeconds(), lane.thread.call(lane.sender.connections::describe)));
+        }
+    }
+
+    private boolean awaitAll(Function<Sender, CompletableFuture<Void>> start) {
+        return awaitAll(start, PATIENCE);
+    }
+
+    private boolean awaitAll(Function<Sender, CompletableFuture<Void>> start, Duration limit) {
+        List<CompletableFuture<Boolean>> waits = lanes.stream()
+                .map(lane -> lane.thread
+                        .call(() -> start.apply(lane.sender))
+                        .thenApply(_ -> true)
+                        .completeOnTimeout(false, limit.toNanos(), TimeUnit.NANOSECONDS))
+                .toList();
+        boolean done = true;
+        for (int i = 0; i < lanes.size(); i++) {
+            done &= lanes.get(i).thread.await(waits.get(i));
+        }
+        return done;
+    }
+
+    private void forEach(Consumer<Sender> action) {
+        sum(sender -> {
+            action.accept(sender);
+            return 0;
+        });
+    }
+
+    private long sum(ToLongFunction<Sender> count) {
+        long sum = 0;
+        for (Lane lane : lanes) {
+            sum += lane.thread.call(() -> count.applyAsLong(lane.sender));
+        }
+        return sum;
+    }
+}

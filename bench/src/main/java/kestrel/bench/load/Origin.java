@@ -1,0 +1,39 @@
+package kestrel.bench.load;
+
+import kestrel.client.Report;
+import kestrel.protocol.ledger.LedgerTrade;
+
+/**
+ * Where each pair's sequences stood when a run began. The checker expects a new venue, so on a cluster that has
+ * traded before, it is shown the numbers counted from here.
+ */
+public final class Origin {
+    private final long[] pairSeqs;
+    private final long[] tradeSeqs;
+
+    public Origin(int pairs) {
+        pairSeqs = new long[pairs];
+        tradeSeqs = new long[pairs];
+    }
+
+    /** Notes a trade from before the run. */
+    public void include(LedgerTrade trade) {
+        tradeSeqs[trade.pair] = Math.max(tradeSeqs[trade.pair], trade.tradeSeq);
+    }
+
+    /** Renumbers a trade, and returns whether it belongs to the run. */
+    public boolean renumber(LedgerTrade trade) {
+        trade.tradeSeq -= tradeSeqs[trade.pair];
+        return trade.tradeSeq > 0;
+    }
+
+    /** Notes an event from before the run. */
+    synchronized void include(Report report) {
+        pairSeqs[report.pair] = Math.max(pairSeqs[report.pair], report.pairSeq);
+    }
+
+    void renumber(Report report) {
+        report.pairSeq -= report.pairSeq == 0 ? 0 : pairSeqs[report.pair];
+        report.tradeSeq -= report.tradeSeq == 0 ? 0 : tradeSeqs[report.pair];
+    }
+}

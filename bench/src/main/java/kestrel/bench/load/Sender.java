@@ -1,0 +1,261 @@
+package kestrel.bench.load;
+
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import kestrel.bench.Summary;
+import kestrel.bench.workload.Message;
+import kestrel.bench.workload.Traffic;
+import kestrel.client.Client;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.Action;
+import kestrel.protocol.Request;
+import kestrel.witness.Witness;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's part of the load. A message keeps the time at which it was due however long flow control or refusals
+ * hold it up. A refused request is sent again until its order is cancelled. Times are {@link System#nanoTime}, which
+ * all senders share, and every method belongs to the sender's thread.
+ */
+final class Sender implements Agent {
+    /** So that answers are read, and timed, also while the sender catches up. */
+    private static final int MAX_PER_TURN = 1024;
+
+    private static final int MAX_CHORES_IN_FLIGHT = 16_384;
+    private static final int MAX_READS_IN_FLIGHT = 4096;
+    private static final long READ_AFTER_FILL_NANOS = 2_000_000;
+    private static final long BLOCKED_NANOS = 200_000;
+    private static final int CANCEL_MEMORY = 1 << 26;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    final Connections connections;
+    final Meter meter;
+    final Traffic traffic;
+    private final Origin origin;
+    private final Flights flights = new Flights();
+    private final Message message = new Message();
+    /** By client order id, wrapped: whether a cancel for that order has been sent. */
+    private final BitSet cancelled = new BitSet(CANCEL_MEMORY);
+
+    private @Nullable Witness witness;
+    private @Nullable Flight blocked;
+    private @Nullable Predicate<Request> chores;
+    private @Nullable CompletableFuture<Void> whenIdle;
+    private long startNanos = NEVER;
+    private long stopNanos = NEVER;
+    private long nextReadNanos = NEVER;
+    private int reads;
+    private long failedReads;
+    private long results;
+
+    Sender(Platform platform, Connections.Plan plan, Traffic traffic, Origin origin, int pairs) {
+        this.traffic = traffic;
+        this.origin = origin;
+        meter = new Meter(pairs);
+        connections = new Connections(platform, plan, this::onReport);
+    }
+
+    /** Until this is called, events only move the origin. */
+    void recordInto(Witness newWitness) {
+        witness = newWitness;
+    }
+
+    /** Sends untimed requests as fast as they are answered, until {@code source} returns false. */
+    void run(Predicate<Request> source) {
+        chores = source;
+    }
+
+    void start(long nanos, boolean readAfterFills) {
+        startNanos = nanos;
+        nextReadNanos = readAfterFills ? nanos : NEVER;
+    }
+
+    /** What is due before this is still sent. */
+    void stopAt(long nanos) {
+        stopNanos = nanos;
+    }
+
+    /** Gives up on messages that are overdue, and returns whether there were any. */
+    boolean abandonSchedule() {
+        boolean behind = dueNanos() != NEVER;
+        startNanos = NEVER;
+        return behind;
+    }
+
+    /** Completes when nothing is left to send, and everything sent has its result. */
+    CompletableFuture<Void> whenIdle() {
+        whenIdle = new CompletableFuture<>();
+        return whenIdle;
+    }
+
+    long results() {
+        return results;
+    }
+
+    int inFlight() {
+        return flights.size();
+    }
+
+    long failedReads() {
+        return failedReads;
+    }
+
+    Summary finish() {
+        return meter.finish(stopNanos, System.nanoTime());
+    }
+
+    @Override
+    public long step(long loopNanos) {
+        long nowNanos = System.nanoTime();
+        long wakeNanos = send(nowNanos);
+        if (whenIdle != null && chores == null && dueNanos() == NEVER && flights.size() + reads == 0) {
+            whenIdle.complete(null);
+            whenIdle = null;
+        }
+        long due = connections.step(loopNanos);
+        return wakeNanos == NEVER ? due : Math.min(due, loopNanos + wakeNanos - nowNanos);
+    }
+
+    /** Returns when there is more to send. */
+    private long send(long nowNanos) {
+        for (int i = 0; i < MAX_PER_TURN; i++) {
+            if (blocked != null && !offer(blocked)) {
+                return nowNanos + BLOCKED_NANOS;
+            }
+            blocked = null;
+            Flight retry = flights.nextRetry();
+            long retryNanos = retry == null ? NEVER : retry.retryNanos;
+            long dueNanos = flights.full() || reads >= MAX_READS_IN_FLIGHT ? NEVER : dueNanos();
+            if (retry != null && retryNanos <= Math.min(nowNanos, dueNanos)) {
+                retry(retry, nowNanos);
+            } else if (dueNanos <= nowNanos) {
+                generate(dueNanos, nowNanos);
+            } else if (chores != null && flights.size() < MAX_CHORES_IN_FLIGHT) {
+                nextChore(chores);
+            } else {
+                return Math.min(retryNanos, dueNanos);
+            }
+        }
+        return nowNanos;
+    }
+
+    private long dueNanos() {
+        boolean sending = startNanos != NEVER && traffic.dueNanos() != NEVER;
+        return sending && startNanos + traffic.dueNanos() < stopNanos ? startNanos + traffic.dueNanos() : NEVER;
+    }
+
+    private void generate(long dueNanos, long nowNanos) {
+        traffic.next(message);
+        Request request = message.request;
+        if (message.kind == Message.Kind.READ) {
+            read(connections.of(request.account), request.account, "read", dueNanos);
+            return;
+        }
+        if (request.action != Action.REPLACE) {
+            cancelled.set(memoryOf(request), request.action == Action.CANCEL);
+        }
+        Flight flight = flights.begin();
+        flight.request.copyFrom(request);
+        flight.intendedNanos = dueNanos;
+        flight.reusesMoney = message.kind == Message.Kind.REUSE;
+        meter.sent(flight, nowNanos);
+        offerOrBlock(flight);
+    }
+
+    private void nextChore(Predicate<Request> source) {
+        Flight flight = flights.begin();
+        if (source.test(flight.request)) {
+            offerOrBlock(flight);
+        } else {
+            flights.end(flight);
+            chores = null;
+        }
+    }
+
+    private void retry(Flight flight, long nowNanos) {
+        flights.retried(flight);
+        if (flight.request.action != Action.CANCEL && cancelled.get(memoryOf(flight.request))) {
+            meter.withdrawn(flight, nowNanos);
+            flights.end(flight);
+        } else {
+            offerOrBlock(flight);
+        }
+    }
+
+    private void offerOrBlock(Flight flight) {
+        if (!offer(flight)) {
+            blocked = flight;
+        }
+    }
+
+    /** The tag says whether the request is measured, since its later fills come after its flight has been reused. */
+    private boolean offer(Flight flight) {
+        long tag = (long) flight.index << 1 | (flight.measured ? 1 : 0);
+        boolean taken = connections.of(flight.request.account).offer(flight.request, tag);
+        if (taken && witness != null) {
+            witness.sent(flight.request);
+        }
+        return taken;
+    }
+
+    private void read(Client client, long account, String kind, long intendedNanos) {
+        if (witness != null) {
+            reads++;
+            var _ = witness.read(client, account).whenComplete((_, failure) -> {
+                reads--;
+                failedReads += failure == null ? 0 : 1;
+                meter.read(kind, intendedNanos, System.nanoTime());
+            });
+        }
+    }
+
+    private void onReport(Report report) {
+        long nowNanos = System.nanoTime();
+        if (witness == null) {
+            origin.include(report);
+        } else {
+            origin.renumber(report);
+            witness.heard(report);
+        }
+        if (report.own) {
+            onOwn(report, flights.get((int) (report.tag >> 1)), nowNanos);
+        }
+        if (report.event == Event.FILL && nowNanos >= nextReadNanos && reads < MAX_READS_IN_FLIGHT / 16) {
+            nextReadNanos = nowNanos + READ_AFTER_FILL_NANOS;
+            read(connections.elsewhere(report.account), report.account, "read_after_fill", nowNanos);
+        }
+    }
+
+    private void onOwn(Report report, Flight flight, long nowNanos) {
+        switch (report.event) {
+            case ACCEPTED -> meter.accepted(flight, nowNanos);
+            case REFUSED -> {
+                meter.refused(flight);
+                flights.retryLater(flight, nowNanos);
+            }
+            // The checker counts an unknown fate as a violation.
+            case REJECTED, UNKNOWN -> {
+                meter.rejected(flight, nowNanos);
+                flights.end(flight);
+            }
+            case RESTING, FILL, DONE -> {
+                if (report.firstResult) {
+                    results++;
+                    meter.result(flight, nowNanos);
+                    flights.end(flight);
+                }
+                if (report.event == Event.FILL && !report.maker && (report.tag & 1) != 0) {
+                    meter.traded();
+                }
+            }
+        }
+    }
+
+    private static int memoryOf(Request request) {
+        return (int) (request.order() & (CANCEL_MEMORY - 1));
+    }
+}

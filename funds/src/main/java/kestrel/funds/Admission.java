@@ -1,0 +1,194 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Action;
+import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.Envelope;
+import kestrel.state.LeaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** Gives one request its one answer, or says that it must first pass the barrier. */
+final class Admission {
+    enum Verdict {
+        ACCEPTED,
+        /** Refused, rejected or answered before. */
+        NO_EFFECT,
+        /** Short of money, which results on their way may bring. */
+        WAIT_FOR_MONEY,
+        /** Depends on results in another way: it spends all that is available, or its id may just have come free. */
+        WAIT_FOR_RESULTS;
+
+        boolean waits() {
+            return this == WAIT_FOR_MONEY || this == WAIT_FOR_RESULTS;
+        }
+    }
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Recorder recorder;
+    private final Outbox outbox;
+    private final Limits limits;
+
+    Admission(FundsState state, LeaderContext context, Recorder recorder, Outbox outbox, Limits limits) {
+        this.state = state;
+        this.context = context;
+        this.recorder = recorder;
+        this.outbox = outbox;
+        this.limits = limits;
+    }
+
+    /** Answers a resent request as before, and returns whether it was one. */
+    boolean repeatAnswer(Attachment from, Request request) {
+        if (state.sessions.isForgotten(from.slot(), request.number)) {
+            outbox.answerTooOld(from, request.number);
+            return true;
+        }
+        long answer = state.sessions.answer(from.slot(), request.number);
+        if (answer == Sessions.UNANSWERED) {
+            return false;
+        }
+        outbox.answer(from, request.number, answer);
+        return true;
+    }
+
+    /** What is wrong with the request whatever the balances and books hold, or null. */
+    @Nullable
+    Reason fault(Envelope sender, Request request) {
+        if (!sender.allows(Key.Access.TRADE, request.account)) {
+            return Reason.FORBIDDEN;
+        }
+        if (request.account <= Listing.FEE_ACCOUNT || !state.owns(request.account)) {
+            return Reason.UNKNOWN_ACCOUNT;
+        }
+        if (request.clientOrderId <= 0 || request.order() <= 0) {
+            return Reason.BAD_ID;
+        }
+        if (!state.isListed(request.pair)) {
+            return Reason.UNKNOWN_PAIR;
+        }
+        return request.action == Action.CANCEL ? null : faultInTerms(request);
+    }
+
+    /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */
+    Verdict decide(Attachment from, Request request, boolean pastBarrier) {
+        Pair pair = state.pair(request.pair);
+        Reason refusal = refusal(request, pair.shard());
+        int reserve = refusal == null ? NONE : reserveFor(request);
+        if (refusal != null && reserve == NONE) {
+            return deny(from, request, refusal);
+        }
+        if (state.orders.find(request.account, request.clientOrderId) != NONE) {
+            return pastBarrier ? deny(from, request, Reason.DUPLICATE_ID) : Verdict.WAIT_FOR_RESULTS;
+        }
+        if (request.action == Action.NEW) {
+            return decideOrder(from, request, pair, pastBarrier);
+        }
+        request.market = false;
+        request.maxSpend = 0;
+        request.tif = TimeInForce.GTC;
+        int target = state.subjectOf(request);
+        request.side = target == NONE ? Side.BUY : state.orders.side(target);
+        request.locked = target == NONE ? 0 : state.orders.extraNeed(target, pair, request);
+        if (request.locked > 0 && request.locked > state.balances.available(state.orders.balance(target))) {
+            return shortOfMoney(from, request, pastBarrier);
+        }
+        if (reserve != NONE) {
+            recorder.useReserve(reserve);
+        }
+        return accept(from, request, target);
+    }
+
+    Verdict deny(Attachment from, Request request, Reason reason) {
+        recorder.deny(from.slot(), request.number, reason);
+        outbox.answer(from, request.number, Sessions.denied(reason));
+        return Verdict.NO_EFFECT;
+    }
+
+    private @Nullable Reason faultInTerms(Request request) {
+        boolean market = request.market && request.action == Action.NEW;
+        if (market ? request.price != 0 : request.price <= 0) {
+            return Reason.BAD_PRICE;
+        }
+        if (request.quantity <= 0) {
+            return Reason.BAD_QUANTITY;
+        }
+        if (market && request.tif != TimeInForce.IOC) {
+            return Reason.BAD_TIF;
+        }
+        if (request.maxSpend < 0) {
+            return Reason.BAD_AMOUNT;
+        }
+        Pair pair = state.pair(request.pair);
+        boolean fits = fits(request.quantity, pair.lotUnits())
+                && fits(request.price, request.quantity)
+                && fits(request.price * request.quantity, pair.tickLotUnits());
+        return fits ? null : Reason.OVERFLOW;
+    }
+
+    /** For factors that are not negative. It spares a flood of bad orders the cost of exceptions. */
+    private static boolean fits(long a, long b) {
+        return Math.multiplyHigh(a, b) == 0 && a * b >= 0;
+    }
+
+    private @Nullable Reason refusal(Request request, int shard) {
+        Reason pressure = context.pressure();
+        if (pressure != null) {
+            return pressure;
+        }
+        long backlog = state.lanes.sent(shard) - state.lanes.answered(shard);
+        if (request.action == Action.CANCEL) {
+            return backlog >= 2L * limits.shardBacklog() ? Reason.OVERLOADED : null;
+        }
+        if (!context.isShardLive(shard)) {
+            return Reason.SHARD_RECOVERING;
+        }
+        if (backlog >= limits.shardBacklog()) {
+            return Reason.OVERLOADED;
+        }
+        return request.action == Action.NEW && state.orders.size() >= limits.openOrders() ? Reason.AT_CAPACITY : null;
+    }
+
+    /** The order on whose account a cancel gets in although it would be refused, or NONE. */
+    private int reserveFor(Request request) {
+        int target = request.action == Action.CANCEL ? state.orders.findTarget(request) : NONE;
+        return target == NONE || state.orders.isReserveUsed(target) ? NONE : target;
+    }
+
+    private Verdict decideOrder(Attachment from, Request request, Pair pair, boolean pastBarrier) {
+        int balance = state.subjectOf(request);
+        if (balance == NONE && state.balances.findAccount(request.account) == NONE) {
+            return deny(from, request, Reason.UNKNOWN_ACCOUNT);
+        }
+        long available = state.balances.available(balance);
+        if (!request.market || request.side == Side.SELL) {
+            request.locked = pair.paid(request.side, request.price, request.quantity);
+        } else if (request.maxSpend > 0) {
+            request.locked = request.maxSpend;
+        } else if (pastBarrier) {
+            request.locked = available;
+        } else {
+            return Verdict.WAIT_FOR_RESULTS;
+        }
+        return available == 0 || request.locked > available
+                ? shortOfMoney(from, request, pastBarrier)
+                : accept(from, request, balance);
+    }
+
+    private Verdict shortOfMoney(Attachment from, Request request, boolean pastBarrier) {
+        return pastBarrier ? deny(from, request, Reason.INSUFFICIENT_FUNDS) : Verdict.WAIT_FOR_MONEY;
+    }
+
+    private Verdict accept(Attachment from, Request request, int subject) {
+        request.session = from.shortNumber;
+        recorder.accept(request, subject);
+        outbox.answer(from, request.number, Sessions.accepted(request.locked));
+        return Verdict.ACCEPTED;
+    }
+}

@@ -1,0 +1,139 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.function.Consumer;
+import kestrel.protocol.funds.Balance;
+import kestrel.state.Invariant;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/** What each account holds of each asset. A balance is never removed, so its slot is a short name for it. */
+final class Balances {
+    private static final int AVAILABLE = 0;
+    private static final int LOCKED = 1;
+    private static final int UNSETTLED = 2;
+    /** The account's balance in its next higher asset. */
+    private static final int NEXT = 3;
+
+    private static final int FIRST_BALANCE = 0;
+
+    private final RecordTable balances;
+    private final RecordTable accounts;
+    private final LongArray netDeposits;
+
+    Balances(Memory memory) {
+        balances = memory.newTable(NEXT + 1);
+        accounts = memory.newTable(FIRST_BALANCE + 1);
+        netDeposits = memory.newArray();
+    }
+
+    int size() {
+        return balances.size();
+    }
+
+    int find(long account, int asset) {
+        return balances.find(account, asset);
+    }
+
+    /** Finds the balance, or adds it and if need be its account. */
+    int open(long account, int asset) {
+        int slot = find(account, asset);
+        return slot != NONE ? slot : insert(account, asset);
+    }
+
+    long account(int slot) {
+        return balances.keyA(slot);
+    }
+
+    long available(int slot) {
+        return slot == NONE ? 0 : balances.get(slot, AVAILABLE);
+    }
+
+    long withdrawable(int slot) {
+        return slot == NONE ? 0 : available(slot) - Math.max(0, balances.get(slot, UNSETTLED));
+    }
+
+    long netDeposits(int asset) {
+        return netDeposits.get(asset);
+    }
+
+    void lock(int slot, long units) {
+        add(slot, AVAILABLE, -units);
+        add(slot, LOCKED, units);
+    }
+
+    void release(int slot, long units) {
+        if (units != 0) {
+            lock(slot, -units);
+        }
+    }
+
+    void pay(int slot, long units) {
+        add(slot, LOCKED, -units);
+    }
+
+    void receive(int slot, long units) {
+        add(slot, AVAILABLE, units);
+    }
+
+    void addUnsettled(int slot, long units) {
+        balances.add(slot, UNSETTLED, units);
+    }
+
+    void transfer(long account, int asset, long units) {
+        add(open(account, asset), AVAILABLE, units);
+        netDeposits.add(asset, units);
+    }
+
+    int findAccount(long account) {
+        return accounts.find(account, 0);
+    }
+
+    /** Accounts have the slots from 1 to just below this. */
+    int accountSlotLimit() {
+        return accounts.slotLimit();
+    }
+
+    long accountAt(int accountSlot) {
+        return accounts.keyA(accountSlot);
+    }
+
+    void forEachOf(int accountSlot, Consumer<Balance> consumer) {
+        for (int slot = (int) accounts.get(accountSlot, FIRST_BALANCE); slot != NONE; slot = next(slot)) {
+            consumer.accept(new Balance(
+                    account(slot),
+                    (int) balances.keyB(slot),
+                    available(slot),
+                    balances.get(slot, LOCKED),
+                    balances.get(slot, UNSETTLED)));
+        }
+    }
+
+    private int insert(long account, int asset) {
+        int owner = accounts.findOrInsert(account, 0);
+        int before = NONE;
+        int after = (int) accounts.get(owner, FIRST_BALANCE);
+        while (after != NONE && balances.keyB(after) < asset) {
+            before = after;
+            after = next(after);
+        }
+        int slot = balances.insert(account, asset);
+        balances.set(slot, NEXT, after);
+        if (before == NONE) {
+            accounts.set(owner, FIRST_BALANCE, slot);
+        } else {
+            balances.set(before, NEXT, slot);
+        }
+        return slot;
+    }
+
+    private int next(int slot) {
+        return (int) balances.get(slot, NEXT);
+    }
+
+    private void add(int slot, int field, long units) {
+        Invariant.check(slot != NONE && balances.add(slot, field, units) >= 0, "no balance or lock is negative");
+    }
+}

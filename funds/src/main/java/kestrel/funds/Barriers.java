@@ -1,0 +1,129 @@
+package kestrel.funds;
+
+import java.util.Arrays;
+import kestrel.protocol.Listing;
+import kestrel.state.LeaderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells when funds has applied all results up to the end of a batch.
+ *
+ * <p>With one partition every result comes from a request in this log, so a shard is clear once it has answered as
+ * many requests as had been sent to it. Those counts are replicated, so they hold across a failover. With several
+ * partitions, another's order may trade with ours, and only the shard's watermark can tell.
+ */
+final class Barriers {
+    private final FundsState state;
+    private final LeaderContext context;
+    private long[] watermarks = {};
+    private long openBatch;
+    private @Nullable Barrier open;
+
+    Barriers(FundsState state, LeaderContext context) {
+        this.state = state;
+        this.context = context;
+    }
+
+    /** Counts this term's batches. */
+    long openBatch() {
+        return openBatch;
+    }
+
+    /** The barrier at the end of the open batch. */
+    Barrier current() {
+        if (open == null) {
+            open = new Barrier(openBatch);
+        }
+        return open;
+    }
+
+    void onWatermark(int shard, long watermark) {
+        if (shard >= watermarks.length) {
+            watermarks = Arrays.copyOf(watermarks, shard + 1);
+        }
+        watermarks[shard] = Math.max(watermarks[shard], watermark);
+    }
+
+    void onSeal(long stamp) {
+        openBatch++;
+        if (open != null) {
+            open.seal(stamp);
+            open = null;
+        }
+    }
+
+    private boolean isAlone() {
+        return state.listing().partitions() == 1;
+    }
+
+    final class Barrier {
+        final long batch;
+        private long stamp = Long.MAX_VALUE;
+        private long @Nullable [] sent;
+        private boolean watermarkRequested;
+
+        private Barrier(long batch) {
+            this.batch = batch;
+        }
+
+        /** Waits on the shards where the account has a stake. The fee account has one in all. */
+        Wait waitFor(long account) {
+            return new Wait(this, account);
+        }
+
+        Wait waitForAll() {
+            return waitFor(Listing.FEE_ACCOUNT);
+        }
+
+        private void seal(long batchStamp) {
+            stamp = batchStamp;
+            sent = new long[state.listing().shards()];
+            Arrays.setAll(sent, state.lanes::sent);
+        }
+
+        private boolean isClear(int shard) {
+            if (isAlone()) {
+                return state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard]);
+            }
+            return shard < watermarks.length && watermarks[shard] >= stamp;
+        }
+
+        /** Has the frame do what a blocked waiter needs. A barrier sealed before it was needed gets a later mark. */
+        private void hasten() {
+            if (!isAlone() && !watermarkRequested) {
+                watermarkRequested = true;
+                context.requestWatermark();
+            } else if (sent == null) {
+                context.requestSeal();
+            }
+        }
+    }
+
+    /** One waiter's way through the shards. A shard that it has passed is not looked at again. */
+    final class Wait {
+        private final Barrier barrier;
+        private final long account;
+        private int shard;
+
+        private Wait(Barrier barrier, long account) {
+            this.barrier = barrier;
+            this.account = account;
+        }
+
+        boolean isOver() {
+            for (int shards = state.listing().shards(); shard < shards; shard++) {
+                if (!barrier.isClear(shard)
+                        && (account == Listing.FEE_ACCOUNT || state.orders.hasStake(account, shard))) {
+                    barrier.hasten();
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        /** For a wait that is not over. */
+        boolean isOnDeadShard() {
+            return !context.isShardLive(shard);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package kestrel.funds;
+
+import kestrel.protocol.funds.Envelope;
+
+/** Where a reply goes, and the accounts that the sender's key covers. */
+record Caller(int origin, long connection, long firstAccount, long lastAccount) {
+    static Caller of(int origin, Envelope envelope) {
+        return new Caller(origin, envelope.connection, envelope.firstAccount, envelope.lastAccount);
+    }
+
+    boolean covers(long account) {
+        return account >= firstAccount && account <= lastAccount;
+    }
+
+    boolean isAt(int otherOrigin, long otherConnection) {
+        return origin == otherOrigin && connection == otherConnection;
+    }
+}

@@ -1,0 +1,141 @@
+package kestrel.funds;
+
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.RequestRun;
+import kestrel.state.Invariant;
+import kestrel.state.LeaderContext;
+import kestrel.state.Leadership;
+
+/** One term of leadership: hands each input to the part that deals with it. */
+final class FundsLeader implements Leadership {
+    private final FundsState state;
+    private final Recorder recorder;
+    private final Outbox outbox;
+    private final Barriers barriers;
+    private final Waiters waiters;
+    private final Feedback feedback;
+    private final SessionDesk sessions;
+    private final ReadDesk reads;
+    private final TransferDesk transfers;
+    private final Envelope envelope = new Envelope();
+
+    FundsLeader(FundsState state, LeaderContext context, Limits limits) {
+        this.state = state;
+        recorder = new Recorder(state, context);
+        outbox = new Outbox(context);
+        barriers = new Barriers(state, context);
+        waiters = new Waiters(limits.waitNanos());
+        feedback = new Feedback(state, recorder);
+        Admission admission = new Admission(state, context, recorder, outbox, limits);
+        RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
+        sessions = new SessionDesk(state, recorder, outbox, admission, queues, limits);
+        reads = new ReadDesk(state, outbox, barriers, waiters);
+        transfers = new TransferDesk(state, context, recorder, outbox, barriers, waiters, limits);
+    }
+
+    @Override
+    public void onMessage(int origin, Decoder message) {
+        envelope.read(message);
+        if (RequestRun.isNext(message)) {
+            sessions.onRequests(origin, envelope, message);
+        } else {
+            Caller caller = Caller.of(origin, envelope);
+            switch (Call.read(message)) {
+                case Call.Attach attach -> sessions.attach(caller, envelope.keyTag(), attach);
+                case Call.Close close -> sessions.close(caller, envelope.keyTag(), close);
+                case Call.ReadBalances read -> reads.readBalances(caller, read);
+                case Call.ListBalances list -> reads.listBalances(caller, list);
+                case Call.ListOrders list -> reads.listOrders(caller, list);
+                case Call.ReadProgress read -> reads.readProgress(caller, read);
+                case Call.Transfers chunk -> transfers.submit(caller, envelope, chunk);
+            }
+        }
+        outbox.flush();
+    }
+
+    @Override
+    public void onOriginClosed(int origin) {
+        sessions.onOriginClosed(origin);
+        waiters.wake();
+    }
+
+    @Override
+    public void onResults(int shard, long stamp, Decoder entry) {
+        feedback.onResults(shard, stamp, entry);
+        onShardProgress(shard, stamp);
+    }
+
+    @Override
+    public void onShardProgress(int shard, long watermark) {
+        barriers.onWatermark(shard, watermark);
+        waiters.wake();
+    }
+
+    @Override
+    public boolean onLedger(long stamp, Decoder entry) {
+        boolean taken = feedback.onLedger(stamp, entry);
+        if (taken) {
+            waiters.wake();
+        }
+        return taken;
+    }
+
+    @Override
+    public void configure(Venue venue) {
+        Venue current = state.venue();
+        if (current != null) {
+            if (venue.version() <= current.version()) {
+                return;
+            }
+            checkExtends(current.listing(), venue.listing());
+        }
+        List<Pair> known = current == null ? List.of() : current.listing().pairs();
+        recorder.configure(venue);
+        if (state.partition == 0) {
+            for (Pair pair : venue.listing().pairs()) {
+                if (pair.id() >= known.size() || !pair.equals(known.get(pair.id()))) {
+                    recorder.announce(pair);
+                }
+            }
+        }
+    }
+
+    @Override
+    public boolean work(long nowNanos) {
+        boolean more = waiters.work(nowNanos);
+        outbox.flush();
+        return more;
+    }
+
+    @Override
+    public void seal(long stamp) {
+        recorder.onSeal();
+        barriers.onSeal(stamp);
+    }
+
+    /** Open orders and logged amounts depend on these, so a later listing may only add to them. */
+    private static void checkExtends(Listing before, Listing after) {
+        Invariant.check(
+                after.partitions() == before.partitions()
+                        && after.shards() == before.shards()
+                        && after.assets().size() >= before.assets().size()
+                        && after.pairs().size() >= before.pairs().size(),
+                "a new listing keeps the partitions, shards, assets and pairs");
+        for (Pair old : before.pairs()) {
+            Pair pair = after.pairs().get(old.id());
+            Invariant.check(
+                    pair.base() == old.base()
+                            && pair.quote() == old.quote()
+                            && pair.lotUnits() == old.lotUnits()
+                            && pair.tickLotUnits() == old.tickLotUnits()
+                            && pair.shard() == old.shard(),
+                    "a pair keeps its assets, grid and shard");
+        }
+    }
+}

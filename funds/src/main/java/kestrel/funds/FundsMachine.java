@@ -1,0 +1,96 @@
+package kestrel.funds;
+
+import java.util.function.Consumer;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.state.LeaderContext;
+import kestrel.state.Leadership;
+import kestrel.state.Memory;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of the funds service. Tools may read it between batches, on the thread that runs it. */
+public final class FundsMachine implements ReplicatedMachine {
+    private final FundsState state;
+    private final Replayer replayer;
+    private final Limits limits;
+
+    public FundsMachine(Memory memory, int partition) {
+        this(memory, partition, Limits.DEFAULT);
+    }
+
+    public FundsMachine(Memory memory, int partition, Limits limits) {
+        this.state = new FundsState(memory, partition);
+        this.replayer = new Replayer(state);
+        this.limits = limits;
+    }
+
+    @Override
+    public void apply(long stamp, Batch batch) {
+        replayer.apply(batch);
+    }
+
+    @Override
+    public Leadership lead(LeaderContext context) {
+        return new FundsLeader(state, context, limits);
+    }
+
+    @Override
+    public @Nullable Venue venue() {
+        return state.venue();
+    }
+
+    @Override
+    public void save(Encoder out) {
+        Venue venue = state.venue();
+        out.flag(venue != null);
+        if (venue != null) {
+            venue.write(out.u8(Change.FORMAT_VERSION));
+        }
+    }
+
+    @Override
+    public void load(Decoder in) {
+        if (in.flag()) {
+            state.configure(Replayer.readVenue(in));
+        }
+    }
+
+    public void forEachBalance(Consumer<Balance> consumer) {
+        for (int slot = 1; slot < state.balances.accountSlotLimit(); slot++) {
+            state.balances.forEachOf(slot, consumer);
+        }
+    }
+
+    /** The orders on each shard's book as of its {@link #appliedStamp}. Those still in flight are left out. */
+    public void forEachOpenOrder(Consumer<OpenOrder> consumer) {
+        for (int slot = 1; slot < state.orders.slotLimit(); slot++) {
+            if (state.isResting(slot)) {
+                consumer.accept(state.orders.describe(slot));
+            }
+        }
+    }
+
+    /** This partition's deposits minus its withdrawals. Trades cross partitions, so only the sum over all is held. */
+    public long netDeposits(int asset) {
+        return state.balances.netDeposits(asset);
+    }
+
+    /** The stamp of the last entry of the shard's log that has been fed back, or zero. */
+    public long appliedStamp(int shard) {
+        return state.lanes.appliedStamp(shard);
+    }
+
+    /** Accepted requests whose results have not been fed back. */
+    public long requestsInFlight(int shard) {
+        return state.lanes.sent(shard) - state.lanes.answered(shard);
+    }
+
+    /** A shard's trades, or this partition's transfers, that funds has applied and not yet seen in the ledger. */
+    public long unsettledCount(int lane) {
+        return state.lanes.moved(lane) - state.lanes.settled(lane);
+    }
+}

@@ -1,0 +1,162 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Action;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.Venue;
+import kestrel.state.Invariant;
+import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's replicated state, and the changes that span its tables. Nothing here decides anything. The leader
+ * ({@link Recorder}) and its followers ({@link Replayer}) make the same calls in the same order.
+ */
+final class FundsState {
+    final int partition;
+    final Balances balances;
+    final Orders orders;
+    final Sessions sessions;
+    final TransferBatches batches;
+    final Lanes lanes;
+
+    private @Nullable Venue venue;
+    private Pair[] pairs = {};
+
+    FundsState(Memory memory, int partition) {
+        this.partition = partition;
+        balances = new Balances(memory);
+        orders = new Orders(memory);
+        sessions = new Sessions(memory);
+        batches = new TransferBatches(memory);
+        lanes = new Lanes(memory);
+    }
+
+    @Nullable
+    Venue venue() {
+        return venue;
+    }
+
+    Listing listing() {
+        if (venue == null) {
+            throw Invariant.broken("the venue is configured before anything else happens");
+        }
+        return venue.listing();
+    }
+
+    boolean isListed(int pair) {
+        return pair >= 0 && pair < pairs.length;
+    }
+
+    Pair pair(int id) {
+        return pairs[id];
+    }
+
+    boolean owns(long account) {
+        return listing().partitionOf(account) == partition;
+    }
+
+    /** Whether a slot holds an order that its shard has put on the book, as opposed to one still in flight. */
+    boolean isResting(int order) {
+        return orders.inUse(order)
+                && orders.ticket(order) <= lanes.answered(pairOf(order).shard());
+    }
+
+    Pair pairOf(int order) {
+        return pairs[orders.pair(order)];
+    }
+
+    void configure(Venue next) {
+        venue = next;
+        pairs = next.listing().pairs().toArray(Pair[]::new);
+        if (owns(Listing.FEE_ACCOUNT)) {
+            next.listing().assets().forEach(asset -> balances.open(Listing.FEE_ACCOUNT, asset.id()));
+        }
+    }
+
+    /** The one lookup that {@link #accept} needs: a new order's paid balance, or a replace's target. May be NONE. */
+    int subjectOf(Request request) {
+        return switch (request.action) {
+            case NEW -> balances.find(request.account, pair(request.pair).paidAsset(request.side));
+            case REPLACE -> orders.findTarget(request);
+            case CANCEL -> NONE;
+        };
+    }
+
+    void accept(Request request, int subject) {
+        int shard = pair(request.pair).shard();
+        long ticket = lanes.send(shard);
+        if (request.action == Action.NEW) {
+            balances.lock(subject, request.locked);
+            orders.add(request, subject, shard, ticket);
+        } else if (subject != NONE) {
+            balances.lock(orders.balance(subject), request.locked);
+            orders.startReplace(subject, request);
+        }
+        sessions.remember(Sessions.slotOf(request.session), request.number, Sessions.accepted(request.locked));
+    }
+
+    /** One side of a trade. In the fee account's partition it also collects that side's fee. */
+    void fill(int order, long price, long lots, long fee) {
+        Pair pair = pairOf(order);
+        Side side = orders.side(order);
+        long paid = pair.paid(side, price, lots);
+        orders.fill(order, lots);
+        balances.pay(orders.balance(order), paid);
+        addUnsettled(pair.shard(), orders.balance(order), -paid);
+        receive(pair.shard(), orders.account(order), pair.receivedAsset(side), pair.received(side, price, lots) - fee);
+        if (fee != 0 && owns(Listing.FEE_ACCOUNT)) {
+            collectFee(pair.shard(), pair.receivedAsset(side), fee);
+        }
+    }
+
+    void collectFee(int shard, int asset, long units) {
+        receive(shard, Listing.FEE_ACCOUNT, asset, units);
+    }
+
+    void release(int order, long units) {
+        balances.release(orders.balance(order), units);
+    }
+
+    /** What most orders release when they end, which therefore need not be logged. */
+    long usualRelease(int order) {
+        return orders.confirmedNeed(order, pairOf(order));
+    }
+
+    void end(int order, long released) {
+        release(order, released);
+        orders.remove(order);
+    }
+
+    /** Ends a replace that held a lock and whose order is gone. */
+    void endOrphanedReplace(int shard, int balance, long released) {
+        balances.release(balance, released);
+        orders.dropStake(balances.account(balance), shard);
+    }
+
+    void settle(int shard, int balance, long units) {
+        addUnsettled(shard, balance, -units);
+    }
+
+    void transfer(int batch, Transfer transfer) {
+        balances.transfer(transfer.account, transfer.asset, transfer.units);
+        batches.passRow(batch);
+        lanes.move(listing().transferLane(), 1);
+    }
+
+    private void receive(int shard, long account, int asset, long units) {
+        int balance = balances.open(account, asset);
+        balances.receive(balance, units);
+        addUnsettled(shard, balance, units);
+    }
+
+    private void addUnsettled(int shard, int balance, long units) {
+        balances.addUnsettled(balance, units);
+        lanes.addUnsettled(shard, balance, units);
+    }
+}

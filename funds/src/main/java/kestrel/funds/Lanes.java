@@ -1,0 +1,80 @@
+package kestrel.funds;
+
+import kestrel.state.Invariant;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+
+/**
+ * How far each lane's work has come: requests sent and answered, and movements (a shard's trades, or the transfer
+ * lane's transfers) made and settled.
+ */
+final class Lanes {
+    private static final int SENT = 0;
+    private static final int ANSWERED = 1;
+    private static final int APPLIED_STAMP = 2;
+    private static final int MOVED = 3;
+    private static final int SETTLED = 4;
+    /** A weighted sum of the amounts that the lane's trades have left unsettled. */
+    private static final int CHECKSUM = 5;
+
+    private static final long FIELDS = 6;
+
+    private final LongArray words;
+
+    Lanes(Memory memory) {
+        words = memory.newArray();
+    }
+
+    long sent(int shard) {
+        return words.get(shard * FIELDS + SENT);
+    }
+
+    long answered(int shard) {
+        return words.get(shard * FIELDS + ANSWERED);
+    }
+
+    long appliedStamp(int shard) {
+        return words.get(shard * FIELDS + APPLIED_STAMP);
+    }
+
+    long moved(int lane) {
+        return words.get(lane * FIELDS + MOVED);
+    }
+
+    long settled(int lane) {
+        return words.get(lane * FIELDS + SETTLED);
+    }
+
+    /** Counts a request, and returns its ticket: it is answered once {@link #answered} has reached that. */
+    long send(int shard) {
+        return words.add(shard * FIELDS + SENT, 1);
+    }
+
+    void applyResults(int shard, long stamp, int requests, int trades) {
+        Invariant.check(stamp > appliedStamp(shard), "each entry of a shard's log is applied once");
+        words.set(shard * FIELDS + APPLIED_STAMP, stamp);
+        long answered = words.add(shard * FIELDS + ANSWERED, requests);
+        Invariant.check(answered <= sent(shard), "a shard answers only what it was sent");
+        move(shard, trades);
+    }
+
+    void move(int lane, int movements) {
+        words.add(lane * FIELDS + MOVED, movements);
+    }
+
+    void settle(int lane, int movements) {
+        long settled = words.add(lane * FIELDS + SETTLED, movements);
+        Invariant.check(settled <= moved(lane), "the ledger holds only what funds has seen");
+        Invariant.check(
+                settled < moved(lane) || words.get(lane * FIELDS + CHECKSUM) == 0,
+                "funds and settlement moved the same amounts");
+    }
+
+    /** The sum is linear in the units and wraps, so it does not matter how either side splits its postings. */
+    void addUnsettled(int shard, int balance, long units) {
+        long weight = balance * 0x9E37_79B9_7F4A_7C15L;
+        weight = (weight ^ (weight >>> 32)) * 0xD6E8_FEB8_6659_FD93L | 1;
+        long at = shard * FIELDS + CHECKSUM;
+        words.set(at, words.get(at) + weight * units);
+    }
+}

@@ -1,0 +1,193 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.state.Invariant;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/**
+ * Orders from their acceptance until their {@code done} is fed back, so a superset of the books. It also counts each
+ * account's <em>stakes</em> in each shard: its orders, and its replaces in flight that hold a lock. Only a shard where
+ * an account has a stake can change its money.
+ */
+final class Orders {
+    /** The slots of the paid asset's balance (high half) and of the stake count (low half). */
+    private static final int SLOTS = 0;
+    /** The pair (high half), then the number of replaces in flight, then the flags. */
+    private static final int KIND = 1;
+    /** Its place among the requests that this partition has sent to the shard. */
+    private static final int TICKET = 2;
+
+    private static final int FILLED = 3;
+    // The terms that the shard last confirmed, and those of the last accepted replace.
+    private static final int PRICE = 4;
+    private static final int TOTAL = 5;
+    private static final int ASKED_PRICE = 6;
+    private static final int ASKED_TOTAL = 7;
+
+    private static final int SELL = 1;
+    private static final int CAN_REST = 2;
+    private static final int RESERVE_USED = 4;
+    private static final int ONE_REPLACE = 8;
+
+    private static final int COUNT = 0;
+
+    private final RecordTable orders;
+    private final RecordTable stakes;
+
+    Orders(Memory memory) {
+        orders = memory.newTable(ASKED_TOTAL + 1);
+        stakes = memory.newTable(COUNT + 1);
+    }
+
+    int size() {
+        return orders.size();
+    }
+
+    int slotLimit() {
+        return orders.slotLimit();
+    }
+
+    boolean inUse(int slot) {
+        return orders.inUse(slot);
+    }
+
+    int find(long account, long clientOrderId) {
+        return orders.find(account, clientOrderId);
+    }
+
+    /** The order that a cancel or replace could still act on, or {@code NONE} if it is bound to be too late. */
+    int findTarget(Request request) {
+        int slot = find(request.account, request.target);
+        return slot != NONE && pair(slot) == request.pair && has(slot, CAN_REST) ? slot : NONE;
+    }
+
+    void add(Request request, int balance, int shard, long ticket) {
+        int stake = stakes.findOrInsert(request.account, shard);
+        stakes.add(stake, COUNT, 1);
+        boolean canRest = request.tif == TimeInForce.GTC || request.tif == TimeInForce.POST_ONLY;
+        int flags = (request.side == Side.SELL ? SELL : 0) | (canRest ? CAN_REST : 0);
+        int slot = orders.insert(request.account, request.clientOrderId);
+        orders.set(slot, SLOTS, (long) balance << 32 | stake);
+        orders.set(slot, KIND, (long) request.pair << 32 | flags);
+        orders.set(slot, TICKET, ticket);
+        orders.set(slot, PRICE, request.price);
+        orders.set(slot, TOTAL, request.quantity);
+    }
+
+    void remove(int slot) {
+        dropStake(stake(slot));
+        orders.remove(slot);
+    }
+
+    long account(int slot) {
+        return orders.keyA(slot);
+    }
+
+    int balance(int slot) {
+        return (int) (orders.get(slot, SLOTS) >>> 32);
+    }
+
+    int pair(int slot) {
+        return (int) (orders.get(slot, KIND) >>> 32);
+    }
+
+    Side side(int slot) {
+        return has(slot, SELL) ? Side.SELL : Side.BUY;
+    }
+
+    long ticket(int slot) {
+        return orders.get(slot, TICKET);
+    }
+
+    OpenOrder describe(int slot) {
+        long open = orders.get(slot, TOTAL) - orders.get(slot, FILLED);
+        return new OpenOrder(account(slot), orders.keyB(slot), pair(slot), side(slot), orders.get(slot, PRICE), open);
+    }
+
+    void fill(int slot, long lots) {
+        orders.add(slot, FILLED, lots);
+    }
+
+    /** What the rest of the order locks under its confirmed terms. */
+    long confirmedNeed(int slot, Pair pair) {
+        return need(slot, pair, orders.get(slot, PRICE), orders.get(slot, TOTAL));
+    }
+
+    /** What a replace must add to the lock, if those before it all succeed. */
+    long extraNeed(int slot, Pair pair, Request replace) {
+        long before = hasReplacesInFlight(slot)
+                ? need(slot, pair, orders.get(slot, ASKED_PRICE), orders.get(slot, ASKED_TOTAL))
+                : confirmedNeed(slot, pair);
+        return Math.max(0, need(slot, pair, replace.price, replace.quantity) - before);
+    }
+
+    void startReplace(int slot, Request replace) {
+        orders.add(slot, KIND, ONE_REPLACE);
+        orders.set(slot, ASKED_PRICE, replace.price);
+        orders.set(slot, ASKED_TOTAL, replace.quantity);
+        if (replace.locked > 0) {
+            stakes.add(stake(slot), COUNT, 1);
+        }
+    }
+
+    /** With none left in flight the confirmed terms count again, which undoes a replace that failed. */
+    void endReplace(int slot, boolean heldLock) {
+        Invariant.check(hasReplacesInFlight(slot), "a replace that reached its order was in flight");
+        orders.add(slot, KIND, -ONE_REPLACE);
+        if (heldLock) {
+            dropStake(stake(slot));
+        }
+    }
+
+    void confirm(int slot, long price, long total) {
+        orders.set(slot, PRICE, price);
+        orders.set(slot, TOTAL, total);
+    }
+
+    /** Whether the order has had the one cancel that is admitted when everything else is refused. */
+    boolean isReserveUsed(int slot) {
+        return has(slot, RESERVE_USED);
+    }
+
+    void useReserve(int slot) {
+        orders.set(slot, KIND, orders.get(slot, KIND) | RESERVE_USED);
+    }
+
+    boolean hasStake(long account, int shard) {
+        return stakes.find(account, shard) != NONE;
+    }
+
+    void dropStake(long account, int shard) {
+        dropStake(stakes.find(account, shard));
+    }
+
+    private void dropStake(int stake) {
+        Invariant.check(stake != NONE, "a result comes from a shard where its account has a stake");
+        if (stakes.add(stake, COUNT, -1) == 0) {
+            stakes.remove(stake);
+        }
+    }
+
+    private long need(int slot, Pair pair, long price, long total) {
+        return pair.paid(side(slot), price, Math.max(0, total - orders.get(slot, FILLED)));
+    }
+
+    private int stake(int slot) {
+        return (int) orders.get(slot, SLOTS);
+    }
+
+    private boolean hasReplacesInFlight(int slot) {
+        return (int) orders.get(slot, KIND) >= ONE_REPLACE;
+    }
+
+    private boolean has(int slot, int flag) {
+        return (orders.get(slot, KIND) & flag) != 0;
+    }
+}

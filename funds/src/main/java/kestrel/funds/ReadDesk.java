@@ -1,0 +1,150 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import kestrel.protocol.Reason;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the calls that change nothing, after the barrier. A listing's cursor is a table slot. */
+final class ReadDesk {
+    private static final int MAX_READS = 1 << 16;
+    /** Rows in a page, and slots looked at for one. */
+    private static final int PAGE = 16_384;
+
+    private final FundsState state;
+    private final Outbox outbox;
+    private final Barriers barriers;
+    private final Waiters waiters;
+    private int reads;
+
+    ReadDesk(FundsState state, Outbox outbox, Barriers barriers, Waiters waiters) {
+        this.state = state;
+        this.outbox = outbox;
+        this.barriers = barriers;
+        this.waiters = waiters;
+    }
+
+    void readBalances(Caller caller, Call.ReadBalances call) {
+        if (!caller.covers(call.account())) {
+            outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
+        } else if (!state.owns(call.account())) {
+            outbox.fail(caller, call.callId(), Reason.UNKNOWN_ACCOUNT);
+        } else {
+            start(caller, call.callId(), barriers.current().waitFor(call.account()), 1, () -> balancesOf(call));
+        }
+    }
+
+    void listBalances(Caller caller, Call.ListBalances call) {
+        start(caller, call.callId(), waitForPage(caller, call.cursor()), PAGE, () -> balancePage(caller, call));
+    }
+
+    void listOrders(Caller caller, Call.ListOrders call) {
+        start(caller, call.callId(), waitForPage(caller, call.cursor()), PAGE, () -> orderPage(caller, call));
+    }
+
+    void readProgress(Caller caller, Call.ReadProgress call) {
+        start(caller, call.callId(), barriers.current().waitForAll(), 1, new SettlementWait(call.callId()));
+    }
+
+    /** After the wait, asks for the reply until there is one. */
+    private void start(
+            Caller caller, long callId, Barriers.@Nullable Wait wait, int work, Supplier<@Nullable Reply> replies) {
+        if (reads >= MAX_READS) {
+            outbox.fail(caller, callId, Reason.OVERLOADED);
+            return;
+        }
+        reads++;
+        long deadline = waiters.deadline();
+        waiters.add(() -> {
+            Reply reply;
+            if (wait == null || wait.isOver()) {
+                reply = waiters.spend(work) ? replies.get() : null;
+            } else {
+                reply = waiters.hasPassed(deadline) ? new Reply.Failed(callId, Reason.RESULTS_PENDING) : null;
+            }
+            if (reply != null) {
+                reads--;
+                outbox.reply(caller, reply);
+            }
+            return reply != null;
+        });
+    }
+
+    /** Later pages see a later state than the first did, so they need no barrier of their own. */
+    private Barriers.@Nullable Wait waitForPage(Caller caller, int cursor) {
+        if (cursor != 0) {
+            return null;
+        }
+        return caller.firstAccount() == caller.lastAccount()
+                ? barriers.current().waitFor(caller.firstAccount())
+                : barriers.current().waitForAll();
+    }
+
+    private Reply balancesOf(Call.ReadBalances call) {
+        List<Balance> rows = new ArrayList<>();
+        int account = state.balances.findAccount(call.account());
+        if (account != NONE) {
+            state.balances.forEachOf(account, rows::add);
+        }
+        return new Reply.Balances(call.callId(), 0, rows);
+    }
+
+    private Reply balancePage(Caller caller, Call.ListBalances call) {
+        List<Balance> rows = new ArrayList<>();
+        int limit = state.balances.accountSlotLimit();
+        int slot = Math.max(1, call.cursor());
+        for (int seen = 0; slot < limit && seen < PAGE && rows.size() < PAGE; slot++, seen++) {
+            if (caller.covers(state.balances.accountAt(slot))) {
+                state.balances.forEachOf(slot, rows::add);
+            }
+        }
+        return new Reply.Balances(call.callId(), slot < limit ? slot : 0, rows);
+    }
+
+    private Reply orderPage(Caller caller, Call.ListOrders call) {
+        List<OpenOrder> rows = new ArrayList<>();
+        int limit = state.orders.slotLimit();
+        int slot = Math.max(1, call.cursor());
+        for (int seen = 0; slot < limit && seen < PAGE; slot++, seen++) {
+            if (state.isResting(slot) && caller.covers(state.orders.account(slot))) {
+                rows.add(state.orders.describe(slot));
+            }
+        }
+        return new Reply.Orders(call.callId(), slot < limit ? slot : 0, rows);
+    }
+
+    /** Notes the lanes' counts when first asked, so that it ends even while trading goes on. */
+    private final class SettlementWait implements Supplier<@Nullable Reply> {
+        private final long callId;
+        private final long deadline = waiters.deadline();
+        private List<Long> appliedStamps = List.of();
+        private long[] moved = {};
+
+        SettlementWait(long callId) {
+            this.callId = callId;
+        }
+
+        @Override
+        public @Nullable Reply get() {
+            if (moved.length == 0) {
+                appliedStamps = IntStream.range(0, state.listing().shards())
+                        .mapToObj(state.lanes::appliedStamp)
+                        .toList();
+                moved = IntStream.range(0, state.listing().lanes())
+                        .mapToLong(state.lanes::moved)
+                        .toArray();
+            }
+            boolean settled =
+                    IntStream.range(0, moved.length).allMatch(lane -> state.lanes.settled(lane) >= moved[lane]);
+            return settled || waiters.hasPassed(deadline) ? new Reply.Progress(callId, appliedStamps, settled) : null;
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package kestrel.funds;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.SliceWriter;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.Venue;
+import kestrel.state.LeaderContext;
+
+/** The leader's only way to change the state: each method makes one {@link Change} and writes it to the open batch. */
+final class Recorder {
+    private static final int NO_RUN = -1;
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Encoder body;
+    private final List<SliceWriter> slices = new ArrayList<>();
+    private long resultStamp;
+
+    // The last record, if it ends in a count that the next change of the same kind could raise.
+    private int runEnd = NO_RUN;
+    private int runCountAt;
+    private int runCount;
+    private Change runKind = Change.DENIED;
+    private int runSlot;
+    private long runNextNumber;
+    private Reason runReason = Reason.OVERLOADED;
+
+    Recorder(FundsState state, LeaderContext context) {
+        this.state = state;
+        this.context = context;
+        this.body = context.body();
+    }
+
+    void onSeal() {
+        runEnd = NO_RUN;
+        resultStamp = 0;
+    }
+
+    void configure(Venue venue) {
+        venue.write(body.code(Change.CONFIGURED).u8(Change.FORMAT_VERSION));
+        state.configure(venue);
+    }
+
+    /** For the lanes alone. The state has the pair from the venue. */
+    void announce(Pair pair) {
+        slice(pair.shard()).pair(pair);
+        slice(state.listing().transferLane()).pair(pair);
+    }
+
+    int attach(long keyTag, long id, long epoch) {
+        body.code(Change.ATTACHED).i64(keyTag).i64(id).varint(epoch);
+        return state.sessions.attach(keyTag, id, epoch);
+    }
+
+    void close(int session) {
+        body.code(Change.CLOSED).varint(session);
+        state.sessions.close(session);
+    }
+
+    void evict(int session) {
+        body.code(Change.EVICTED).varint(session);
+        state.sessions.evict(session);
+    }
+
+    void forget(int session, long upTo) {
+        body.code(Change.FORGOTTEN).varint(session).varint(upTo);
+        state.sessions.forget(session, upTo);
+    }
+
+    void accept(Request request, int subject) {
+        int shard = state.pair(request.pair).shard();
+        if (Change.FIRST_SHARD_CODE + shard <= 0xFF) {
+            body.u8(Change.FIRST_SHARD_CODE + shard);
+        } else {
+            body.code(Change.ACCEPTED).varint(shard);
+        }
+        slice(shard).request(request);
+        state.accept(request, subject);
+    }
+
+    void deny(int session, long number, Reason reason) {
+        if (!inRun(Change.DENIED, session) || number != runNextNumber || reason != runReason) {
+            body.code(Change.DENIED).varint(session).varint(number).code(reason);
+            startRun(Change.DENIED, session);
+            runReason = reason;
+        }
+        runNextNumber = number + 1;
+        extendRun();
+        state.sessions.remember(session, number, Sessions.denied(reason));
+    }
+
+    void useReserve(int order) {
+        body.code(Change.RESERVE_USED).varint(order);
+        state.orders.useReserve(order);
+    }
+
+    void fill(int order, long price, long lots, long fee) {
+        body.code(Change.FILLED).varint(order).varint(price).varint(lots).varint(fee);
+        state.fill(order, price, lots, fee);
+    }
+
+    void collectFee(int shard, int asset, long units) {
+        body.code(Change.FEE_COLLECTED).varint(shard).varint(asset).varint(units);
+        state.collectFee(shard, asset, units);
+    }
+
+    void release(int order, long units) {
+        body.code(Change.RELEASED).varint(order).varint(units);
+        state.release(order, units);
+    }
+
+    void end(int order, long released) {
+        if (released == state.usualRelease(order)) {
+            body.code(Change.ENDED).varint(order);
+        } else {
+            body.code(Change.ENDED_RELEASING).varint(order).varint(released);
+        }
+        state.end(order, released);
+    }
+
+    void endReplace(int order, Request replace, boolean applied) {
+        body.code(Change.REPLACE_ENDED).varint(order).flag(replace.locked > 0);
+        state.orders.endReplace(order, replace.locked > 0);
+        if (applied) {
+            body.varint(replace.price).varint(replace.quantity);
+            state.orders.confirm(order, replace.price, replace.quantity);
+        } else {
+            body.varint(0);
+        }
+    }
+
+    void endOrphanedReplace(int shard, int balance, long released) {
+        body.code(Change.ORPHANED_REPLACE_ENDED).varint(shard).varint(balance).varint(released);
+        state.endOrphanedReplace(shard, balance, released);
+    }
+
+    void applyResults(int shard, long stamp, int requests, int trades) {
+        body.code(Change.RESULTS_APPLIED).varint(shard).signed(stamp - resultStamp);
+        body.varint(requests).varint(trades);
+        resultStamp = stamp;
+        state.lanes.applyResults(shard, stamp, requests, trades);
+    }
+
+    void post(int shard, int balance, long units) {
+        body.code(Change.POSTED).varint(shard).varint(balance).signed(units);
+        state.settle(shard, balance, units);
+    }
+
+    void applyLedger(int lane, int movements) {
+        body.code(Change.LEDGER_APPLIED).varint(lane).varint(movements);
+        state.lanes.settle(lane, movements);
+    }
+
+    int startChunk(String batchId, String contentHash, String keyId) {
+        body.code(Change.CHUNK_STARTED).text(batchId).text(contentHash).text(keyId);
+        return state.batches.open(batchId, contentHash);
+    }
+
+    void transfer(int batch, Transfer transfer) {
+        if (!inRun(Change.TRANSFERRED, batch)) {
+            body.code(Change.TRANSFERRED).varint(batch);
+            startRun(Change.TRANSFERRED, batch);
+        }
+        extendRun();
+        slice(state.listing().transferLane()).transfer(transfer);
+        state.transfer(batch, transfer);
+    }
+
+    void failTransfer(int batch, Reason reason) {
+        body.code(Change.TRANSFER_FAILED).varint(batch).code(reason);
+        state.batches.failRow(batch, reason);
+    }
+
+    private boolean inRun(Change kind, int slot) {
+        return runEnd == body.size() && runKind == kind && runSlot == slot;
+    }
+
+    private void startRun(Change kind, int slot) {
+        runKind = kind;
+        runSlot = slot;
+        runCountAt = body.size();
+        runCount = 0;
+    }
+
+    private void extendRun() {
+        body.rewind(runCountAt);
+        runEnd = body.varint(++runCount).size();
+    }
+
+    private SliceWriter slice(int lane) {
+        while (slices.size() <= lane) {
+            slices.add(new SliceWriter(context.slice(slices.size())));
+        }
+        return slices.get(lane);
+    }
+}

@@ -1,0 +1,219 @@
+package kestrel.funds;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.funds.Admission.Verdict;
+import kestrel.protocol.Action;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps requests in order while some wait at the barrier.
+ *
+ * <ul>
+ *   <li>An account's orders and replaces queue behind its waiting request. A cancel waits only for its own target.
+ *   <li>A request that waits although it is not short of money also <em>holds</em> its session, because a session that
+ *       is never short is matched in the order sent. The hold ends early if the wait is on a dead shard.
+ * </ul>
+ *
+ * Nothing here is logged. A waiting request has had no effect, and its client resends it to the next leader.
+ */
+final class RequestQueues {
+    private final Admission admission;
+    private final Barriers barriers;
+    private final Waiters waiters;
+    private final int capacity;
+    private final Long2ObjectHashMap<AccountQueue> queues = new Long2ObjectHashMap<>();
+    private int waitingCount;
+
+    static final class Waiting {
+        final Attachment from;
+        final Request request;
+        final long batch;
+        final long deadline;
+        final List<Waiting> cancels = new ArrayList<>(0);
+        boolean holdsSession;
+
+        private Waiting(Attachment from, Request request, long batch, long deadline) {
+            this.from = from;
+            this.request = new Request().copyFrom(request);
+            this.batch = batch;
+            this.deadline = deadline;
+        }
+    }
+
+    RequestQueues(Admission admission, Barriers barriers, Waiters waiters, int capacity) {
+        this.admission = admission;
+        this.barriers = barriers;
+        this.waiters = waiters;
+        this.capacity = capacity;
+    }
+
+    /** Takes a valid request that has no answer yet. It is copied if it must wait. */
+    void submit(Attachment from, Request request) {
+        if (from.holders == 0 && from.held.isEmpty()) {
+            route(from, request);
+        } else if (hasRoom(from, request, from.held.size())) {
+            if (from.held.isEmpty()) {
+                waiters.add(() -> releaseHeld(from));
+            }
+            from.held.add(copy(from, request));
+        }
+    }
+
+    private void route(Attachment from, Request request) {
+        AccountQueue queue = queues.isEmpty() ? null : queues.get(request.account);
+        if (queue == null) {
+            decideOrQueue(from, request);
+        } else if (request.action != Action.CANCEL) {
+            enqueue(from, request, false);
+        } else {
+            Waiting target = queue.newOrders.get(request.target);
+            if (target == null) {
+                decideOrQueue(from, request);
+            } else if (hasRoom(from, request, target.cancels.size())) {
+                target.cancels.add(copy(from, request));
+            }
+        }
+    }
+
+    private void decideOrQueue(Attachment from, Request request) {
+        Verdict verdict = admission.decide(from, request, false);
+        if (verdict.waits()) {
+            enqueue(from, request, verdict == Verdict.WAIT_FOR_RESULTS);
+        }
+    }
+
+    private void enqueue(Attachment from, Request request, boolean holdsSession) {
+        AccountQueue queue = queues.get(request.account);
+        if (!hasRoom(from, request, queue == null ? 0 : queue.line.size())) {
+            return;
+        }
+        if (queue == null) {
+            queue = new AccountQueue(request.account);
+            queues.put(request.account, queue);
+            waiters.add(queue);
+        }
+        Waiting waiting = copy(from, request);
+        queue.line.add(waiting);
+        if (request.action == Action.NEW) {
+            queue.newOrders.put(request.clientOrderId, waiting);
+        }
+        if (holdsSession) {
+            waiting.holdsSession = true;
+            from.holders++;
+        }
+    }
+
+    /** Refuses the request if not. */
+    private boolean hasRoom(Attachment from, Request request, int queueLength) {
+        boolean room = waitingCount < capacity && queueLength < capacity / 2;
+        if (!room) {
+            admission.deny(from, request, Reason.OVERLOADED);
+        }
+        return room;
+    }
+
+    private Waiting copy(Attachment from, Request request) {
+        waitingCount++;
+        return new Waiting(from, request, barriers.openBatch(), waiters.deadline());
+    }
+
+    /** False if its sender has gone, or if it was answered meanwhile through a second copy. */
+    private boolean isUndecided(Waiting waiting) {
+        return !waiting.from.ended && !admission.repeatAnswer(waiting.from, waiting.request);
+    }
+
+    private boolean releaseHeld(Attachment from) {
+        while (!from.held.isEmpty() && (from.holders == 0 || from.ended) && waiters.spend(1)) {
+            Waiting next = from.held.remove();
+            waitingCount--;
+            if (isUndecided(next)) {
+                route(from, next.request);
+            }
+        }
+        return from.held.isEmpty();
+    }
+
+    private void endHold(Waiting waiting) {
+        if (waiting.holdsSession) {
+            waiting.holdsSession = false;
+            waiting.from.holders--;
+            waiters.wake();
+        }
+    }
+
+    private final class AccountQueue implements Waiters.Waiter {
+        private final long account;
+        private final ArrayDeque<Waiting> line = new ArrayDeque<>();
+        /** The latest in the line for each client order id. */
+        private final Long2ObjectHashMap<Waiting> newOrders = new Long2ObjectHashMap<>();
+        /** Follows all that the line has had accepted, so a run of rejections can share it. */
+        private Barriers.@Nullable Barrier barrier;
+
+        private Barriers.@Nullable Wait headWait;
+
+        AccountQueue(long account) {
+            this.account = account;
+        }
+
+        @Override
+        public boolean advance() {
+            while (!line.isEmpty()) {
+                Waiting head = line.element();
+                if (!waiters.spend(1) || (isUndecided(head) && !tryDecide(head))) {
+                    return false;
+                }
+                removeHead();
+            }
+            queues.remove(account);
+            return true;
+        }
+
+        private boolean tryDecide(Waiting head) {
+            Verdict verdict = admission.decide(head.from, head.request, false);
+            if (verdict.waits()) {
+                Barriers.Wait wait = waitOf(head);
+                if (wait.isOver()) {
+                    verdict = admission.decide(head.from, head.request, true);
+                } else if (waiters.hasPassed(head.deadline)) {
+                    verdict = admission.deny(head.from, head.request, Reason.RESULTS_PENDING);
+                } else if (wait.isOnDeadShard()) {
+                    endHold(head);
+                }
+            }
+            if (verdict == Verdict.ACCEPTED) {
+                barrier = null;
+            }
+            return !verdict.waits();
+        }
+
+        private Barriers.Wait waitOf(Waiting head) {
+            if (headWait == null) {
+                if (barrier == null || barrier.batch < head.batch) {
+                    barrier = barriers.current();
+                }
+                headWait = barrier.waitFor(account);
+            }
+            return headWait;
+        }
+
+        private void removeHead() {
+            Waiting head = line.remove();
+            headWait = null;
+            waitingCount--;
+            endHold(head);
+            newOrders.remove((Object) head.request.clientOrderId, head);
+            for (Waiting cancel : head.cancels) {
+                waitingCount--;
+                if (isUndecided(cancel)) {
+                    barrier = null;
+                    decideOrQueue(cancel.from, cancel.request);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.Reply.Attached.Status;
+import kestrel.protocol.funds.RequestRun;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Attaches, fences and evicts sessions, and lets through only the requests of each one's latest attach. */
+final class SessionDesk {
+    private final Sessions sessions;
+    private final Recorder recorder;
+    private final Outbox outbox;
+    private final Admission admission;
+    private final RequestQueues queues;
+    private final Limits limits;
+    private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
+    private final RequestRun run = new RequestRun();
+
+    SessionDesk(
+            FundsState state,
+            Recorder recorder,
+            Outbox outbox,
+            Admission admission,
+            RequestQueues queues,
+            Limits limits) {
+        this.sessions = state.sessions;
+        this.recorder = recorder;
+        this.outbox = outbox;
+        this.admission = admission;
+        this.queues = queues;
+        this.limits = limits;
+    }
+
+    void attach(Caller caller, long keyTag, Call.Attach attach) {
+        int slot = sessions.find(keyTag, attach.session());
+        Status status = Status.ATTACHED;
+        if (slot == NONE && attach.resuming()) {
+            status = Status.UNKNOWN_SESSION;
+        } else if (slot == NONE || attach.epoch() > sessions.epoch(slot)) {
+            while (slot == NONE && sessions.size() >= limits.sessions()) {
+                evictLongestIdle();
+            }
+            slot = recorder.attach(keyTag, attach.session(), attach.epoch());
+            detach(slot);
+            attachments.put(slot, new Attachment(caller, attach.session(), sessions.shortNumber(slot)));
+        } else if (attachment(slot, caller.origin(), caller.connection(), attach.epoch()) == null) {
+            status = Status.STALE_EPOCH;
+        }
+        reply(caller, attach.session(), attach.epoch(), slot, status);
+    }
+
+    void close(Caller caller, long keyTag, Call.Close close) {
+        int slot = sessions.find(keyTag, close.session());
+        if (attachment(slot, caller.origin(), caller.connection(), close.epoch()) == null) {
+            replyDropped(caller, close.session(), close.epoch(), slot);
+        } else {
+            detach(slot);
+            recorder.close(slot);
+            reply(caller, close.session(), close.epoch(), slot, Status.CLOSED);
+        }
+    }
+
+    void onRequests(int origin, Envelope sender, Decoder message) {
+        run.readHeader(message);
+        int slot = sessions.find(sender.keyTag(), run.session);
+        Attachment from = attachment(slot, origin, sender.connection, run.epoch);
+        if (from == null) {
+            replyDropped(Caller.of(origin, sender), run.session, run.epoch, slot);
+            return;
+        }
+        long answeredUpTo = Math.min(run.answeredUpTo, sessions.highest(slot));
+        if (sessions.wouldFreeBlock(slot, answeredUpTo)) {
+            recorder.forget(slot, answeredUpTo);
+        }
+        while (run.next(message)) {
+            onRequest(from, sender, run.request);
+        }
+        while (sessions.rememberedAnswers() > limits.rememberedAnswers()) {
+            evictLongestIdle();
+        }
+    }
+
+    void onOriginClosed(int origin) {
+        for (var each = attachments.values().iterator(); each.hasNext(); ) {
+            Attachment attachment = each.next();
+            if (attachment.caller.origin() == origin) {
+                attachment.ended = true;
+                each.remove();
+            }
+        }
+    }
+
+    private void onRequest(Attachment from, Envelope sender, Request request) {
+        if (admission.repeatAnswer(from, request)) {
+            return;
+        }
+        Reason fault = admission.fault(sender, request);
+        if (fault == null) {
+            queues.submit(from, request);
+        } else {
+            admission.deny(from, request, fault);
+        }
+    }
+
+    private @Nullable Attachment attachment(int slot, int origin, long connection, long epoch) {
+        Attachment latest = attachments.get(slot);
+        return latest != null && latest.caller.isAt(origin, connection) && epoch == sessions.epoch(slot)
+                ? latest
+                : null;
+    }
+
+    private void evictLongestIdle() {
+        int slot = sessions.longestIdle();
+        detach(slot);
+        recorder.evict(slot);
+    }
+
+    private void detach(int slot) {
+        Attachment attachment = attachments.remove(slot);
+        if (attachment != null) {
+            attachment.ended = true;
+        }
+    }
+
+    private void replyDropped(Caller caller, long session, long epoch, int slot) {
+        Status status = Status.UNKNOWN_SESSION;
+        if (slot != NONE) {
+            status = epoch < sessions.epoch(slot) ? Status.STALE_EPOCH : Status.NOT_ATTACHED;
+        }
+        reply(caller, session, epoch, slot, status);
+    }
+
+    private void reply(Caller caller, long session, long epoch, int slot, Status status) {
+        outbox.reply(
+                caller, new Reply.Attached(session, epoch, status, sessions.shortNumber(slot), sessions.highest(slot)));
+    }
+}

@@ -1,0 +1,194 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
+import kestrel.state.LeaderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies chunks of transfers one at a time, in order of arrival. A final reason is logged as its row's result. A
+ * retryable one fails the call and leaves the row undecided, for a rerun to go on from.
+ */
+final class TransferDesk {
+    private static final int MAX_CHUNKS = 8 * Call.Transfers.MAX_IN_FLIGHT;
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Recorder recorder;
+    private final Outbox outbox;
+    private final Barriers barriers;
+    private final Waiters waiters;
+    private final Limits limits;
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+    private final Transfer transfer = new Transfer();
+
+    TransferDesk(
+            FundsState state,
+            LeaderContext context,
+            Recorder recorder,
+            Outbox outbox,
+            Barriers barriers,
+            Waiters waiters,
+            Limits limits) {
+        this.state = state;
+        this.context = context;
+        this.recorder = recorder;
+        this.outbox = outbox;
+        this.barriers = barriers;
+        this.waiters = waiters;
+        this.limits = limits;
+    }
+
+    void submit(Caller caller, Envelope sender, Call.Transfers call) {
+        if (sender.access != Key.Access.OPERATE
+                || !call.rows().stream().allMatch(row -> caller.covers(row.account()))) {
+            outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
+        } else if (chunks.size() >= MAX_CHUNKS) {
+            outbox.fail(caller, call.callId(), Reason.OVERLOADED);
+        } else {
+            if (chunks.isEmpty()) {
+                waiters.add(this::advance);
+            }
+            chunks.add(new Chunk(caller, sender.keyId(), call));
+        }
+    }
+
+    private boolean advance() {
+        while (!chunks.isEmpty() && waiters.spend(1)) {
+            Chunk chunk = chunks.element();
+            Reply reply = chunk.advance();
+            if (reply == null) {
+                return false;
+            }
+            outbox.reply(chunk.caller, reply);
+            chunks.remove();
+        }
+        return chunks.isEmpty();
+    }
+
+    private @Nullable Reason refusal() {
+        return state.batches.records() >= limits.transferRecords() ? Reason.AT_CAPACITY : context.pressure();
+    }
+
+    private @Nullable Reason fault(Row row) {
+        if (row.account() < 0 || !state.owns(row.account())) {
+            return Reason.UNKNOWN_ACCOUNT;
+        }
+        if (row.asset() >= state.listing().assets().size()) {
+            return Reason.UNKNOWN_ASSET;
+        }
+        if (row.units() == 0 || row.units() == Long.MIN_VALUE) {
+            return Reason.BAD_AMOUNT;
+        }
+        if (row.units() < 0) {
+            return state.balances.findAccount(row.account()) == NONE ? Reason.UNKNOWN_ACCOUNT : null;
+        }
+        // Each partition keeps within its share, so no sum of balances can overflow wherever trades move the money.
+        long share = Long.MAX_VALUE / state.listing().partitions();
+        if (state.balances.netDeposits(row.asset()) > share - row.units()) {
+            return Reason.OVERFLOW;
+        }
+        boolean full = state.balances.size() >= limits.balances();
+        return full && state.balances.find(row.account(), row.asset()) == NONE ? Reason.AT_CAPACITY : null;
+    }
+
+    private final class Chunk {
+        private final Caller caller;
+        private final String keyId;
+        private final Call.Transfers call;
+        private final Barriers.Barrier barrier = barriers.current();
+        private int batch = NONE;
+        private int repeated;
+        private long deadline;
+
+        Chunk(Caller caller, String keyId, Call.Transfers call) {
+            this.caller = caller;
+            this.keyId = keyId;
+            this.call = call;
+        }
+
+        /** Null until it has ended. */
+        @Nullable
+        Reply advance() {
+            Reason failure = batch == NONE ? start() : null;
+            while (failure == null && rowsDone() < call.rows().size()) {
+                if (!waiters.spend(1)) {
+                    return null;
+                }
+                Row row = call.rows().get((int) rowsDone());
+                Reason reason = check(row);
+                if (reason == null) {
+                    recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
+                } else if (!reason.retryable()) {
+                    recorder.failTransfer(batch, reason);
+                } else if (reason == Reason.RESULTS_PENDING && !waiters.hasPassed(deadline)) {
+                    return null;
+                } else {
+                    failure = reason;
+                }
+            }
+            return failure == null ? result() : new Reply.Failed(call.callId(), failure);
+        }
+
+        private long rowsDone() {
+            return state.batches.nextRow(batch) - call.firstRow();
+        }
+
+        private @Nullable Reason start() {
+            batch = state.batches.find(call.batchId());
+            if (batch != NONE && !state.batches.matches(batch, call.contentHash())) {
+                return Reason.BATCH_MISMATCH;
+            }
+            if (rowsDone() < 0) {
+                return Reason.RESULTS_PENDING;
+            }
+            repeated = (int) Math.min(rowsDone(), call.rows().size());
+            deadline = waiters.deadline();
+            if (batch != NONE && repeated == call.rows().size()) {
+                return null;
+            }
+            Reason refusal = refusal();
+            if (refusal == null) {
+                batch = recorder.startChunk(call.batchId(), call.contentHash(), keyId);
+            }
+            return refusal;
+        }
+
+        private @Nullable Reason check(Row row) {
+            Reason fault = fault(row);
+            if (fault != null || row.units() > 0) {
+                return fault;
+            }
+            int balance = state.balances.find(row.account(), row.asset());
+            if (state.balances.withdrawable(balance) >= -row.units()) {
+                return null;
+            }
+            if (!barrier.waitFor(row.account()).isOver()) {
+                return Reason.RESULTS_PENDING;
+            }
+            boolean onlyUnsettled = state.balances.available(balance) >= -row.units();
+            return onlyUnsettled && !waiters.hasPassed(deadline) ? Reason.RESULTS_PENDING : Reason.INSUFFICIENT_FUNDS;
+        }
+
+        private Reply result() {
+            List<Reply.Transferred.Failure> failures = new ArrayList<>();
+            for (long row = call.firstRow(); row < call.firstRow() + call.rows().size(); row++) {
+                Reason reason = state.batches.failure(batch, row);
+                if (reason != null) {
+                    failures.add(new Reply.Transferred.Failure(row, reason));
+                }
+            }
+            return new Reply.Transferred(call.callId(), state.batches.nextRow(batch), repeated, failures);
+        }
+    }
+}

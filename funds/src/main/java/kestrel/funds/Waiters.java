@@ -1,0 +1,80 @@
+package kestrel.funds;
+
+import java.util.ArrayDeque;
+
+/** Gives everything that waits a turn whenever its condition may have changed, a bounded amount of work at a time. */
+final class Waiters {
+    /** In requests, rows or checks of a waiter: well under a millisecond. */
+    private static final int BUDGET = 2048;
+
+    private static final long TIMEOUT_CHECK_NANOS = 10_000_000;
+    /** A longer gap between turns means that this process was paused, which is no reason to refuse anyone. */
+    private static final long LONGEST_TURN_NANOS = 100_000_000;
+
+    @FunctionalInterface
+    interface Waiter {
+        /** Returns true once it has finished. */
+        boolean advance();
+    }
+
+    private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
+    private final long waitNanos;
+    private boolean started;
+    private long lastTurnNanos;
+    private long runningNanos;
+    private long nextCheckNanos;
+    private boolean woken;
+    private int turnsOwed;
+    private int budget;
+
+    Waiters(long waitNanos) {
+        this.waitNanos = waitNanos;
+    }
+
+    void add(Waiter waiter) {
+        waiting.add(waiter);
+        wake();
+    }
+
+    void wake() {
+        woken = true;
+    }
+
+    /** When a wait that starts now must end. */
+    long deadline() {
+        return runningNanos + waitNanos;
+    }
+
+    boolean hasPassed(long deadline) {
+        return runningNanos >= deadline;
+    }
+
+    /** Takes from this turn's budget. After a false the waiter returns, and will be called again at once. */
+    boolean spend(int work) {
+        if (budget <= 0) {
+            wake();
+            return false;
+        }
+        budget -= work;
+        return true;
+    }
+
+    boolean work(long nowNanos) {
+        runningNanos += started ? Math.clamp(nowNanos - lastTurnNanos, 0, LONGEST_TURN_NANOS) : 0;
+        started = true;
+        lastTurnNanos = nowNanos;
+        if (woken || runningNanos >= nextCheckNanos) {
+            woken = false;
+            nextCheckNanos = runningNanos + TIMEOUT_CHECK_NANOS;
+            turnsOwed = waiting.size();
+        }
+        for (budget = BUDGET; turnsOwed > 0 && budget > 0; budget--) {
+            turnsOwed--;
+            Waiter waiter = waiting.remove();
+            if (!waiter.advance()) {
+                waiting.add(waiter);
+            }
+        }
+        return turnsOwed > 0 || (woken && !waiting.isEmpty());
+    }
+}

@@ -1,0 +1,180 @@
+package kestrel.checker;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/** One pair's resting orders in price and time priority. An order is a row of a {@link Table}. */
+final class Book {
+    private static final int PRICE = 0;
+    private static final int TOTAL = 1;
+    private static final int OPEN = 2;
+    private static final int NEIGHBOURS = 3;
+    private static final int FLAGS = 4;
+    private static final int SELLS = 1;
+    private static final int POST_ONLY = 2;
+    private static final int TOUCHED = 4;
+
+    /** One side's price levels, worst first, so that the busy end is the cheap one to change. */
+    private static final class Levels {
+        long[] ranks = new long[16];
+        /** Each level's oldest order; a level's orders form a ring. */
+        int[] oldest = new int[16];
+
+        int size;
+    }
+
+    private final Table orders = new Table(5);
+    private final Levels bids = new Levels();
+    private final Levels asks = new Levels();
+
+    static boolean within(Side taker, long limit, long price) {
+        return taker == Side.BUY ? price <= limit : price >= limit;
+    }
+
+    int find(long account, long id) {
+        return orders.find(account, id);
+    }
+
+    /** The first order that a taker on this side meets. */
+    int bestFor(Side taker) {
+        Levels levels = taker == Side.BUY ? asks : bids;
+        return levels.size == 0 ? Table.NONE : levels.oldest[levels.size - 1];
+    }
+
+    /** Whether a taker finds this quantity within its limit, before any order of its own. */
+    boolean offers(long account, Side taker, long limit, long quantity) {
+        Levels levels = taker == Side.BUY ? asks : bids;
+        long wanted = quantity;
+        for (int level = levels.size - 1; level >= 0; level--) {
+            int order = levels.oldest[level];
+            do {
+                if (account(order) == account || !within(taker, limit, price(order))) {
+                    return false;
+                }
+                wanted -= open(order);
+                if (wanted <= 0) {
+                    return true;
+                }
+                order = next(order);
+            } while (order != levels.oldest[level]);
+        }
+        return false;
+    }
+
+    int add(long account, long id, Side side, boolean postOnly, long price, long quantity) {
+        int order = orders.add(account, id);
+        orders.set(order, PRICE, price);
+        orders.set(order, TOTAL, quantity);
+        orders.set(order, OPEN, quantity);
+        orders.set(order, FLAGS, (side == Side.SELL ? SELLS : 0) | (postOnly ? POST_ONLY : 0));
+        Levels levels = levelsOf(order);
+        int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
+        if (level < 0) {
+            openLevel(levels, -level - 1, order);
+        } else {
+            int oldest = levels.oldest[level];
+            join(previous(oldest), order);
+            join(order, oldest);
+        }
+        return order;
+    }
+
+    void remove(int order) {
+        Levels levels = levelsOf(order);
+        int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
+        int next = next(order);
+        if (next == order) {
+            levels.size--;
+            System.arraycopy(levels.ranks, level + 1, levels.ranks, level, levels.size - level);
+            System.arraycopy(levels.oldest, level + 1, levels.oldest, level, levels.size - level);
+        } else {
+            join(previous(order), next);
+            if (levels.oldest[level] == order) {
+                levels.oldest[level] = next;
+            }
+        }
+        orders.remove(order);
+    }
+
+    /** Sets the quantities, keeping the order's place, and marks it as touched. */
+    void resize(int order, long total, long open) {
+        orders.set(order, TOTAL, total);
+        orders.set(order, OPEN, open);
+        touch(order);
+    }
+
+    void touch(int order) {
+        orders.set(order, FLAGS, orders.get(order, FLAGS) | TOUCHED);
+    }
+
+    /** Whether a fill or a replace has reached the order, so that funds may have had an older view of it. */
+    boolean touched(int order) {
+        return (orders.get(order, FLAGS) & TOUCHED) != 0;
+    }
+
+    boolean postOnly(int order) {
+        return (orders.get(order, FLAGS) & POST_ONLY) != 0;
+    }
+
+    Side side(int order) {
+        return (orders.get(order, FLAGS) & SELLS) != 0 ? Side.SELL : Side.BUY;
+    }
+
+    long account(int order) {
+        return orders.account(order);
+    }
+
+    long id(int order) {
+        return orders.number(order);
+    }
+
+    long price(int order) {
+        return orders.get(order, PRICE);
+    }
+
+    long total(int order) {
+        return orders.get(order, TOTAL);
+    }
+
+    long open(int order) {
+        return orders.get(order, OPEN);
+    }
+
+    void forEach(IntConsumer action) {
+        orders.forEach(action);
+    }
+
+    private void openLevel(Levels levels, int level, int order) {
+        if (levels.size == levels.ranks.length) {
+            levels.ranks = Arrays.copyOf(levels.ranks, levels.size * 2);
+            levels.oldest = Arrays.copyOf(levels.oldest, levels.size * 2);
+        }
+        System.arraycopy(levels.ranks, level, levels.ranks, level + 1, levels.size - level);
+        System.arraycopy(levels.oldest, level, levels.oldest, level + 1, levels.size - level);
+        levels.size++;
+        levels.ranks[level] = rank(order);
+        levels.oldest[level] = order;
+        join(order, order);
+    }
+
+    private Levels levelsOf(int order) {
+        return side(order) == Side.BUY ? bids : asks;
+    }
+
+    private long rank(int order) {
+        return side(order) == Side.BUY ? price(order) : -price(order);
+    }
+
+    private int previous(int order) {
+        return (int) (orders.get(order, NEIGHBOURS) >> Integer.SIZE);
+    }
+
+    private int next(int order) {
+        return (int) orders.get(order, NEIGHBOURS);
+    }
+
+    private void join(int earlier, int later) {
+        orders.set(earlier, NEIGHBOURS, ((long) previous(earlier) << Integer.SIZE) | later);
+        orders.set(later, NEIGHBOURS, ((long) earlier << Integer.SIZE) | next(later));
+    }
+}

@@ -1,0 +1,250 @@
+package kestrel.checker;
+
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one pair's requests from sending to their first result, and runs them in {@code pair_seq} order. */
+final class Desk {
+    /** With this many requests behind a missing number, the number is declared lost, to bound memory. */
+    private static final int MAX_WAITING = 1 << 23;
+
+    final Pair pair;
+    final Rules rules;
+    long requestsRun;
+
+    private final boolean listed;
+    private final Workspace workspace;
+    private final Reports reports;
+    private final Requests inFlight = new Requests();
+    private final Long2ObjectHashMap<Request> waiting = new Long2ObjectHashMap<>();
+    private long nextPairSeq = 1;
+    private long sends;
+
+    Desk(Pair pair, boolean listed, Workspace workspace) {
+        this.pair = pair;
+        this.listed = listed;
+        this.workspace = workspace;
+        reports = new Reports(pair, workspace);
+        rules = new Rules(pair, workspace, reports);
+    }
+
+    void sent(Request request) {
+        request.state = Request.State.SENT;
+        request.sendOrder = ++sends;
+        request.sentTick = workspace.now();
+        request.overtakenBy = 0;
+        workspace.hold(request.sentTick);
+        inFlight.add(request);
+    }
+
+    /** The reason is null for a refusal. */
+    void turnedDown(long account, long id, @Nullable Rejection reason) {
+        Request request = unanswered(account, id);
+        if (request == null) {
+            violation(Promise.ANSWERED_ONCE, name(account, id) + " was turned down, but awaited no answer");
+            return;
+        }
+        if (reason != Rejection.DUPLICATE_ID) {
+            workspace.turnDown(account, id);
+        }
+        if (reason != null) {
+            judgeRejection(request, reason);
+        }
+        forget(request);
+    }
+
+    void accepted(long account, long id, long pairSeq, long locked) {
+        Request request = unanswered(account, id);
+        if (request == null) {
+            Promise promise = workspace.wasTurnedDown(account, id) ? Promise.NO_EFFECT : Promise.ANSWERED_ONCE;
+            violation(promise, name(account, id) + " was accepted, but awaited no answer");
+            return;
+        }
+        if (!listed) {
+            violation(Promise.TRADING_RULES, request + " was accepted on a pair that is not listed");
+        }
+        accept(request, pairSeq, locked);
+    }
+
+    void reported(Event event) {
+        Request request = event.kind == Event.Kind.MAKER_FILL ? null : requestStartedBy(event);
+        if (request == null) {
+            reports.reported(event);
+            return;
+        }
+        if (request.state == Request.State.SENT) {
+            violation(Promise.ACCEPTED_FIRST, event + " came before its request was accepted");
+            accept(request, 0, request.action.amends() ? 0 : rules.lockOf(request));
+        }
+        if (request.pairSeq != 0 && request.pairSeq != event.pairSeq) {
+            violation(
+                    Promise.PAIR_SEQUENCE,
+                    request + " was accepted as pair_seq " + request.pairSeq + ", then " + event);
+        }
+        request.state = Request.State.SEQUENCED;
+        request.pairSeq = event.pairSeq;
+        request.resultTick = workspace.now();
+        if (request.action.amends()) {
+            request.outcome = event.outcome;
+            event.kind = Event.Kind.AMENDED;
+        }
+        reports.reported(event);
+        sequence(request);
+    }
+
+    void finish() {
+        for (long pairSeq :
+                waiting.keySet().stream().mapToLong(Long::longValue).sorted().toArray()) {
+            skipTo(pairSeq);
+        }
+        for (Request request : inFlight.all()) {
+            if (request.state == Request.State.SENT) {
+                violation(Promise.ANSWERED_ONCE, request + " was never answered");
+            } else {
+                violation(Promise.ONE_OUTCOME, request + " was accepted, but had no result");
+            }
+            forget(request);
+        }
+        reports.finish();
+    }
+
+    private void accept(Request request, long pairSeq, long locked) {
+        request.state = Request.State.ACCEPTED;
+        request.pairSeq = pairSeq;
+        request.locked = locked;
+        request.acceptedTick = workspace.now();
+    }
+
+    private void judgeRejection(Request request, Rejection reason) {
+        if (reason == Rejection.DUPLICATE_ID) {
+            workspace.ask(Header.ID_IN_USE, request, 0, 0);
+        } else if (request.action == Action.CANCEL) {
+            if (listed && request.account > 0 && request.id > 0 && request.target > 0) {
+                violation(Promise.CANCEL_NOT_REJECTED, request + " was rejected");
+            }
+        } else if (reason == Rejection.INSUFFICIENT_FUNDS && listed) {
+            Side side = request.side;
+            long needed = rules.lockOf(request);
+            if (request.action == Action.REPLACE) {
+                // How much the order held at that moment is unknown, so take the most that it could have needed.
+                int order = rules.book.find(request.account, request.target);
+                if (order == Table.NONE || inFlight.oldest(request.account, request.target) != null) {
+                    return;
+                }
+                side = rules.book.side(order);
+                needed = Money.lock(pair, side, request.price, request.quantity);
+            }
+            if (needed > 0) {
+                workspace.ask(
+                        Header.SHORT_OF_FUNDS,
+                        request,
+                        side == Side.BUY ? pair.quoteAsset() : pair.baseAsset(),
+                        needed);
+            }
+        }
+    }
+
+    private @Nullable Request unanswered(long account, long id) {
+        Request request = inFlight.oldest(account, id);
+        while (request != null && request.state != Request.State.SENT) {
+            request = Requests.after(request);
+        }
+        return request;
+    }
+
+    /** The request whose first own event this is. An id may be reused, so the event may be an earlier order's instead. */
+    private @Nullable Request requestStartedBy(Event event) {
+        boolean earlierOrder = false;
+        Request found = null;
+        for (Request request = inFlight.oldest(event.account, event.id);
+                request != null;
+                request = Requests.after(request)) {
+            if (request.state == Request.State.SEQUENCED) {
+                earlierOrder |= !request.action.amends();
+            } else if (canStart(event, request)
+                    && (found == null
+                            || (found.state == Request.State.SENT && request.state == Request.State.ACCEPTED))) {
+                found = request;
+            }
+        }
+        if (found == null
+                || endsOnlyAmendments(event)
+                || (found.state == Request.State.ACCEPTED && found.pairSeq == event.pairSeq)) {
+            return found;
+        }
+        boolean onBook = rules.book.find(event.account, event.id) != Table.NONE;
+        boolean stillOpen = (onBook || earlierOrder) && reports.leavesOpen(event.account, event.id, onBook);
+        return stillOpen || reports.awaits(event) ? null : found;
+    }
+
+    private static boolean canStart(Event event, Request request) {
+        if (event.kind == Event.Kind.DONE && event.outcome == Outcome.WOULD_CROSS) {
+            return request.action != Action.CANCEL;
+        }
+        return request.action.amends() == endsOnlyAmendments(event);
+    }
+
+    private static boolean endsOnlyAmendments(Event event) {
+        return event.outcome == Outcome.APPLIED
+                || event.outcome == Outcome.TOO_LATE
+                || event.outcome == Outcome.SHORT_LOCK;
+    }
+
+    private void sequence(Request request) {
+        if (request.pairSeq == nextPairSeq) {
+            runFrom(request);
+        } else if (request.pairSeq < nextPairSeq || waiting.putIfAbsent(request.pairSeq, request) != null) {
+            violation(Promise.PAIR_SEQUENCE, request + " has pair_seq " + request.pairSeq + ", which was not free");
+            run(request);
+        } else if (waiting.size() > MAX_WAITING) {
+            skipTo(waiting.keySet().stream().mapToLong(Long::longValue).min().orElseThrow());
+        }
+    }
+
+    private void skipTo(long pairSeq) {
+        Request request = waiting.remove(pairSeq);
+        if (request != null) {
+            violation(Promise.PAIR_SEQUENCE, "no request has pair_seq " + nextPairSeq + "; the next is " + pairSeq);
+            runFrom(request);
+        }
+    }
+
+    private void runFrom(Request first) {
+        for (Request request = first; request != null; request = waiting.remove(nextPairSeq)) {
+            nextPairSeq = request.pairSeq + 1;
+            run(request);
+        }
+    }
+
+    private void run(Request request) {
+        if (request.overtakenBy != 0) {
+            violation(Promise.CANCEL_ORDER, request + " was overtaken by request " + request.overtakenBy);
+        }
+        if (request.action.amends() && request.outcome == Outcome.TOO_LATE) {
+            for (Request target = inFlight.oldest(request.account, request.target);
+                    target != null;
+                    target = Requests.after(target)) {
+                if (target.sendOrder < request.sendOrder && !target.action.amends()) {
+                    target.overtakenBy = request.id;
+                }
+            }
+        }
+        rules.run(request);
+        requestsRun++;
+        forget(request);
+    }
+
+    private void forget(Request request) {
+        inFlight.remove(request);
+        workspace.release(request.sentTick);
+        workspace.requests.giveBack(request);
+    }
+
+    private static String name(long account, long id) {
+        return "account " + account + " request " + id;
+    }
+
+    private void violation(Promise promise, String message) {
+        workspace.violation(promise, pair.id(), message);
+    }
+}

@@ -1,0 +1,47 @@
+package kestrel.checker;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Checks each record on the thread that makes it. All of its histories belong to that one thread. */
+public final class DirectChecker implements Checker {
+    private final Violations violations = new Violations();
+    private final AccountStage accounts;
+    private final PairStage pairs;
+    private final History history;
+
+    public DirectChecker(List<Pair> pairs) {
+        this(pairs, AccountStage.MAX_EFFECTS);
+    }
+
+    DirectChecker(List<Pair> listed, int maxEffects) {
+        accounts = new AccountStage(violations, maxEffects);
+        pairs = new PairStage(listed, violations, new Sink[] {accounts});
+        history = new Recorder(new Sink[] {this::check}, new AtomicLong(), 1);
+    }
+
+    @Override
+    public History newHistory() {
+        return history;
+    }
+
+    @Override
+    public long violationCount() {
+        return violations.count();
+    }
+
+    @Override
+    public FinalState finish() {
+        pairs.finish();
+        accounts.finish();
+        return new Reconciliation(violations, List.of(pairs), List.of(accounts));
+    }
+
+    @Override
+    public void close() {}
+
+    private void check(long[] words, int at) {
+        pairs.accept(words, at);
+        accounts.sweepTo(pairs.cutAt(words[at + Header.TICK] + 1));
+    }
+}

@@ -1,0 +1,77 @@
+package kestrel.checker;
+
+/** A matching event, either reported to a client or expected by the checker's book. Unused fields are zero. */
+final class Event {
+    enum Kind {
+        RESTING,
+        MAKER_FILL,
+        TAKER_FILL,
+        DONE,
+        /** A cancel's or replace's own {@code done}. The contract gives it no place among its request's events. */
+        AMENDED
+    }
+
+    Kind kind = Kind.DONE;
+    long account;
+    long id;
+    long pairSeq;
+    Side side = Side.BUY;
+    long price;
+    long quantity;
+    long tradeSeq;
+    long fee;
+    Outcome outcome = Outcome.FILLED;
+
+    boolean reported;
+    /** When it was reported or, for an expected event, when the request that caused it was sent. */
+    long tick;
+    /** Whether this expected maker fill takes the last of its order. */
+    boolean closes;
+    /** The next event of the account's circular queue. */
+    Event next = this;
+
+    Event reset(Kind kind, long account, long id, long pairSeq, long tick) {
+        this.kind = kind;
+        this.account = account;
+        this.id = id;
+        this.pairSeq = pairSeq;
+        this.tick = tick;
+        outcome = Outcome.FILLED;
+        closes = false;
+        return terms(Side.BUY, 0, 0).trade(0, 0);
+    }
+
+    Event terms(Side side, long price, long quantity) {
+        this.side = side;
+        this.price = price;
+        this.quantity = quantity;
+        return this;
+    }
+
+    Event trade(long tradeSeq, long fee) {
+        this.tradeSeq = tradeSeq;
+        this.fee = fee;
+        return this;
+    }
+
+    /** Equal in everything but the trade's number and fee. */
+    boolean sameTerms(Event other) {
+        return kind == other.kind
+                && id == other.id
+                && side == other.side
+                && price == other.price
+                && quantity == other.quantity
+                && outcome == other.outcome;
+    }
+
+    @Override
+    public String toString() {
+        String terms = side + " " + quantity + " at " + price;
+        String what = switch (kind) {
+            case RESTING -> "resting " + terms;
+            case MAKER_FILL, TAKER_FILL -> kind + " " + terms + ", trade_seq " + tradeSeq + ", fee " + fee;
+            case DONE, AMENDED -> "done " + outcome;
+        };
+        return "[account " + account + ", id " + id + ", pair_seq " + pairSeq + ": " + what + "]";
+    }
+}

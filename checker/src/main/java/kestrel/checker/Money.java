@@ -1,0 +1,46 @@
+package kestrel.checker;
+
+/** The contract's arithmetic. */
+final class Money {
+    static final long OVERFLOW = -1;
+
+    private static final long BPS = 10_000;
+
+    private Money() {}
+
+    /** What an order must hold: quote units for a buy, base units for a sell. */
+    static long lock(Pair pair, Side side, long price, long quantity) {
+        return side == Side.BUY ? quote(pair, price, quantity) : base(pair, quantity);
+    }
+
+    static long received(Pair pair, Side side, long price, long quantity) {
+        return side == Side.BUY ? base(pair, quantity) : quote(pair, price, quantity);
+    }
+
+    static long quote(Pair pair, long price, long quantity) {
+        return product(product(price, quantity), pair.quotePerTickLot());
+    }
+
+    static long base(Pair pair, long quantity) {
+        return product(quantity, pair.basePerLot());
+    }
+
+    static long fee(long received, int bps) {
+        return bps >= BPS ? received : received / BPS * bps + Math.ceilDiv(received % BPS * bps, BPS);
+    }
+
+    /** The worst price that a market order takes when the best that it meets is {@code best}. */
+    static long bandLimit(Pair pair, Side side, long best) {
+        long whole = product(best / BPS, pair.marketBandBps());
+        long width = whole + best % BPS * pair.marketBandBps() / BPS;
+        if (whole == OVERFLOW || width < 0) {
+            width = Long.MAX_VALUE;
+        }
+        return side == Side.BUY ? best + Math.min(width, Long.MAX_VALUE - best) : best - width;
+    }
+
+    private static long product(long left, long right) {
+        long product = left * right;
+        return (left | right | product) < 0 || Math.multiplyHigh(left, right) != 0 ? OVERFLOW : product;
+    }
+}

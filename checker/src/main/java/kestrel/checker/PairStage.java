@@ -1,0 +1,151 @@
+package kestrel.checker;
+
+import java.util.Collection;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+
+/** The first stage, for some of the pairs: decodes a {@link Recorder}'s records, and passes effects and questions on. */
+final class PairStage implements Sink {
+    private static final Action[] ACTIONS = Action.values();
+    private static final Side[] SIDES = Side.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final Rejection[] REJECTIONS = Rejection.values();
+
+    /** A read or a batch of transfers that has started. */
+    private record Span(long startTick, LongArrayList rows) {}
+
+    private final Workspace workspace;
+    private final Int2ObjectHashMap<Pair> pairs = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Desk> desks = new Int2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Span> spans = new Long2ObjectHashMap<>();
+    private long cut;
+
+    PairStage(List<Pair> listed, Violations violations, Sink[] accountStages) {
+        workspace = new Workspace(violations, accountStages);
+        for (Pair pair : listed) {
+            if (pairs.put(pair.id(), pair) != null) {
+                throw new IllegalArgumentException("pair " + pair.id() + " is listed twice");
+            }
+        }
+    }
+
+    /**
+     * Takes note that every record published while the clock was below {@code tick} has been accepted, and returns the
+     * tick below which the account stages have everything. A record that a descheduled recorder publishes late counts as
+     * made at the cut, which is true enough: what it records has not left yet, or arrived earlier still.
+     */
+    long cutAt(long tick) {
+        cut = tick;
+        return workspace.horizon(tick);
+    }
+
+    @Override
+    public void accept(long[] words, int at) {
+        workspace.setNow(Math.max(cut, words[at + Header.TICK]));
+        long header = words[at];
+        long account = words[at + Header.ACCOUNT];
+        long id = words[at + 3];
+        switch (Header.kind(header)) {
+            case Header.SENT -> desk(Header.pair(header)).sent(request(words, at));
+            case Header.REFUSED -> desk(Header.pair(header)).turnedDown(account, id, null);
+            case Header.REJECTED ->
+                desk(Header.pair(header)).turnedDown(account, id, REJECTIONS[Header.firstCode(header)]);
+            case Header.ACCEPTED -> desk(Header.pair(header)).accepted(account, id, words[at + 4], words[at + 5]);
+            case Header.RESTING, Header.FILL, Header.DONE ->
+                desk(Header.pair(header)).reported(event(words, at));
+            case Header.FUNDED -> workspace.forward(words, at);
+            case Header.SPAN_STARTED -> {
+                spans.put(id, new Span(workspace.now(), new LongArrayList()));
+                workspace.hold(workspace.now());
+            }
+            default -> continueSpan(words, at);
+        }
+    }
+
+    void finish() {
+        desks.values().forEach(Desk::finish);
+    }
+
+    Collection<Desk> desks() {
+        return desks.values();
+    }
+
+    private Desk desk(int id) {
+        Desk desk = desks.get(id);
+        if (desk == null) {
+            Pair pair = pairs.get(id);
+            desk = new Desk(
+                    pair == null ? new Pair(id & Pair.MAX_ID, 0, 1, 1, 1, 0, 0, 0) : pair, pair != null, workspace);
+            desks.put(id, desk);
+        }
+        return desk;
+    }
+
+    private Request request(long[] words, int at) {
+        Request request = workspace.requests.take();
+        request.action = ACTIONS[Header.firstCode(words[at])];
+        request.side = SIDES[Header.secondCode(words[at])];
+        request.account = words[at + Header.ACCOUNT];
+        request.id = words[at + 3];
+        request.price = words[at + 4];
+        request.quantity = words[at + 5];
+        request.target = request.action.amends() ? words[at + 6] : 0;
+        request.maxSpend = request.action.amends() ? 0 : words[at + 6];
+        return request;
+    }
+
+    private Event event(long[] words, int at) {
+        long header = words[at];
+        Event event = workspace.events.take();
+        event.reset(Event.Kind.DONE, words[at + Header.ACCOUNT], words[at + 3], words[at + 4], workspace.now());
+        if (Header.kind(header) == Header.DONE) {
+            event.outcome = OUTCOMES[Header.firstCode(header)];
+            return event;
+        }
+        event.terms(SIDES[Header.firstCode(header)], words[at + 5], words[at + 6]);
+        if (Header.kind(header) == Header.RESTING) {
+            event.kind = Event.Kind.RESTING;
+            return event;
+        }
+        boolean maker = Header.secondCode(header) == Liquidity.MAKER.ordinal();
+        event.kind = maker ? Event.Kind.MAKER_FILL : Event.Kind.TAKER_FILL;
+        return event.trade(words[at + 7], words[at + 8]);
+    }
+
+    private void continueSpan(long[] words, int at) {
+        long account = words[at + Header.ACCOUNT];
+        long token = words[at + 3];
+        Span span = spans.get(token);
+        if (span == null) {
+            throw new IllegalArgumentException("token " + token + " has ended, or is another history's");
+        }
+        long now = workspace.now();
+        switch (Header.kind(words[at])) {
+            case Header.TRANSFER ->
+                workspace.emit(workspace
+                        .effect
+                        .reset(account, span.startTick, now, now)
+                        .transfer((int) words[at + 4], words[at + 5]));
+            case Header.READ_ROW -> {
+                for (int word = 0; word < BalanceRead.ROW_WORDS; word++) {
+                    span.rows.addLong(words[at + 4 + word]);
+                }
+            }
+            case Header.READ -> {
+                long[] read = new long[BalanceRead.FIRST_ROW + span.rows.size()];
+                read[0] = Header.of(Header.READ, read.length, 0, Header.firstCode(words[at]), 0);
+                read[Header.TICK] = span.startTick;
+                read[Header.ACCOUNT] = account;
+                read[3] = now;
+                System.arraycopy(span.rows.toLongArray(), 0, read, BalanceRead.FIRST_ROW, span.rows.size());
+                workspace.forward(read, 0);
+            }
+            default -> {
+                spans.remove(token);
+                workspace.release(span.startTick);
+            }
+        }
+    }
+}

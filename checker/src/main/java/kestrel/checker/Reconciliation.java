@@ -1,0 +1,159 @@
+package kestrel.checker;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongCounterMap;
+
+/** Compares the venue's listings with the checker's own state, crossing each listed row off. */
+final class Reconciliation implements FinalState {
+    private final Violations violations;
+    private final List<AccountStage> accountStages;
+    private final Int2ObjectHashMap<Desk> desks = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<TradeDigest> ledger = new Int2ObjectHashMap<>();
+    private final Long2LongCounterMap lastTradeSeqs = new Long2LongCounterMap(0);
+    private final Long2LongCounterMap listedTotals = new Long2LongCounterMap(0);
+
+    /** The stages must have finished. */
+    Reconciliation(Violations violations, List<PairStage> pairStages, List<AccountStage> accountStages) {
+        this.violations = violations;
+        this.accountStages = accountStages;
+        Balances fees = balancesOf(AccountStage.FEE_ACCOUNT);
+        for (PairStage stage : pairStages) {
+            for (Desk desk : stage.desks()) {
+                if (desk.requestsRun > 0) {
+                    desks.put(desk.pair.id(), desk);
+                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.baseAsset(), desk.rules.baseFees);
+                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.quoteAsset(), desk.rules.quoteFees);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void balance(long account, int asset, long total, long available, long locked) {
+        BalanceRead.checkSum(violations, account, asset, total, available, locked);
+        listedTotals.addAndGet(asset, total);
+        Balances balances = balancesOf(account);
+        crossOff(balances.rows, balances.row(account, asset), total, available);
+    }
+
+    @Override
+    public void openOrder(long account, long id, int pair, Side side, long price, long quantity) {
+        Desk desk = desks.get(pair);
+        int order = desk == null ? Table.NONE : desk.rules.book.find(account, id);
+        if (desk == null || order == Table.NONE) {
+            violations.add(
+                    Promise.FINAL_ORDERS,
+                    "pair " + pair + ": account " + account + " order " + id
+                            + " is listed, but is not open or is listed twice");
+            return;
+        }
+        Book book = desk.rules.book;
+        if (book.side(order) != side || book.price(order) != price || book.open(order) != quantity) {
+            violations.add(
+                    Promise.FINAL_ORDERS,
+                    describe(desk, order) + " is listed as " + side + " " + quantity + " at " + price);
+        }
+        book.remove(order);
+    }
+
+    @Override
+    public void ledgerTrade(
+            int pair,
+            long tradeSeq,
+            long makerAccount,
+            long makerOrder,
+            long takerAccount,
+            long takerOrder,
+            long price,
+            long quantity,
+            long makerFee,
+            long takerFee) {
+        long last = lastTradeSeqs.get(pair);
+        if (tradeSeq != last + 1) {
+            violations.add(
+                    Promise.SETTLED_ONCE, "pair " + pair + ": the ledger has trade_seq " + tradeSeq + " after " + last);
+        }
+        lastTradeSeqs.put(pair, tradeSeq);
+        ledgerOf(pair).add(makerAccount, makerOrder, takerAccount, takerOrder, price, quantity, makerFee, takerFee);
+    }
+
+    @Override
+    public Verdict verdict() {
+        for (Desk desk : desks.values()) {
+            desk.rules.book.forEach(
+                    order -> violations.add(Promise.FINAL_ORDERS, describe(desk, order) + " is not listed"));
+            ledgerOf(desk.pair.id());
+        }
+        ledger.forEachInt(this::compareTrades);
+        Map<Long, Long> surplus = new TreeMap<>();
+        listedTotals.forEach(surplus::put);
+        for (AccountStage stage : accountStages) {
+            Table rows = stage.balances.rows;
+            rows.forEach(row -> crossOff(rows, row, 0, 0));
+            stage.balances.transferred.forEach((asset, units) -> surplus.merge(asset, -units, Long::sum));
+        }
+        surplus.forEach((asset, units) -> {
+            if (units != 0) {
+                violations.add(
+                        Promise.CONSERVATION,
+                        "asset " + asset + ": balances differ from deposits less withdrawals by " + units);
+            }
+        });
+        return historyVerdict();
+    }
+
+    @Override
+    public Verdict historyVerdict() {
+        return violations.verdict(
+                desks.values().stream().mapToLong(desk -> desk.requestsRun).sum(),
+                desks.values().stream()
+                        .mapToLong(desk -> desk.rules.trades.count())
+                        .sum(),
+                accountStages.stream().mapToLong(stage -> stage.reads).sum(),
+                accountStages.stream().mapToLong(stage -> stage.inconclusive).sum());
+    }
+
+    private void crossOff(Table rows, int row, long total, long available) {
+        long expectedTotal = rows.get(row, Balances.TOTAL);
+        long expectedAvailable = rows.get(row, Balances.AVAILABLE);
+        if (total != expectedTotal || available != expectedAvailable) {
+            violations.add(
+                    Promise.FINAL_BALANCES,
+                    "account " + rows.account(row) + " asset " + rows.number(row) + " ends with total " + total
+                            + ", available " + available + " where its reports give " + expectedTotal + " and "
+                            + expectedAvailable);
+        }
+        rows.set(row, Balances.TOTAL, 0);
+        rows.set(row, Balances.AVAILABLE, 0);
+    }
+
+    private void compareTrades(int pair, TradeDigest settled) {
+        Desk desk = desks.get(pair);
+        TradeDigest traded = desk == null ? new TradeDigest() : desk.rules.trades;
+        if (settled.count() != traded.count()) {
+            violations.add(
+                    Promise.SETTLED_ONCE,
+                    "pair " + pair + ": the ledger has " + settled.count() + " trades, not " + traded.count());
+        } else if (settled.hash() != traded.hash()) {
+            violations.add(
+                    Promise.SETTLED_ONCE, "pair " + pair + ": the ledger's trades differ in parties, terms or fees");
+        }
+    }
+
+    private TradeDigest ledgerOf(int pair) {
+        return ledger.computeIfAbsent(pair, (int id) -> new TradeDigest());
+    }
+
+    private Balances balancesOf(long account) {
+        return accountStages.get(AccountStage.indexOf(account, accountStages.size())).balances;
+    }
+
+    private static String describe(Desk desk, int order) {
+        Book book = desk.rules.book;
+        return "pair " + desk.pair.id() + ": account " + book.account(order) + " order " + book.id(order) + " ("
+                + book.side(order) + " " + book.open(order) + " at " + book.price(order) + ")";
+    }
+}

@@ -1,0 +1,229 @@
+package kestrel.checker;
+
+/** The contract's trading rules for one pair: runs an accepted request, and says what must be reported and moved. */
+final class Rules {
+    final Book book = new Book();
+    final TradeDigest trades = new TradeDigest();
+    long baseFees;
+    long quoteFees;
+
+    private final Pair pair;
+    private final Workspace workspace;
+    private final Reports reports;
+    // What the running request does to its own account. Makers' effects wait for their reports.
+    private final Effect effect = new Effect();
+
+    Rules(Pair pair, Workspace workspace, Reports reports) {
+        this.pair = pair;
+        this.workspace = workspace;
+        this.reports = reports;
+    }
+
+    void run(Request request) {
+        effect.reset(request.account, request.sentTick, request.acceptedTick, request.resultTick);
+        effect.on(pair, request.pairSeq, request.side);
+        effect.id = request.id;
+        effect.locked = request.locked;
+        if (request.action.amends()) {
+            Outcome outcome = amend(request);
+            if (outcome != request.outcome) {
+                violation(
+                        Promise.TRADING_RULES,
+                        request,
+                        "ended " + request.outcome + " where the rules give " + outcome);
+            }
+        } else {
+            place(request);
+        }
+        workspace.emit(effect);
+        reports.ranUpTo(request.account, request.pairSeq);
+    }
+
+    /** What a new order must lock, or 0 for a market buy that takes all that is available. */
+    long lockOf(Request order) {
+        return order.action == Action.MARKET && order.side == Side.BUY
+                ? order.maxSpend
+                : Money.lock(pair, order.side, order.price, order.quantity);
+    }
+
+    private void place(Request order) {
+        long lock = lockOf(order);
+        if (order.quantity <= 0 || lock < 0 || (order.price <= 0 && order.action != Action.MARKET)) {
+            violation(Promise.TRADING_RULES, order, "was accepted with terms that are not positive or overflow");
+            effect.locked = 0;
+            return;
+        }
+        if (lock == 0 ? order.locked < 0 : order.locked != lock) {
+            violation(Promise.LOCKS, order, "locked " + order.locked + " where the rules give " + lock);
+        }
+        effect.locked = lock == 0 ? Math.max(0, order.locked) : lock;
+        effect.isOrder = true;
+        effect.rests = execute(order, order.id, order.action, order.quantity, effect.locked) != Table.NONE;
+    }
+
+    private Outcome amend(Request request) {
+        int order = book.find(request.account, request.target);
+        if (request.locked < 0 || (request.action == Action.CANCEL && request.locked != 0)) {
+            violation(Promise.LOCKS, request, "locked " + request.locked);
+            effect.locked = 0;
+        }
+        if (order == Table.NONE) {
+            // The target is gone, and with it the knowledge of which asset the replace locked for a moment.
+            effect.strayLock = effect.locked;
+            effect.locked = 0;
+            effect.certainTick = request.resultTick;
+            return Outcome.TOO_LATE;
+        }
+        effect.on(pair, request.pairSeq, book.side(order));
+        long held = Money.lock(pair, effect.side, book.price(order), book.open(order));
+        return request.action == Action.CANCEL ? cancel(request, order, held) : replace(request, order, held);
+    }
+
+    private Outcome cancel(Request request, int order, long held) {
+        book.remove(order);
+        effect.released = held + effect.locked;
+        effect.closedId = request.target;
+        done(request, request.account, request.target, Outcome.CANCELLED);
+        return Outcome.APPLIED;
+    }
+
+    private Outcome replace(Request request, int order, long held) {
+        Side side = effect.side;
+        long whole = Money.lock(pair, side, request.price, request.quantity);
+        effect.released = effect.locked;
+        if (request.price <= 0 || whole <= 0) {
+            violation(Promise.TRADING_RULES, request, "was accepted with terms that are not positive or overflow");
+            return request.outcome;
+        }
+        if (book.touched(order) ? effect.locked > whole : effect.locked != Math.max(0, whole - held)) {
+            violation(
+                    Promise.LOCKS, request, "locked " + effect.locked + " to go from " + held + " to at most " + whole);
+        }
+        book.touch(order);
+        long open = request.quantity - (book.total(order) - book.open(order));
+        if (open <= 0) {
+            return cancel(request, order, held);
+        }
+        long needed = Money.lock(pair, side, request.price, open);
+        boolean crosses = book.postOnly(order) && crosses(side, request.price);
+        // The contract does not say which reason wins when both hold.
+        if (needed - held > effect.locked && !(crosses && request.outcome == Outcome.WOULD_CROSS)) {
+            return Outcome.SHORT_LOCK;
+        }
+        if (crosses) {
+            return Outcome.WOULD_CROSS;
+        }
+        if (request.price == book.price(order) && request.quantity <= book.total(order)) {
+            book.resize(order, request.quantity, open);
+            effect.released = held + effect.locked - needed;
+            resting(request, request.target, open);
+            return Outcome.APPLIED;
+        }
+        Action action = book.postOnly(order) ? Action.POST_ONLY : Action.GTC;
+        book.remove(order);
+        int moved = execute(request, request.target, action, open, held + effect.locked);
+        if (moved == Table.NONE) {
+            effect.closedId = request.target;
+        } else {
+            book.resize(moved, request.quantity, book.open(moved));
+        }
+        return Outcome.APPLIED;
+    }
+
+    /** Matches an order that holds {@code held} units, and returns its row if it comes to rest. */
+    private int execute(Request request, long id, Action action, long quantity, long held) {
+        Side side = effect.side;
+        long limit = request.price;
+        if (action == Action.MARKET && book.bestFor(side) != Table.NONE) {
+            limit = Money.bandLimit(pair, side, book.price(book.bestFor(side)));
+        }
+        if (action == Action.POST_ONLY && crosses(side, limit)) {
+            return end(request, id, held, Outcome.WOULD_CROSS);
+        }
+        if (action == Action.FOK && !book.offers(request.account, side, limit, quantity)) {
+            return end(request, id, held, Outcome.NOT_FILLABLE);
+        }
+        long open = quantity;
+        while (open > 0 && crosses(side, limit)) {
+            int maker = book.bestFor(side);
+            long lots = Math.min(open, book.open(maker));
+            if (action == Action.MARKET && side == Side.BUY) {
+                lots = Math.min(lots, (held - effect.paid) / pair.quotePerTickLot() / book.price(maker));
+                if (lots == 0) {
+                    break;
+                }
+            }
+            if (book.account(maker) == request.account) {
+                return end(request, id, held, Outcome.SELF_TRADE);
+            }
+            trade(request, id, maker, lots);
+            open -= lots;
+        }
+        if (open == 0 || (action != Action.GTC && action != Action.POST_ONLY)) {
+            return end(request, id, held, open == 0 ? Outcome.FILLED : Outcome.EXPIRED);
+        }
+        effect.released = held - effect.paid - Money.lock(pair, side, limit, open);
+        resting(request, id, open);
+        int order = book.add(request.account, id, side, action == Action.POST_ONLY, limit, open);
+        if (open != quantity) {
+            book.resize(order, quantity, open);
+        }
+        return order;
+    }
+
+    private void trade(Request request, long takerId, int maker, long lots) {
+        long price = book.price(maker);
+        long makerAccount = book.account(maker);
+        long makerId = book.id(maker);
+        Side makerSide = book.side(maker);
+        long makerFee = Money.fee(Money.received(pair, makerSide, price, lots), pair.makerFeeBps());
+        long takerFee = Money.fee(Money.received(pair, effect.side, price, lots), pair.takerFeeBps());
+        baseFees += makerSide == Side.BUY ? makerFee : takerFee;
+        quoteFees += makerSide == Side.BUY ? takerFee : makerFee;
+        trades.add(makerAccount, makerId, request.account, takerId, price, lots, makerFee, takerFee);
+        effect.trade(pair, price, lots, takerFee);
+
+        boolean closes = lots == book.open(maker);
+        Event makerFill = event(Event.Kind.MAKER_FILL, request, makerAccount, makerId);
+        makerFill.closes = closes;
+        reports.expected(makerFill.terms(makerSide, price, lots).trade(trades.count(), makerFee));
+        Event takerFill = event(Event.Kind.TAKER_FILL, request, request.account, takerId);
+        reports.expected(takerFill.terms(effect.side, price, lots).trade(trades.count(), takerFee));
+        if (closes) {
+            book.remove(maker);
+            done(request, makerAccount, makerId, Outcome.FILLED);
+        } else {
+            book.resize(maker, book.total(maker), book.open(maker) - lots);
+        }
+    }
+
+    private boolean crosses(Side side, long limit) {
+        int best = book.bestFor(side);
+        return best != Table.NONE && Book.within(side, limit, book.price(best));
+    }
+
+    private int end(Request request, long id, long held, Outcome outcome) {
+        effect.released = held - effect.paid;
+        done(request, request.account, id, outcome);
+        return Table.NONE;
+    }
+
+    private void resting(Request request, long id, long open) {
+        reports.expected(
+                event(Event.Kind.RESTING, request, request.account, id).terms(effect.side, request.price, open));
+    }
+
+    private void done(Request request, long account, long id, Outcome outcome) {
+        Event done = event(Event.Kind.DONE, request, account, id);
+        done.outcome = outcome;
+        reports.expected(done);
+    }
+
+    private Event event(Event.Kind kind, Request cause, long account, long id) {
+        return workspace.events.take().reset(kind, account, id, cause.pairSeq, cause.sentTick);
+    }
+
+    private void violation(Promise promise, Request request, String what) {
+        workspace.violation(promise, pair.id(), request + " at pair_seq " + request.pairSeq + " " + what);
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.checker;
+
+import org.agrona.collections.Long2LongCounterMap;
+
+/** What the pairs of one {@link PairStage} share: the time, spare objects, and the way to the account stages. */
+final class Workspace {
+    private static final int RECENT_TURN_DOWNS = 1 << 12;
+
+    final Pool<Event> events = new Pool<>(Event::new);
+    final Pool<Request> requests = new Pool<>(Request::new);
+    final Effect effect = new Effect();
+
+    private final Violations violations;
+    private final Sink[] accountStages;
+    private final long[] words = new long[Effect.WORDS];
+    private final Long2LongCounterMap holdsByTick = new Long2LongCounterMap(0);
+    // Only to name a violation that is already established, so forgetting does no harm.
+    private final long[] turnedDown = new long[RECENT_TURN_DOWNS];
+    private long horizon;
+    private long now;
+
+    Workspace(Violations violations, Sink[] accountStages) {
+        this.violations = violations;
+        this.accountStages = accountStages;
+    }
+
+    long now() {
+        return now;
+    }
+
+    void setNow(long tick) {
+        now = tick;
+    }
+
+    /** Says that an effect or a question from this tick is still to come. */
+    void hold(long tick) {
+        holdsByTick.incrementAndGet(tick);
+    }
+
+    void release(long tick) {
+        holdsByTick.decrementAndGet(tick);
+    }
+
+    /** The tick below which all has been sent to the account stages, given that no record below {@code cut} is to come. */
+    long horizon(long cut) {
+        while (horizon < cut && holdsByTick.get(horizon) == 0) {
+            horizon++;
+        }
+        return horizon;
+    }
+
+    void emit(Effect effect) {
+        effect.write(words);
+        forward(words, 0);
+    }
+
+    /** Asks the account stage whether a rejection, received just now, was justified. */
+    void ask(int kind, Request request, int asset, long units) {
+        words[0] = Header.of(kind, 7, 0, 0, 0);
+        words[Header.TICK] = request.sentTick;
+        words[Header.ACCOUNT] = request.account;
+        words[3] = now;
+        words[4] = request.id;
+        words[5] = asset;
+        words[6] = units;
+        forward(words, 0);
+    }
+
+    void forward(long[] record, int at) {
+        accountStages[AccountStage.indexOf(record[at + Header.ACCOUNT], accountStages.length)].accept(record, at);
+    }
+
+    void turnDown(long account, long id) {
+        long hash = Table.mix(account, id);
+        turnedDown[(int) hash & (RECENT_TURN_DOWNS - 1)] = hash;
+    }
+
+    boolean wasTurnedDown(long account, long id) {
+        long hash = Table.mix(account, id);
+        return turnedDown[(int) hash & (RECENT_TURN_DOWNS - 1)] == hash;
+    }
+
+    void violation(Promise promise, int pair, String message) {
+        violations.add(promise, "pair " + pair + ": " + message);
+    }
+}

@@ -1,0 +1,58 @@
+package kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Request;
+import org.junit.jupiter.api.Test;
+
+class WindowTest {
+    @Test
+    void agreesWithAPlainMapThroughGrowthAndCheckpoints() {
+        Random random = new Random(1);
+        Window window = new Window(16);
+        Map<Long, Long> tags = new TreeMap<>();
+        for (int round = 0; round < 20_000; round++) {
+            long number = window.nextNumber();
+            if (tags.size() < 16 && window.add(new Request().cancel(1, number, 0, 1), -number)) {
+                tags.put(number, -number);
+            }
+            long picked = new ArrayList<>(tags.keySet()).get(random.nextInt(tags.size()));
+            Window.Slot slot = Objects.requireNonNull(window.find(picked));
+            assertThat(slot.tag).isEqualTo(tags.get(picked));
+            assertThat(slot.state == Window.State.UNANSWERED && picked <= window.answeredUpTo())
+                    .isFalse();
+            if (random.nextInt(3) > 0) {
+                slot.state = Window.State.ACCEPTED;
+            } else {
+                window.close(slot);
+                tags.remove(picked);
+                assertThat(window.find(picked)).isNull();
+            }
+            if (round % 500 == 0) {
+                Encoder saved = new Encoder();
+                window.write(saved);
+                window = new Window(16);
+                window.restore(new Decoder().wrap(saved));
+            }
+            assertThat(window.open()).isEqualTo(tags.size());
+        }
+        assertThat(window.nextNumber()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aDamagedCheckpointIsRefused() {
+        byte[] bytes = Checkpoint.of(new Encoder().i64(7)).toBytes();
+        assertThat(Checkpoint.fromBytes(bytes).body().i64()).isEqualTo(7);
+        bytes[3] ^= 1;
+        assertThatThrownBy(() -> Checkpoint.fromBytes(bytes)).isInstanceOf(MalformedException.class);
+    }
+}

@@ -1,0 +1,59 @@
+package kestrel.gateway;
+
+import kestrel.platform.Agent;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** What a gateway needs from the rest of the cluster. */
+interface Backend extends Agent {
+    interface Listener {
+        /** A connection id, then what funds has for that connection. */
+        void onReply(int partition, Decoder message);
+
+        /** A new link or term reaches the partition's leader. What was sent before may be lost. */
+        void onLeader(int partition);
+    }
+
+    /** One reading of a shard's log, from whichever copy has it. */
+    interface ShardStream {
+        /** Whether the position is known, which for a stream from the log's end takes an answer from a copy. */
+        boolean isOpen();
+
+        boolean isReachable();
+
+        /** No copy has what follows the position. */
+        boolean isExpired();
+
+        /** The next entry's payload, or null for now. The stream is then after that entry. */
+        @Nullable
+        Decoder next();
+
+        long position();
+
+        int chain();
+
+        /** Every entry with a stamp up to this one lies before the position. */
+        long watermark();
+
+        void close();
+    }
+
+    void start(Listener listener);
+
+    /** Null until a funds member has told it. */
+    @Nullable
+    Venue venue();
+
+    boolean reachesFunds(int partition);
+
+    /** Drops the message unless {@link #reachesFunds}. */
+    void send(int partition, Encoder message);
+
+    long unsentBytes(int partition);
+
+    ShardStream openAtEnd(int shard);
+
+    ShardStream openAt(int shard, long position, int chain);
+}

@@ -1,0 +1,261 @@
+package kestrel.gateway;
+
+import java.util.List;
+import java.util.Objects;
+import kestrel.platform.Connection;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.Listing;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.Venue;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ClientMessage;
+import kestrel.protocol.client.Closure;
+import kestrel.protocol.client.Frames;
+import kestrel.protocol.client.GatewayMessage;
+import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.client.ReportWriter;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection in the binary protocol. Whatever goes wrong with it closes it, and nothing else. */
+final class BinaryConnection implements Connection.Listener, Caller, ReportSink {
+    static final long CONGESTED_BYTES = 256 << 10;
+
+    private static final int MAX_SPARE_FRAME_BYTES = 1 << 20;
+    private static final ReportCursor NO_CURSOR = new ReportCursor(0);
+
+    private record LoggedOn(Services services, Key key, Forwarder.Route route) {}
+
+    private final BinaryDoor door;
+    private final ReportWriter reports = new ReportWriter();
+    private @Nullable Connection connection;
+    private @Nullable LoggedOn loggedOn;
+    private @Nullable Subscription subscription;
+    private @Nullable Encoder frame;
+    private long heardSweep;
+    private long countedBacklogBytes;
+
+    BinaryConnection(BinaryDoor door) {
+        this.door = door;
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+        connection = opened;
+        heardSweep = door.sweeps;
+        if (door.connections.size() >= door.limits.connections()) {
+            close(Closure.TOO_MANY_CONNECTIONS, "the gateway holds " + door.limits.connections() + " connections");
+        } else {
+            door.connections.add(this);
+        }
+    }
+
+    @Override
+    public void onFrame(byte[] bytes, int offset, int length) {
+        heardSweep = door.sweeps;
+        Decoder in = door.in.wrap(bytes, offset, length);
+        try {
+            int type = in.u8();
+            if (loggedOn == null) {
+                logOn(type == Frames.FUNDS ? null : ClientMessage.read(type, in));
+            } else if (type != Frames.FUNDS) {
+                onMessage(loggedOn, ClientMessage.read(type, in));
+            } else if (!loggedOn.route.forward(in.count(), in)) {
+                close(Closure.NOT_READY, "the link to funds is full");
+            }
+        } catch (MalformedException e) {
+            close(Closure.MALFORMED, String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Override
+    public void onClose(String cause) {
+        release();
+    }
+
+    @Override
+    public void onFunds(int partition, Decoder message) {
+        send(Frames.startFunds(partition, door.out).raw(message));
+    }
+
+    @Override
+    public void onReattach(int partition) {
+        send(new GatewayMessage.Reattach(partition));
+    }
+
+    @Override
+    public void onBackPressure(boolean paused) {
+        if (connection != null) {
+            connection.pauseReading(paused);
+            heardSweep = door.sweeps;
+            var _ = paused ? door.paused.add(this) : door.paused.remove(this);
+        }
+    }
+
+    @Override
+    public void startEntry(int shard, long positionAfter, int chainAfter) {
+        frame = door.spareFrames.isEmpty() ? new Encoder() : door.spareFrames.pop();
+        reports.start(shard, positionAfter, chainAfter, frame);
+    }
+
+    @Override
+    public void forRequester(LaneRecord kind, ResultReader result) {
+        reports.forRequester(kind, result);
+    }
+
+    @Override
+    public void forMaker(LaneRecord kind, ResultReader result) {
+        reports.forMaker(kind, result);
+    }
+
+    @Override
+    public void endEntry() {
+        Encoder full = Objects.requireNonNull(frame);
+        frame = null;
+        send(full);
+        if (full.size() <= MAX_SPARE_FRAME_BYTES) {
+            door.spareFrames.push(full);
+        }
+    }
+
+    @Override
+    public boolean isCongested() {
+        return connection != null && connection.unsentBytes() > CONGESTED_BYTES;
+    }
+
+    @Override
+    public void onStarted() {
+        sendStatus();
+    }
+
+    @Override
+    public void onExpired(int shard) {
+        close(Closure.CURSOR_EXPIRED, "the log of shard " + shard + " does not hold the cursor's position");
+    }
+
+    @Override
+    public void onSynced(long id) {
+        send(new GatewayMessage.Synced(id));
+    }
+
+    void sendStatus() {
+        if (loggedOn != null) {
+            send(new GatewayMessage.Status(door.impairment, subscription == null ? NO_CURSOR : subscription.reached()));
+        }
+    }
+
+    void onVenueChanged() {
+        if (loggedOn == null) {
+            return;
+        }
+        if (loggedOn.services.isCurrent(loggedOn.key)) {
+            welcome(loggedOn.services.venue(), -1);
+        } else {
+            close(Closure.KEY_CHANGED, "the key was changed or revoked");
+        }
+    }
+
+    void sweep() {
+        countBacklog();
+        if (loggedOn == null && door.hasPassed(door.limits.logonTimeout(), heardSweep)) {
+            close(Closure.TIMED_OUT, "no logon came");
+        } else if (door.hasPassed(door.limits.idleTimeout(), heardSweep) && !door.paused.contains(this)) {
+            close(Closure.TIMED_OUT, "no ping came");
+        }
+    }
+
+    private void logOn(@Nullable ClientMessage first) {
+        if (!(first instanceof ClientMessage.Logon logon)) {
+            close(Closure.BAD_KEY, "the first frame must be a logon, with a key");
+            return;
+        }
+        if (logon.version() != Frames.VERSION) {
+            close(Closure.UNSUPPORTED_VERSION, "this gateway speaks version " + Frames.VERSION);
+            return;
+        }
+        Services services = door.services;
+        if (services == null) {
+            close(Closure.NOT_READY, "the gateway has not reached funds and the shards yet");
+            return;
+        }
+        Key key = services.authenticate(logon.keyId(), logon.secret());
+        if (key == null) {
+            close(Closure.BAD_KEY, "the key is unknown or the secret is wrong");
+        } else if (connection != null) {
+            connection.limitFrames(Frames.MAX_CLIENT_BYTES);
+            loggedOn = new LoggedOn(services, key, services.forwarder.open(key, this));
+            welcome(services.venue(), logon.knownVenue());
+        }
+    }
+
+    private void welcome(Venue venue, long knownVersion) {
+        Listing listing = knownVersion >= venue.version() ? null : venue.listing();
+        send(new GatewayMessage.Welcome(door.impairment, venue.version(), listing));
+    }
+
+    private void onMessage(LoggedOn user, ClientMessage message) {
+        switch (message) {
+            case ClientMessage.Ping _ -> sendStatus();
+            case ClientMessage.Subscribe(Accounts accounts, ReportCursor cursor)
+            when subscription == null -> {
+                subscription = user.services.reports.subscribe(user.key, accounts, cursor, this);
+                if (connection == null) {
+                    user.services.reports.close(subscription);
+                }
+                sendStatus();
+            }
+            case ClientMessage.Sync(long id, List<Long> stamps)
+            when subscription != null -> user.services.reports.sync(subscription, id, stamps);
+            default -> throw new MalformedException("log on once, then subscribe once, and only then sync");
+        }
+    }
+
+    private void send(GatewayMessage message) {
+        message.write(door.out.clear());
+        send(door.out);
+    }
+
+    private void send(Encoder bytes) {
+        long backlog = countBacklog();
+        if (backlog > door.limits.backlogBytes()
+                || (backlog > 0 && door.totalBacklogBytes > door.limits.totalBacklogBytes())) {
+            close(Closure.TOO_SLOW, "the client has not read " + backlog + " bytes");
+        } else if (connection != null) {
+            connection.send(bytes.array(), 0, bytes.size());
+        }
+    }
+
+    /** Brings this connection's part of the door's total up to date. Only a congested connection has one. */
+    private long countBacklog() {
+        long unsent = connection == null ? 0 : connection.unsentBytes();
+        long backlog = unsent > CONGESTED_BYTES ? unsent : 0;
+        door.totalBacklogBytes += backlog - countedBacklogBytes;
+        countedBacklogBytes = backlog;
+        return backlog;
+    }
+
+    private void close(Closure closure, String detail) {
+        if (connection != null) {
+            new GatewayMessage.Closing(closure, detail).write(door.out.clear());
+            connection.send(door.out.array(), 0, door.out.size());
+            connection.close();
+            release();
+        }
+    }
+
+    private void release() {
+        connection = null;
+        countBacklog();
+        door.connections.remove(this);
+        door.paused.remove(this);
+        if (loggedOn != null) {
+            loggedOn.route.close();
+            if (subscription != null) {
+                loggedOn.services.reports.close(subscription);
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.gateway;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.platform.Address;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for the binary protocol, and does what concerns all its connections. */
+final class BinaryDoor implements Agent {
+    private static final long SWEEP_NANOS = 500_000_000;
+
+    /** A client whose pings are not being read must still hear that the gateway is alive. */
+    private static final long PAUSED_STATUS_NANOS = 40_000_000;
+
+    final Platform platform;
+    final Limits limits;
+    final Set<BinaryConnection> connections = new LinkedHashSet<>();
+    final Set<BinaryConnection> paused = new LinkedHashSet<>();
+    final Decoder in = new Decoder();
+    final Encoder out = new Encoder();
+
+    /** Buffers for frames of reports. Only connections that the current entry concerns hold one. */
+    final ArrayDeque<Encoder> spareFrames = new ArrayDeque<>();
+
+    /** Null until the gateway is live. */
+    @Nullable
+    Services services;
+
+    int impairment;
+    long totalBacklogBytes;
+
+    /** Counts sweeps, as a clock that is cheap to read for every frame and stands still while the process does. */
+    long sweeps;
+
+    private long venueVersion;
+    private long sweepNanos;
+    private long pausedStatusNanos;
+
+    BinaryDoor(Platform platform, Address address, Limits limits) {
+        this.platform = platform;
+        this.limits = limits;
+        platform.network().listen(address, () -> new BinaryConnection(this));
+    }
+
+    void open(Services live) {
+        services = live;
+        impairment = live.impairment();
+        venueVersion = live.venue().version();
+    }
+
+    boolean hasPassed(Duration timeout, long sinceSweep) {
+        return (sweeps - sinceSweep - 1) * SWEEP_NANOS >= timeout.toNanos();
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        if (services != null && services.venue().version() != venueVersion) {
+            venueVersion = services.venue().version();
+            List.copyOf(connections).forEach(BinaryConnection::onVenueChanged);
+        }
+        if (services != null && services.impairment() != impairment) {
+            impairment = services.impairment();
+            List.copyOf(connections).forEach(BinaryConnection::sendStatus);
+        }
+        if (nowNanos >= sweepNanos) {
+            sweepNanos = nowNanos + SWEEP_NANOS;
+            sweeps++;
+            List.copyOf(connections).forEach(BinaryConnection::sweep);
+        }
+        if (paused.isEmpty()) {
+            return sweepNanos;
+        }
+        if (nowNanos >= pausedStatusNanos) {
+            pausedStatusNanos = nowNanos + PAUSED_STATUS_NANOS;
+            List.copyOf(paused).forEach(BinaryConnection::sendStatus);
+        }
+        return Math.min(sweepNanos, pausedStatusNanos);
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.gateway;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import kestrel.protocol.client.ReportCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of a shard's log, shared by its <em>members</em>: the subscriptions that are exactly at its position. A
+ * subscription that is further on waits as a <em>joiner</em>, and becomes a member only when the stream arrives at its
+ * position with its checksum. So no cursor can cause a gap or a repeat.
+ */
+final class Feed {
+    final int shard;
+    final Backend.ShardStream stream;
+
+    /** A congested member that the feed waits for, because it is the only one. */
+    @Nullable
+    Subscription blocker;
+
+    private final PriorityQueue<Subscription> joiners;
+    private int members;
+
+    Feed(int shard, Backend.ShardStream stream) {
+        this.shard = shard;
+        this.stream = stream;
+        joiners = new PriorityQueue<>(Comparator.comparingLong(joiner -> joiner.cursor.position(shard)));
+    }
+
+    int users() {
+        return members + joiners.size();
+    }
+
+    void advance(ReportCursor cursor) {
+        cursor.advance(shard, stream.position(), stream.chain());
+    }
+
+    /** The subscription must not be behind the stream. */
+    void join(Subscription subscription) {
+        joiners.add(subscription);
+        admitJoiners();
+    }
+
+    void admitJoiners() {
+        while (!joiners.isEmpty() && joiners.element().cursor.position(shard) <= stream.position()) {
+            Subscription joiner = joiners.remove();
+            if (joiner.closed) {
+                continue;
+            }
+            if (joiner.cursor.position(shard) == stream.position() && joiner.cursor.chain(shard) == stream.chain()) {
+                joiner.feeds[shard] = this;
+                members++;
+            } else {
+                joiner.sink.onExpired(shard);
+            }
+        }
+    }
+
+    void leave(Subscription member) {
+        advance(member.cursor);
+        member.feeds[shard] = null;
+        members--;
+        blocker = blocker == member ? null : blocker;
+    }
+
+    void removeClosed() {
+        joiners.removeIf(joiner -> joiner.closed);
+    }
+
+    /** Closes the stream, and moves its users to {@code homeless}. */
+    void disband(Set<Subscription> all, List<Subscription> homeless) {
+        for (Iterator<Subscription> each = all.iterator(); members > 0; ) {
+            Subscription subscription = each.next();
+            if (subscription.feeds[shard] == this) {
+                leave(subscription);
+                homeless.add(subscription);
+            }
+        }
+        homeless.addAll(joiners);
+        joiners.clear();
+        stream.close();
+    }
+}

@@ -1,0 +1,58 @@
+package kestrel.gateway;
+
+import kestrel.platform.Address;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway process. It holds nothing that matters: a client that loses it resumes on another. */
+public final class Gateway implements Agent {
+    /** How long a new gateway waits for missing shards before it serves the pairs that it can. */
+    private static final long START_GRACE_NANOS = 2_000_000_000;
+
+    private final Platform platform;
+    private final Backend backend;
+    private final BinaryDoor door;
+    private @Nullable Services services;
+    private long graceEndNanos;
+    private boolean live;
+
+    Gateway(Platform platform, Backend backend, Address address, Limits limits) {
+        this.platform = platform;
+        this.backend = backend;
+        door = new BinaryDoor(platform, address, limits);
+    }
+
+    /** Whether it lets clients log on. Once true it stays so, and clients hear what it cannot reach. */
+    public boolean isLive() {
+        return live;
+    }
+
+    public int connections() {
+        return door.connections.size();
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        Venue venue = backend.venue();
+        if (venue != null && services == null) {
+            services = new Services(backend, venue);
+            graceEndNanos = nowNanos + START_GRACE_NANOS;
+        }
+        long due = IDLE;
+        if (services != null) {
+            if (venue != null && venue.version() > services.venue().version()) {
+                services.configure(venue);
+            }
+            due = services.step(nowNanos);
+        }
+        due = Math.min(due, backend.step(nowNanos));
+        if (services != null && !live && (services.impairment() == 0 || nowNanos >= graceEndNanos)) {
+            live = true;
+            door.open(services);
+            platform.note("the gateway is open to clients");
+        }
+        return Math.min(due, door.step(nowNanos));
+    }
+}

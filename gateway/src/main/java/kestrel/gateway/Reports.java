@@ -1,0 +1,126 @@
+package kestrel.gateway;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import kestrel.platform.Agent;
+import kestrel.protocol.Key;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
+
+/** Follows every shard's log, and gives each subscription its accounts' events once and in order, for every door. */
+final class Reports implements Agent {
+    private static final long TIDY_NANOS = 100_000_000;
+
+    private static final class Sync {
+        final long id;
+        final List<Long> stamps;
+        int shard;
+
+        Sync(long id, List<Long> stamps) {
+            this.id = id;
+            this.stamps = stamps;
+        }
+    }
+
+    private final Set<Subscription> all = new LinkedHashSet<>();
+    private final SubscriptionIndex index = new SubscriptionIndex();
+    private final Map<Subscription, Sync> syncs = new LinkedHashMap<>();
+    private final ShardFeeds[] shards;
+    private boolean untidy;
+    private long tidyNanos;
+
+    Reports(Backend backend, int shardCount) {
+        EntryRouter router = new EntryRouter(index);
+        shards = new ShardFeeds[shardCount];
+        Arrays.setAll(shards, shard -> new ShardFeeds(shard, backend, router, all));
+    }
+
+    int unreachableShards() {
+        int count = 0;
+        for (ShardFeeds shard : shards) {
+            count += shard.isReachable() ? 0 : 1;
+        }
+        return count;
+    }
+
+    /** Leaves out accounts that are not the key's. The sink may hear that the cursor has expired before this returns. */
+    Subscription subscribe(Key key, Accounts wanted, ReportCursor cursor, ReportSink sink) {
+        if (cursor.shards() != shards.length) {
+            throw new MalformedException("a cursor needs " + shards.length + " shards");
+        }
+        Subscription subscription =
+                new Subscription(wanted.within(key.firstAccount(), key.lastAccount()), cursor, sink);
+        all.add(subscription);
+        index.add(subscription);
+        for (ShardFeeds shard : shards) {
+            shard.add(subscription);
+        }
+        return subscription;
+    }
+
+    void close(Subscription subscription) {
+        subscription.closed = true;
+        for (Feed feed : subscription.feeds) {
+            if (feed != null) {
+                feed.leave(subscription);
+            }
+        }
+        all.remove(subscription);
+        syncs.remove(subscription);
+        untidy = true;
+    }
+
+    /** Tells the sink once it has had each shard's events up to that shard's stamp. */
+    void sync(Subscription subscription, long id, List<Long> stamps) {
+        if (stamps.size() != shards.length) {
+            throw new MalformedException("a sync needs " + shards.length + " stamps");
+        }
+        syncs.put(subscription, new Sync(id, stamps));
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        long due = IDLE;
+        for (ShardFeeds shard : shards) {
+            due = Math.min(due, shard.step(nowNanos));
+        }
+        if (!syncs.isEmpty()) {
+            finishSyncs();
+        }
+        if (untidy && nowNanos >= tidyNanos) {
+            untidy = false;
+            tidyNanos = nowNanos + TIDY_NANOS;
+            index.removeClosed();
+            Arrays.stream(shards).forEach(ShardFeeds::removeClosed);
+        }
+        return untidy ? Math.min(due, tidyNanos) : due;
+    }
+
+    private void finishSyncs() {
+        Map<Subscription, Sync> finished = new LinkedHashMap<>();
+        syncs.forEach((subscription, sync) -> {
+            if (isReached(subscription, sync)) {
+                finished.put(subscription, sync);
+            }
+        });
+        finished.forEach((subscription, sync) -> {
+            syncs.remove(subscription);
+            subscription.sink.onSynced(sync.id);
+        });
+    }
+
+    private boolean isReached(Subscription subscription, Sync sync) {
+        for (; sync.shard < shards.length && !subscription.accounts.isEmpty(); sync.shard++) {
+            Feed feed = subscription.feeds[sync.shard];
+            if ((feed == null ? 0 : feed.stream.watermark()) < sync.stamps.get(sync.shard)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

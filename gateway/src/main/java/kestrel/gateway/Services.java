@@ -1,0 +1,61 @@
+package kestrel.gateway;
+
+import java.util.HashMap;
+import java.util.Map;
+import kestrel.platform.Agent;
+import kestrel.protocol.Key;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** What every door shares, once the venue is known: keys, the way to funds, reports, and the gateway's health. */
+final class Services implements Agent {
+    /** Losing a funds partition is worse than losing all the shards that a venue can have. */
+    private static final int PARTITION_IMPAIRMENT = 2048;
+
+    private static final long DRAIN_CHECK_NANOS = 1_000_000;
+
+    final Forwarder forwarder;
+    final Reports reports;
+
+    private final Map<String, Key> keys = new HashMap<>();
+    private Venue venue;
+
+    Services(Backend backend, Venue venue) {
+        this.venue = venue;
+        forwarder = new Forwarder(backend, venue.listing().partitions());
+        reports = new Reports(backend, venue.listing().shards());
+        backend.start(forwarder);
+        configure(venue);
+    }
+
+    Venue venue() {
+        return venue;
+    }
+
+    void configure(Venue next) {
+        venue = next;
+        keys.clear();
+        next.keys().forEach(key -> keys.put(key.id(), key));
+    }
+
+    @Nullable
+    Key authenticate(String keyId, String secret) {
+        Key key = keys.get(keyId);
+        return key != null && key.matches(secret) ? key : null;
+    }
+
+    boolean isCurrent(Key key) {
+        return key.equals(keys.get(key.id()));
+    }
+
+    /** Zero while every funds leader and shard is reached. Clients move to a gateway with a lower number. */
+    int impairment() {
+        return forwarder.unreachablePartitions() * PARTITION_IMPAIRMENT + reports.unreachableShards();
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        long due = reports.step(nowNanos);
+        return forwarder.resumeCallers() ? Math.min(due, nowNanos + DRAIN_CHECK_NANOS) : due;
+    }
+}

@@ -1,0 +1,205 @@
+package kestrel.gateway;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import kestrel.platform.Agent;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.client.ReportCursor;
+
+/** One shard's live feed, which waits for nobody, and the few feeds on which resuming subscriptions catch up with it. */
+final class ShardFeeds {
+    static final int MAX_CATCH_UP_FEEDS = 4;
+
+    /** A subscription shares a feed that is at most this far behind it, unless it has no other way. */
+    static final long SHARING_BYTES = 4 << 20;
+
+    private static final long LIVE_BYTES_PER_STEP = 256 << 10;
+    private static final long CATCH_UP_BYTES_PER_STEP = 32 << 10;
+
+    /** Gathers a crowd that resumes together, so that it needs few feeds. */
+    private static final long PLACING_NANOS = 2_000_000;
+
+    private final int shard;
+    private final Backend backend;
+    private final EntryRouter router;
+    private final Set<Subscription> all;
+    private final List<Feed> catchUps = new ArrayList<>();
+    private List<Subscription> waiting = new ArrayList<>();
+    private Feed live;
+    private long placeNanos;
+
+    ShardFeeds(int shard, Backend backend, EntryRouter router, Set<Subscription> all) {
+        this.shard = shard;
+        this.backend = backend;
+        this.router = router;
+        this.all = all;
+        live = new Feed(shard, backend.openAtEnd(shard));
+    }
+
+    boolean isReachable() {
+        return live.stream.isOpen() && live.stream.isReachable();
+    }
+
+    void add(Subscription subscription) {
+        if (!joinLive(subscription)) {
+            waiting.add(subscription);
+        }
+    }
+
+    void removeClosed() {
+        waiting.removeIf(subscription -> subscription.closed);
+        live.removeClosed();
+        catchUps.forEach(Feed::removeClosed);
+    }
+
+    long step(long nowNanos) {
+        boolean more = false;
+        // These go first, so that one which has had the same entries as the live feed is seen to have caught up.
+        for (int i = catchUps.size() - 1; i >= 0; i--) {
+            Feed feed = catchUps.get(i);
+            more |= pump(feed, CATCH_UP_BYTES_PER_STEP);
+            if (isFinished(feed)) {
+                catchUps.remove(i);
+                disband(feed);
+            }
+        }
+        more |= pump(live, LIVE_BYTES_PER_STEP);
+        if (live.stream.isExpired()) {
+            Feed expired = live;
+            live = new Feed(shard, backend.openAtEnd(shard));
+            disband(expired);
+        }
+        boolean placing = !waiting.isEmpty() && live.stream.isOpen();
+        if (placing && nowNanos >= placeNanos) {
+            placeNanos = nowNanos + PLACING_NANOS;
+            placeWaiting();
+        }
+        return more ? nowNanos : placing || !catchUps.isEmpty() ? nowNanos + PLACING_NANOS : Agent.IDLE;
+    }
+
+    private boolean pump(Feed feed, long budgetBytes) {
+        if (feed.blocker != null && feed.blocker.sink.isCongested() && feed.users() == 1) {
+            return false;
+        }
+        feed.blocker = null;
+        for (long spent = 0; spent < budgetBytes; ) {
+            Decoder entry = feed.stream.next();
+            if (entry == null) {
+                return false;
+            }
+            spent += entry.remaining() + 1;
+            List<Subscription> served = router.route(feed, entry);
+            feed.admitJoiners();
+            if (feed != live && (setAsideCongested(feed, served) || hasCaughtUp(feed))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the feed should wait, which it does only when that holds up nobody else. */
+    private boolean setAsideCongested(Feed feed, List<Subscription> served) {
+        for (int i = 0; i < served.size(); i++) {
+            Subscription member = served.get(i);
+            if (member.closed || !member.sink.isCongested()) {
+                continue;
+            }
+            if (feed.users() == 1) {
+                feed.blocker = member;
+                return true;
+            }
+            feed.leave(member);
+            waiting.add(member);
+        }
+        return false;
+    }
+
+    private boolean hasCaughtUp(Feed feed) {
+        return live.stream.isOpen() && feed.stream.position() >= live.stream.position();
+    }
+
+    private boolean isFinished(Feed feed) {
+        boolean inTheWay = feed.blocker != null && !waiting.isEmpty() && catchUps.size() == MAX_CATCH_UP_FEEDS;
+        return feed.users() == 0 || feed.stream.isExpired() || hasCaughtUp(feed) || inTheWay;
+    }
+
+    private void disband(Feed feed) {
+        boolean expired = feed.stream.isExpired();
+        long position = feed.stream.position();
+        int chain = feed.stream.chain();
+        List<Subscription> homeless = new ArrayList<>();
+        feed.disband(all, homeless);
+        for (Subscription subscription : homeless) {
+            if (subscription.closed) {
+                continue;
+            }
+            if (expired && position(subscription) == position && subscription.cursor.chain(shard) == chain) {
+                subscription.sink.onExpired(shard);
+            } else {
+                add(subscription);
+            }
+        }
+    }
+
+    private boolean joinLive(Subscription subscription) {
+        if (!live.stream.isOpen()) {
+            return false;
+        }
+        if (position(subscription) == ReportCursor.UNSET) {
+            live.advance(subscription.cursor);
+        }
+        if (position(subscription) < live.stream.position()) {
+            return false;
+        }
+        live.join(subscription);
+        return true;
+    }
+
+    private void placeWaiting() {
+        List<Subscription> crowd = waiting;
+        waiting = new ArrayList<>();
+        crowd.sort(Comparator.comparingLong(this::position));
+        for (Subscription subscription : crowd) {
+            boolean unset = position(subscription) == ReportCursor.UNSET;
+            if (subscription.closed) {
+                continue;
+            }
+            if (joinLive(subscription)) {
+                if (unset) {
+                    subscription.sink.onStarted();
+                }
+            } else if (subscription.sink.isCongested() || !joinCatchUp(subscription)) {
+                waiting.add(subscription);
+            }
+        }
+    }
+
+    private boolean joinCatchUp(Subscription subscription) {
+        long position = position(subscription);
+        int chain = subscription.cursor.chain(shard);
+        Feed nearest = null;
+        for (Feed feed : catchUps) {
+            // A feed that has read nothing yet may have been opened at a false cursor, and cannot vouch for this one.
+            boolean usable = feed.stream.position() < position
+                    || (feed.stream.position() == position && feed.stream.chain() == chain);
+            if (usable && (nearest == null || feed.stream.position() > nearest.stream.position())) {
+                nearest = feed;
+            }
+        }
+        if (nearest == null || position - nearest.stream.position() > SHARING_BYTES) {
+            if (catchUps.size() == MAX_CATCH_UP_FEEDS) {
+                return false;
+            }
+            nearest = new Feed(shard, backend.openAt(shard, position, chain));
+            catchUps.add(nearest);
+        }
+        nearest.join(subscription);
+        return true;
+    }
+
+    private long position(Subscription subscription) {
+        return subscription.cursor.position(shard);
+    }
+}

@@ -1,0 +1,38 @@
+package kestrel.gateway;
+
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's place in every shard's log. */
+final class Subscription {
+    final Accounts accounts;
+    final ReportSink sink;
+
+    /** For each shard, the feed that is exactly at this subscription's place, or null while it waits for one. */
+    final @Nullable Feed[] feeds;
+
+    /** Its place where it has no feed; elsewhere as of the last {@link #reached}. */
+    final ReportCursor cursor;
+
+    boolean closed;
+    boolean inEntry;
+    long lastLookup;
+
+    Subscription(Accounts accounts, ReportCursor cursor, ReportSink sink) {
+        this.accounts = accounts;
+        this.cursor = cursor;
+        this.sink = sink;
+        feeds = new Feed[cursor.shards()];
+    }
+
+    /** Every report up to here has gone to the sink. Not for use between an entry's start and end. */
+    ReportCursor reached() {
+        for (Feed feed : feeds) {
+            if (feed != null) {
+                feed.advance(cursor);
+            }
+        }
+        return cursor;
+    }
+}

@@ -1,0 +1,148 @@
+package kestrel.gateway;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import kestrel.protocol.client.Accounts;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Finds the subscriptions of an account, in time that grows with their number and the logarithm of all the rest. Slices
+ * are grouped by modulus and residue, and each group is an interval tree laid out in a sorted array.
+ */
+final class SubscriptionIndex {
+    /** A lookup visits every modulus, so slices with rarer ones are filed, and then filtered, as plain ranges. */
+    private static final int MAX_MODULI = 8;
+
+    private record Item(Accounts.Slice slice, Subscription subscription) {}
+
+    private record Modulus(int value, Int2ObjectHashMap<Group> residues) {}
+
+    /** A reusable list of what one lookup found. */
+    static final class Matches {
+        Subscription[] found = new Subscription[4];
+        int count;
+
+        private void add(Subscription subscription) {
+            if (count == found.length) {
+                found = Arrays.copyOf(found, count * 2);
+            }
+            found[count++] = subscription;
+        }
+    }
+
+    private final List<Modulus> moduli = new ArrayList<>();
+    private long lookups;
+
+    boolean isEmpty() {
+        return moduli.isEmpty();
+    }
+
+    void add(Subscription subscription) {
+        for (Accounts.Slice slice : subscription.accounts.slices()) {
+            Modulus modulus = modulusFor(slice.modulus());
+            Group group = modulus.residues.computeIfAbsent(slice.residue() % modulus.value, _ -> new Group());
+            group.items.add(new Item(slice, subscription));
+            group.built = false;
+        }
+    }
+
+    /** Lookups already skip closed subscriptions, which have no feeds, so this can wait for a batch of them. */
+    void removeClosed() {
+        for (Modulus modulus : moduli) {
+            for (Iterator<Group> groups = modulus.residues.values().iterator(); groups.hasNext(); ) {
+                Group group = groups.next();
+                if (group.items.removeIf(item -> item.subscription.closed)) {
+                    group.built = false;
+                }
+                if (group.items.isEmpty()) {
+                    groups.remove();
+                }
+            }
+        }
+        moduli.removeIf(modulus -> modulus.residues.isEmpty());
+    }
+
+    /** Each subscription once, and only those that the feed serves. */
+    void find(long account, Feed feed, Matches matches) {
+        matches.count = 0;
+        lookups++;
+        for (int i = 0; i < moduli.size(); i++) {
+            Modulus modulus = moduli.get(i);
+            Group group = modulus.residues.get(modulus.value == 1 ? 0 : (int) (account % modulus.value));
+            if (group != null) {
+                group.build();
+                group.find(0, group.items.size(), account, feed, matches);
+            }
+        }
+    }
+
+    private Modulus modulusFor(int value) {
+        for (Modulus modulus : moduli) {
+            if (modulus.value == value) {
+                return modulus;
+            }
+        }
+        if (value != 1 && moduli.size() >= MAX_MODULI) {
+            return modulusFor(1);
+        }
+        moduli.add(new Modulus(value, new Int2ObjectHashMap<>()));
+        return moduli.getLast();
+    }
+
+    private final class Group {
+        final List<Item> items = new ArrayList<>();
+        boolean built;
+        private long[] firsts = {};
+
+        /** At the middle of each span that the search visits, the highest last account in that span. */
+        private long[] highestLasts = {};
+
+        void build() {
+            if (!built) {
+                items.sort(Comparator.comparingLong(item -> item.slice.first()));
+                firsts = items.stream().mapToLong(item -> item.slice.first()).toArray();
+                highestLasts = new long[firsts.length];
+                summarize(0, firsts.length);
+                built = true;
+            }
+        }
+
+        void find(int start, int end, long account, Feed feed, Matches matches) {
+            int from = start;
+            int to = end;
+            while (from < to) {
+                int middle = (from + to) >>> 1;
+                if (highestLasts[middle] < account) {
+                    return;
+                }
+                if (firsts[middle] > account) {
+                    to = middle;
+                    continue;
+                }
+                Item item = items.get(middle);
+                Subscription subscription = item.subscription;
+                if (item.slice.contains(account)
+                        && subscription.feeds[feed.shard] == feed
+                        && subscription.lastLookup != lookups) {
+                    subscription.lastLookup = lookups;
+                    matches.add(subscription);
+                }
+                find(from, middle, account, feed, matches);
+                from = middle + 1;
+            }
+        }
+
+        private long summarize(int from, int to) {
+            if (from == to) {
+                return -1;
+            }
+            int middle = (from + to) >>> 1;
+            long below = Math.max(summarize(from, middle), summarize(middle + 1, to));
+            highestLasts[middle] = Math.max(items.get(middle).slice.last(), below);
+            return highestLasts[middle];
+        }
+    }
+}

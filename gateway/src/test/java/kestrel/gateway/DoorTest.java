@@ -1,0 +1,199 @@
+package kestrel.gateway;
+
+import static kestrel.gateway.Rig.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import kestrel.client.ClientOptions;
+import kestrel.platform.Agent;
+import kestrel.platform.Connection;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ClientMessage;
+import kestrel.protocol.client.Closure;
+import kestrel.protocol.client.Frames;
+import kestrel.protocol.client.GatewayMessage;
+import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.RequestRun;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway does with connections that break the rules or its limits. */
+class DoorTest {
+    private static final ClientMessage LOGON = new ClientMessage.Logon(Frames.VERSION, "trader", "secret", -1);
+
+    private final Rig rig = new Rig(1, new Limits(3, Duration.ofSeconds(1), Duration.ofSeconds(5), 1 << 20, 1 << 20));
+
+    @Test
+    void aWrongSecretAndAnUnknownKeyGetTheSameAnswer() {
+        Rig.User wrong = rig.connect(new ClientOptions(Rig.ADDRESSES, "trader", "guess"));
+        Rig.User unknown = rig.connect(new ClientOptions(Rig.ADDRESSES, "nobody", "secret"));
+        assertThat(wrong.failure()).isEqualTo("bad_key");
+        assertThat(unknown.client.describe()).isEqualTo(wrong.client.describe());
+    }
+
+    @Test
+    void nothingIsTakenBeforeALogon() {
+        Encoder call = Frames.startFunds(0, new Encoder());
+        new Call.ReadBalances(1, 1).write(call);
+        assertThat(new Wire().send(call).closure()).isEqualTo(Closure.BAD_KEY);
+        assertThat(rig.venue.messages).isZero();
+    }
+
+    @Test
+    void anotherVersionIsToldSo() {
+        assertThat(new Wire().send(new Encoder().u8('K').varint(2).i64(7)).closure())
+                .isEqualTo(Closure.UNSUPPORTED_VERSION);
+    }
+
+    @Test
+    void silentConnectionsTimeOut() {
+        long startNanos = rig.world.nanos();
+        assertThat(new Wire().closure()).isEqualTo(Closure.TIMED_OUT);
+        assertThat(rig.world.nanos() - startNanos).isBetween(1_000_000_000L, 2_000_000_000L);
+        assertThat(new Wire().send(LOGON).closure()).isEqualTo(Closure.TIMED_OUT);
+    }
+
+    @Test
+    void connectionsAreBoundedAndClientsGoElsewhere() {
+        IntStream.range(0, 3).forEach(_ -> new Wire().send(LOGON));
+        rig.run(5);
+        assertThat(new Wire().closure()).isEqualTo(Closure.TOO_MANY_CONNECTIONS);
+        assertThat(rig.connect(Rig.options()).client.describe()).contains("gateway-1");
+    }
+
+    @Test
+    void aMalformedOrOversizedFrameClosesOnlyItsConnectionAndNeverReachesFunds() {
+        Rig.User bystander = rig.connect(Rig.optionsFor(0));
+        int messages = rig.venue.messages;
+        Encoder cutShort = Frames.startFunds(0, new Encoder());
+        RequestRun run = new RequestRun();
+        Request request = buy(1, 1, 0);
+        request.number = 1;
+        run.start(1, 1, 0, cutShort);
+        run.write(request, cutShort);
+        cutShort.u8(1);
+        Encoder noSuchPartition = Frames.startFunds(FakeVenue.PARTITIONS, new Encoder());
+        new Call.ReadProgress(1).write(noSuchPartition);
+        Encoder oversized = Frames.startFunds(0, new Encoder());
+        oversized.reserve(Frames.MAX_CLIENT_BYTES);
+
+        for (Encoder frame : List.of(cutShort, noSuchPartition, new Encoder().u8(99))) {
+            assertThat(new Wire().send(LOGON).send(frame).closure()).isEqualTo(Closure.MALFORMED);
+        }
+        assertThat(new Wire().send(LOGON).send(oversized).closure()).isNull();
+
+        assertThat(rig.venue.messages).isEqualTo(messages);
+        bystander.send(buy(1, 1, 0));
+        bystander.finish();
+        assertThat(bystander.client.reconnects()).isZero();
+    }
+
+    @Test
+    void randomFramesNeverStopTheGateway() {
+        Random random = new Random(1);
+        for (int i = 0; i < 2000; i++) {
+            Encoder frame = new Encoder().u8(random.nextInt(5));
+            random.ints(random.nextInt(24), 0, random.nextBoolean() ? 8 : 256).forEach(frame::u8);
+            Wire wire = new Wire().send(LOGON).send(frame).send(new Encoder().u8(99));
+            assertThat(wire.closure()).isIn(Closure.MALFORMED, Closure.CURSOR_EXPIRED);
+        }
+        assertThat(rig.gateways[0].connections()).isZero();
+    }
+
+    @Test
+    void aFalseCursorExpiresWithoutHarmingATrueOneAtTheSamePosition() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        user.host.kill();
+        rig.venue.match(buy(1, 1, 0));
+        rig.run(5);
+        ReportCursor forged = new ReportCursor(FakeVenue.SHARDS);
+        forged.advance(0, 0, 12_345);
+        Wire wire = new Wire().send(LOGON).send(new ClientMessage.Subscribe(Accounts.all(), forged));
+        Rig.User resumed = rig.connect(Rig.optionsFor(0).resume(user.client.checkpoint()));
+        resumed.finish();
+
+        assertThat(wire.closure()).isEqualTo(Closure.CURSOR_EXPIRED);
+        assertThat(resumed.story()).containsExactly("1 accepted", "1 resting");
+    }
+
+    @Test
+    void aRevokedKeyLosesItsConnections() {
+        Rig.User user = rig.connect(Rig.options());
+        rig.venue.venue = FakeVenue.venue(2, List.of(FakeVenue.OPERATOR));
+        assertThat(user.failure()).isEqualTo("bad_key");
+    }
+
+    @Test
+    void aFullLinkToFundsPausesReadingWithoutLosingTheClient() {
+        Rig.User user = rig.connect(Rig.options());
+        rig.backends[0].unsentBytes = Forwarder.PAUSE_BYTES + 1;
+        user.send(buy(1, 1, 0));
+        rig.run(10);
+        user.send(buy(1, 2, 0));
+        rig.run(8000);
+        assertThat(rig.venue.accepted).hasSize(1);
+
+        rig.backends[0].unsentBytes = 0;
+        user.finish();
+        assertThat(rig.venue.accepted).hasSize(2);
+        assertThat(user.client.reconnects()).isZero();
+    }
+
+    /** A connection to the first gateway that sends whatever it is told to. */
+    private final class Wire implements Connection.Listener {
+        private final List<Encoder> frames = new ArrayList<>();
+        private @Nullable Closure closure;
+        private boolean closed;
+
+        Wire() {
+            rig.newHost().start(platform -> {
+                platform.network().connect(Rig.ADDRESSES.getFirst(), this);
+                return (Agent) _ -> Agent.IDLE;
+            });
+        }
+
+        Wire send(Encoder frame) {
+            frames.add(frame);
+            return this;
+        }
+
+        Wire send(ClientMessage message) {
+            Encoder frame = new Encoder();
+            message.write(frame);
+            return send(frame);
+        }
+
+        @Nullable
+        Closure closure() {
+            rig.await(() -> closed);
+            return closure;
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            frames.forEach(frame -> connection.send(frame.array(), 0, frame.size()));
+        }
+
+        @Override
+        public void onFrame(byte[] bytes, int offset, int length) {
+            Decoder in = new Decoder().wrap(bytes, offset, length);
+            int type = in.u8();
+            if (type > Frames.REPORTS && GatewayMessage.read(type, in) instanceof GatewayMessage.Closing closing) {
+                closure = closing.closure();
+            }
+        }
+
+        @Override
+        public void onClose(String cause) {
+            closed = true;
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package kestrel.gateway;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** One gateway's view of a {@link FakeVenue}, which a test can cut or hold back. */
+final class FakeBackend implements Backend {
+    private static final long TICK_NANOS = 1_000_000;
+
+    private record Parcel(int partition, Encoder bytes) {}
+
+    final Set<Integer> lostShards = new HashSet<>();
+    boolean fundsCut;
+    boolean repliesHeld;
+    boolean reportsHeld;
+    long unsentBytes;
+    int catchUpStreams;
+
+    private final FakeVenue venue;
+    private final ArrayDeque<Parcel> replies = new ArrayDeque<>();
+    private Object origin = new Object();
+    private boolean leaderChanged;
+    private @Nullable Listener listener;
+
+    FakeBackend(FakeVenue venue) {
+        this.venue = venue;
+    }
+
+    /** Loses the replies under way. */
+    void changeLeader() {
+        origin = new Object();
+        replies.clear();
+        leaderChanged = true;
+    }
+
+    @Override
+    public void start(Listener started) {
+        listener = started;
+    }
+
+    @Override
+    public Venue venue() {
+        return venue.venue;
+    }
+
+    @Override
+    public boolean reachesFunds(int partition) {
+        return !fundsCut;
+    }
+
+    @Override
+    public void send(int partition, Encoder message) {
+        if (!fundsCut) {
+            replies.add(new Parcel(partition, venue.onMessage(origin, partition, Decoder.of(message.toArray()))));
+        }
+    }
+
+    @Override
+    public long unsentBytes(int partition) {
+        return unsentBytes;
+    }
+
+    @Override
+    public ShardStream openAtEnd(int shard) {
+        return new Stream(shard, -1, 0);
+    }
+
+    @Override
+    public ShardStream openAt(int shard, long position, int chain) {
+        catchUpStreams++;
+        return new Stream(shard, position, chain);
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        for (int partition = 0; listener != null && leaderChanged && partition < FakeVenue.PARTITIONS; partition++) {
+            listener.onLeader(partition);
+        }
+        leaderChanged = false;
+        while (listener != null && !repliesHeld && !replies.isEmpty()) {
+            Parcel reply = replies.remove();
+            listener.onReply(reply.partition, new Decoder().wrap(reply.bytes));
+        }
+        return nowNanos + TICK_NANOS;
+    }
+
+    private final class Stream implements ShardStream {
+        private final int shard;
+        private final FakeVenue.ShardLog log;
+        private long position;
+        private int chain;
+        private long watermark;
+
+        Stream(int shard, long position, int chain) {
+            this.shard = shard;
+            this.position = position;
+            this.chain = chain;
+            log = venue.logs.get(shard);
+        }
+
+        @Override
+        public boolean isOpen() {
+            return position >= 0;
+        }
+
+        @Override
+        public boolean isReachable() {
+            return !lostShards.contains(shard);
+        }
+
+        @Override
+        public boolean isExpired() {
+            return isOpen()
+                    && ((position < log.end && !log.entries.containsKey(position))
+                            || chain != FakeVenue.ShardLog.chainAt(position));
+        }
+
+        @Override
+        public @Nullable Decoder next() {
+            if (!isReachable() || isExpired() || (reportsHeld && isOpen())) {
+                return null;
+            }
+            FakeVenue.Logged entry = log.entries.get(position);
+            position = entry == null ? log.end : entry.end();
+            watermark = entry == null ? log.lastStamp : entry.stamp();
+            chain = FakeVenue.ShardLog.chainAt(position);
+            return entry == null ? null : new Decoder().wrap(entry.payload());
+        }
+
+        @Override
+        public long position() {
+            return position;
+        }
+
+        @Override
+        public int chain() {
+            return chain;
+        }
+
+        @Override
+        public long watermark() {
+            return watermark;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

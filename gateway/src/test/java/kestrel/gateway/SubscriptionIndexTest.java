@@ -1,0 +1,51 @@
+package kestrel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
+import org.junit.jupiter.api.Test;
+
+class SubscriptionIndexTest {
+    private static final ReportSink UNUSED = (ReportSink) Proxy.newProxyInstance(
+            ReportSink.class.getClassLoader(), new Class<?>[] {ReportSink.class}, (_, method, _) -> {
+                throw new AssertionError(method);
+            });
+
+    @Test
+    void findsWhatAPlainSearchFinds() {
+        Random random = new Random(1);
+        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        SubscriptionIndex index = new SubscriptionIndex();
+        SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
+        List<Subscription> open = new ArrayList<>();
+        for (int round = 0; round < 1000; round++) {
+            Subscription added = new Subscription(slice(random).plus(slice(random)), new ReportCursor(1), UNUSED);
+            added.feeds[0] = feed;
+            index.add(added);
+            open.add(added);
+            while (!open.isEmpty() && random.nextInt(5) < 2) {
+                open.remove(random.nextInt(open.size())).closed = true;
+            }
+            index.removeClosed();
+
+            long account = random.nextInt(300);
+            index.find(account, feed, matches);
+            assertThat(Arrays.asList(matches.found).subList(0, matches.count))
+                    .containsExactlyInAnyOrderElementsOf(open.stream()
+                            .filter(subscription -> subscription.accounts.contains(account))
+                            .toList());
+        }
+    }
+
+    private static Accounts slice(Random random) {
+        int first = random.nextInt(250);
+        int modulus = random.nextBoolean() ? 1 : 1 + random.nextInt(20);
+        return Accounts.modulo(modulus, random.nextInt(modulus)).within(first, first + random.nextLong(60));
+    }
+}

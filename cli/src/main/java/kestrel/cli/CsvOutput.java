@@ -6,7 +6,10 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import kestrel.cli.input.Step;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes millions of rows a second without allocating. Fields are numbers, fixed words and listed names, so none needs
@@ -22,6 +25,8 @@ final class CsvOutput implements AutoCloseable {
     private byte[] buffer = new byte[2 * FLUSH_BYTES];
     private int size;
     private boolean inRow;
+    private long rows = -1;
+    private @Nullable Progress progress;
 
     CsvOutput(OutputStream out, String name, String header) {
         this.out = out;
@@ -40,6 +45,11 @@ final class CsvOutput implements AutoCloseable {
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
         }
+    }
+
+    CsvOutput withProgress(Progress rowsWritten) {
+        progress = rowsWritten;
+        return this;
     }
 
     CsvOutput empty() {
@@ -117,8 +127,12 @@ final class CsvOutput implements AutoCloseable {
     void endRow() {
         put('\n');
         inRow = false;
+        rows++;
         if (size >= FLUSH_BYTES) {
             flush();
+            if (progress != null) {
+                progress.update(rows);
+            }
         }
     }
 

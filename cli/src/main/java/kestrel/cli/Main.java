@@ -3,6 +3,7 @@ package kestrel.cli;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.client.ClientException;
 import kestrel.cluster.CommandException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,6 +27,11 @@ public final class Main {
     /** In the order in which help lists them. */
     private static List<Class<?>> commands() {
         List<Class<?>> commands = new ArrayList<>();
+        commands.add(TransferCommand.Deposit.class);
+        commands.add(TransferCommand.Withdraw.class);
+        commands.add(SendCommand.class);
+        commands.add(BalancesCommand.class);
+        commands.add(OrdersCommand.class);
         return commands;
     }
 
@@ -69,7 +75,8 @@ public final class Main {
     }
 
     private static int failed(Exception e) {
-        boolean expected = e instanceof CommandException || e instanceof UncheckedIOException;
+        boolean expected =
+                e instanceof CommandException || e instanceof ClientException || e instanceof UncheckedIOException;
         System.err.println("kestrel: " + (e.getMessage() == null ? e : e.getMessage()));
         if (!expected) {
             e.printStackTrace(System.err);

@@ -1,0 +1,43 @@
+package kestrel.cli;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.client.BlockingClient;
+import kestrel.client.ClientException;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
+import kestrel.protocol.client.Accounts;
+
+/** Short sessions for commands that read, or move money. */
+final class Clients {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+
+    private Clients() {}
+
+    static <T> T with(ClusterFolder folder, Credential key, Function<BlockingClient, T> work) {
+        try (BlockingClient client = connect(folder, key)) {
+            T result = work.apply(client);
+            client.endSession();
+            return result;
+        }
+    }
+
+    static void run(ClusterFolder folder, Credential key, Consumer<BlockingClient> work) {
+        with(folder, key, client -> {
+            work.accept(client);
+            return true;
+        });
+    }
+
+    private static BlockingClient connect(ClusterFolder folder, Credential key) {
+        try {
+            return BlockingClient.connect(
+                    folder.clientOptions(key, 0).accounts(Accounts.none()), CONNECT_TIMEOUT, _ -> {});
+        } catch (ClientException e) {
+            String hint = e.code().equals("timed_out") ? "; is it up?" : "";
+            throw new CommandException("cannot use the cluster in " + folder.path() + ": " + e.getMessage() + hint, e);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package kestrel.cli;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Action;
+import kestrel.protocol.Request;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of a file that have had neither a final answer nor a result. Entries are reused. */
+final class InFlight {
+    static final class Entry {
+        final int tag;
+        final Request request = new Request();
+        long intendedNanos;
+        boolean accepted;
+        /** A cancel or replace for this order has been sent, so a retry would come after it. */
+        boolean superseded;
+
+        int refusals;
+        long retryNanos;
+        private @Nullable Entry sameKey;
+
+        private Entry(int tag) {
+            this.tag = tag;
+        }
+    }
+
+    private static final long MIXER = 0x9E3779B97F4A7C15L;
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final ArrayDeque<Entry> free = new ArrayDeque<>();
+    private final Long2ObjectHashMap<Entry> orders = new Long2ObjectHashMap<>();
+
+    int size() {
+        return entries.size() - free.size();
+    }
+
+    /** The tag that the next {@link #add} will use. */
+    int nextTag() {
+        return free.isEmpty() ? entries.size() : free.getLast().tag;
+    }
+
+    Entry get(long tag) {
+        return entries.get((int) tag);
+    }
+
+    void add(Request request, long intendedNanos) {
+        Entry entry = free.pollLast();
+        if (entry == null) {
+            entry = new Entry(entries.size());
+            entries.add(entry);
+        }
+        entry.request.copyFrom(request);
+        entry.intendedNanos = intendedNanos;
+        entry.accepted = false;
+        entry.superseded = false;
+        entry.refusals = 0;
+        if (request.action == Action.NEW) {
+            entry.sameKey = orders.put(key(request), entry);
+            return;
+        }
+        for (Entry order = orders.get(key(request)); order != null; order = order.sameKey) {
+            order.superseded |= order.request.account == request.account
+                    && order.request.clientOrderId == request.target
+                    && order.request.pair == request.pair;
+        }
+    }
+
+    void remove(Entry entry) {
+        free.add(entry);
+        if (entry.request.action != Action.NEW) {
+            return;
+        }
+        long key = key(entry.request);
+        Entry other = orders.remove(key);
+        while (other != null) {
+            Entry next = other.sameKey;
+            if (other.tag != entry.tag) {
+                other.sameKey = orders.put(key, other);
+            }
+            other = next;
+        }
+    }
+
+    private static long key(Request request) {
+        return (request.account * MIXER + request.order()) * MIXER;
+    }
+}

@@ -1,0 +1,114 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import kestrel.bench.Summary;
+import kestrel.cli.input.OrderFile;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
+import kestrel.protocol.Listing;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "send", description = "Sends a file of orders, cancels and replaces, and records what comes back.")
+final class SendCommand implements Runnable {
+    private static final int MAX_CONNECTIONS = 20_000;
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Option(names = "--file", required = true, paramLabel = "FILE", description = "The requests, as CSV.")
+    Path file = Path.of("");
+
+    @Option(names = "--reports", paramLabel = "FILE", description = "Where to write every event, as CSV.")
+    @Nullable
+    Path reportsFile;
+
+    @Option(
+            names = "--speed",
+            paramLabel = "X|max",
+            description = "How many times faster than time_us to send, or as fast as flow control allows. Default: 1.")
+    String speed = "1";
+
+    @Option(names = "--connections", paramLabel = "N", description = "Accounts are spread over these. Default: 1.")
+    int connections = 1;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "S",
+            description = "Give up after this long with no answer. Default: 120.")
+    int timeoutSeconds = 120;
+
+    @Option(names = "--json", description = "Print the summary as one line of JSON.")
+    boolean json;
+
+    @Override
+    public void run() {
+        if (connections < 1 || connections > MAX_CONNECTIONS) {
+            throw new CommandException("--connections must be from 1 to " + MAX_CONNECTIONS);
+        }
+        if (timeoutSeconds < 1) {
+            throw new CommandException("--timeout must be positive");
+        }
+        refuseToOverwriteTheInput();
+        ClusterFolder folder = dir.open();
+        Credential key = folder.trader();
+        Sender.Plan plan = new Sender.Plan(
+                parseSpeed(), connections, Duration.ofSeconds(timeoutSeconds), i -> folder.clientOptions(key, i));
+        Summary summary =
+                send(plan, Clients.with(folder, key, client -> client.markets().listing()));
+        System.out.print(json ? summary.json() + "\n" : summary.text());
+        if (summary.violations > 0) {
+            throw new CommandException(summary.violations + " requests got no clear answer, or answers out of order");
+        }
+    }
+
+    private Summary send(Sender.Plan plan, Listing listing) {
+        try (OrderSpool spool = new OrderSpool()) {
+            LongHashSet accounts = new LongHashSet();
+            OrderFile.read(file, listing, row -> {
+                spool.add(row);
+                accounts.add(row.request.account);
+            });
+            spool.rewind();
+            CompletableFuture<Sender> sender = new CompletableFuture<>();
+            try (CsvOutput out = reportsFile == null ? null : CsvOutput.toFile(reportsFile, ReportFile.HEADER);
+                    LoopThread loop = LoopThread.start("send", EventLoop.Options.defaults(), platform -> {
+                        ReportFile reports = out == null ? null : new ReportFile(out, listing);
+                        sender.complete(new Sender(platform, plan, listing, spool, accounts::contains, reports));
+                        return sender.join();
+                    })) {
+                return loop.await(sender.join().result());
+            }
+        }
+    }
+
+    private void refuseToOverwriteTheInput() {
+        try {
+            if (reportsFile != null && Files.exists(reportsFile) && Files.isSameFile(file, reportsFile)) {
+                throw new CommandException("--reports would overwrite " + file);
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("read", file, e);
+        }
+    }
+
+    private double parseSpeed() {
+        if (speed.equalsIgnoreCase("max")) {
+            return Double.POSITIVE_INFINITY;
+        }
+        if (!speed.matches("[0-9]*\\.?[0-9]+") || Double.parseDouble(speed) == 0) {
+            throw new CommandException("--speed must be a positive number or max, not " + speed);
+        }
+        return Double.parseDouble(speed);
+    }
+}

@@ -1,0 +1,272 @@
+package kestrel.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
+import kestrel.bench.GapMeter;
+import kestrel.bench.Summary;
+import kestrel.cli.input.OrderRow;
+import kestrel.client.Client;
+import kestrel.client.ClientGroup;
+import kestrel.client.ClientOptions;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.Accounts;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a spooled file open loop, retries refusals, and finishes when every event that it caused has been told. */
+final class Sender implements Agent {
+    /**
+     * How to send.
+     *
+     * @param patience how long requests may wait, with none of them answered, before the sender gives up
+     */
+    record Plan(double speed, int connections, Duration patience, IntFunction<ClientOptions> options) {}
+
+    private static final int MAX_IN_FLIGHT = 1 << 20;
+    private static final int ROWS_PER_STEP = 1024;
+    private static final long FIRST_RETRY_NANOS = 5_000_000;
+    private static final int MAX_RETRY_DOUBLINGS = 6;
+    private static final long CHORES_NANOS = 100_000_000;
+
+    private final Platform platform;
+    private final Plan plan;
+    private final OrderSpool spool;
+    private final @Nullable ReportFile reports;
+    private final ReportFilter filter;
+    private final ClientGroup group;
+    private final List<Client> clients = new ArrayList<>();
+    private final InFlight inFlight = new InFlight();
+    private final PriorityQueue<InFlight.Entry> retries =
+            new PriorityQueue<>(Comparator.<InFlight.Entry>comparingLong(entry -> entry.retryNanos)
+                    .thenComparingLong(entry -> entry.request.number));
+    private final Summary summary = new Summary();
+    private final GapMeter gaps;
+    private final Progress progress;
+    private final CompletableFuture<Summary> result = new CompletableFuture<>();
+
+    private final OrderRow row = new OrderRow();
+    private boolean hasRow;
+    private int readyClients;
+    private FileClock clock;
+    private boolean finishing;
+    private long lastAdvanceNanos;
+    private long choresNanos;
+    private String lastRefusal = "";
+
+    Sender(
+            Platform platform,
+            Plan plan,
+            Listing listing,
+            OrderSpool spool,
+            LongPredicate inFile,
+            @Nullable ReportFile reports) {
+        this.platform = platform;
+        this.plan = plan;
+        this.spool = spool;
+        this.reports = reports;
+        filter = new ReportFilter(listing.pairs().size(), inFile, this::write);
+        gaps = new GapMeter(listing.pairs().size());
+        progress = new Progress("requests sent", spool.rows());
+        hasRow = spool.next(row);
+        lastAdvanceNanos = platform.nanos();
+        clock = FileClock.starting(lastAdvanceNanos, row.timeMicros, plan.speed());
+        group = new ClientGroup(platform);
+        for (int i = 0; i < plan.connections(); i++) {
+            Accounts accounts = Accounts.modulo(plan.connections(), i);
+            clients.add(group.add(plan.options().apply(i).accounts(accounts), this::onReport));
+        }
+    }
+
+    CompletableFuture<Summary> result() {
+        return result;
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        long dueNanos = IDLE;
+        if (readyClients == clients.size()) {
+            dueNanos = Math.min(retry(nowNanos), sendRows(nowNanos));
+            if (!hasRow && inFlight.size() == 0 && !finishing) {
+                finish(nowNanos);
+            }
+        }
+        dueNanos = Math.min(dueNanos, group.step(nowNanos));
+        while (readyClients < clients.size() && clients.get(readyClients).isReady()) {
+            readyClients++;
+            clock = FileClock.starting(platform.nanos(), row.timeMicros, plan.speed());
+            dueNanos = nowNanos;
+        }
+        if (nowNanos >= choresNanos) {
+            doChores(nowNanos);
+        }
+        return Math.min(dueNanos, choresNanos);
+    }
+
+    private long sendRows(long nowNanos) {
+        for (int count = 0; count < ROWS_PER_STEP; count++) {
+            if (!hasRow || inFlight.size() == MAX_IN_FLIGHT) {
+                return IDLE;
+            }
+            long intendedNanos = clock.intendedNanos(row.timeMicros, nowNanos);
+            if (intendedNanos > nowNanos) {
+                return intendedNanos;
+            }
+            if (row.rejection != null) {
+                rejectUnsent(nowNanos);
+            } else if (clientOf(row.request).offer(row.request, inFlight.nextTag())) {
+                inFlight.add(row.request, intendedNanos);
+                gaps.sent(row.request.pair, intendedNanos);
+                filter.sent(row.request.pair);
+            } else {
+                return IDLE;
+            }
+            summary.sent++;
+            hasRow = spool.next(row);
+        }
+        return nowNanos;
+    }
+
+    private void rejectUnsent(long nowNanos) {
+        summary.rejected();
+        if (reports != null) {
+            reports.writeRejection(clock.micros(nowNanos), row);
+        }
+    }
+
+    private long retry(long nowNanos) {
+        for (int count = 0; count < ROWS_PER_STEP; count++) {
+            InFlight.Entry entry = retries.peek();
+            if (entry == null || entry.retryNanos > nowNanos) {
+                return entry == null ? IDLE : entry.retryNanos;
+            }
+            if (entry.superseded) {
+                drop(entry, nowNanos);
+            } else if (!clientOf(entry.request).offer(entry.request, entry.tag)) {
+                return IDLE;
+            }
+            retries.remove();
+        }
+        return nowNanos;
+    }
+
+    private Client clientOf(Request request) {
+        return clients.get((int) (request.account % clients.size()));
+    }
+
+    private void onReport(Report report) {
+        filter.onReport(report);
+        if (!report.own) {
+            return;
+        }
+        if (report.event == Event.FILL && !report.maker) {
+            summary.trades++;
+        }
+        if (report.pairSeq == 0) {
+            onAnswer(report, inFlight.get(report.tag), platform.nanos());
+        } else if (report.firstResult) {
+            onFirstResult(inFlight.get(report.tag), platform.nanos());
+        }
+    }
+
+    private void onAnswer(Report report, InFlight.Entry entry, long nowNanos) {
+        if (entry.accepted) {
+            summary.violations++;
+            return;
+        }
+        switch (report.event) {
+            case ACCEPTED -> {
+                entry.accepted = true;
+                summary.accepted(entry.request.action, nowNanos - entry.intendedNanos);
+                lastAdvanceNanos = nowNanos;
+            }
+            case REFUSED -> {
+                summary.refused++;
+                lastRefusal = report.reasonText();
+                entry.retryNanos = nowNanos + (FIRST_RETRY_NANOS << Math.min(entry.refusals++, MAX_RETRY_DOUBLINGS));
+                retries.add(entry);
+            }
+            case REJECTED -> {
+                summary.rejected();
+                drop(entry, nowNanos);
+            }
+            default -> {
+                summary.violations++;
+                drop(entry, nowNanos);
+            }
+        }
+    }
+
+    private void onFirstResult(InFlight.Entry entry, long nowNanos) {
+        if (!entry.accepted) {
+            summary.violations++;
+        }
+        summary.result(entry.request.action, nowNanos - entry.intendedNanos);
+        gaps.result(entry.request.pair, nowNanos);
+        inFlight.remove(entry);
+        lastAdvanceNanos = nowNanos;
+    }
+
+    private void drop(InFlight.Entry entry, long nowNanos) {
+        gaps.dropped(entry.request.pair, nowNanos);
+        filter.dropped(entry.request.pair);
+        inFlight.remove(entry);
+        lastAdvanceNanos = nowNanos;
+    }
+
+    private void write(Report report) {
+        if (reports != null) {
+            reports.write(clock.micros(platform.nanos()), report);
+        }
+    }
+
+    /** A request's events on its own connection come in one frame, but its makers' may be behind on another. */
+    private void finish(long nowNanos) {
+        finishing = true;
+        summary.elapsedNanos = nowNanos - clock.startNanos();
+        summary.longestGapNanos = gaps.longestNanos(nowNanos);
+        List<Client> behind = clients.size() == 1 || reports == null ? List.of() : clients;
+        var _ = CompletableFuture.allOf(behind.stream().map(Client::sync).toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> {
+                    clients.forEach(Client::endSession);
+                    if (failure == null) {
+                        result.complete(summary);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    private void doChores(long nowNanos) {
+        choresNanos = nowNanos + CHORES_NANOS;
+        if (result.isDone()) {
+            return;
+        }
+        if (reports != null) {
+            reports.flush();
+        }
+        progress.update(summary.sent);
+        if (readyClients == clients.size() && inFlight.size() == 0 && !finishing) {
+            lastAdvanceNanos = nowNanos;
+        }
+        if (nowNanos - lastAdvanceNanos > plan.patience().toNanos()) {
+            throw new CommandException("gave up after %d s without an answer; %d requests are open and %d unsent (%s)"
+                    .formatted(
+                            plan.patience().toSeconds(),
+                            inFlight.size(),
+                            spool.rows() - summary.sent,
+                            retries.isEmpty() ? clients.getFirst().describe() : "refused as " + lastRefusal));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package kestrel.cli;
+
+import java.nio.file.Path;
+import java.util.List;
+import kestrel.cli.input.TransferFile;
+import kestrel.client.BlockingClient;
+import kestrel.client.ClientException;
+import kestrel.client.TransferBatch;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Words;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Reply;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Applies a file of transfers exactly once. */
+abstract class TransferCommand implements Runnable {
+    @Command(name = "deposit", description = "Credits accounts from a file, exactly once.")
+    static final class Deposit extends TransferCommand {
+        Deposit() {
+            super(false);
+        }
+    }
+
+    @Command(name = "withdraw", description = "Debits settled, unlocked money from a file, exactly once.")
+    static final class Withdraw extends TransferCommand {
+        Withdraw() {
+            super(true);
+        }
+    }
+
+    private static final int MAX_FAILURES_SHOWN = 1000;
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Option(names = "--file", required = true, paramLabel = "FILE", description = "CSV: account,asset,amount.")
+    Path file = Path.of("");
+
+    @Option(
+            names = "--batch",
+            required = true,
+            paramLabel = "ID",
+            description = "Names this file for good. Running it again moves nothing twice.")
+    String batch = "";
+
+    private final boolean withdrawing;
+
+    private TransferCommand(boolean withdrawing) {
+        this.withdrawing = withdrawing;
+    }
+
+    @Override
+    public void run() {
+        if (batch.isBlank() || batch.length() > Call.Transfers.MAX_TEXT_CHARS) {
+            throw new CommandException("a batch id has 1 to " + Call.Transfers.MAX_TEXT_CHARS + " characters");
+        }
+        ClusterFolder folder = dir.open();
+        Clients.run(folder, folder.operator(), client -> {
+            TransferFile rows = TransferFile.read(file, client.markets().listing(), withdrawing);
+            report(rows, apply(client, rows));
+        });
+    }
+
+    private TransferBatch.Result apply(BlockingClient client, TransferFile rows) {
+        try {
+            return client.transfer(new TransferBatch(batch, rows), new Progress("transfers", rows.size())::update);
+        } catch (ClientException e) {
+            throw new CommandException(
+                    e.reason() == Reason.BATCH_MISMATCH
+                            ? "batch " + batch + " was already used with other contents (batch_mismatch)"
+                            : e.getMessage() + "; run the same command again to finish batch " + batch,
+                    e);
+        }
+    }
+
+    private void report(TransferFile rows, TransferBatch.Result result) {
+        List<Reply.Transferred.Failure> failures = result.failures();
+        System.out.printf(
+                "batch %s: %d of %d %s applied%s%n",
+                batch,
+                rows.size() - failures.size(),
+                rows.size(),
+                withdrawing ? "withdrawals" : "deposits",
+                result.repeated() == 0 ? "" : "; an earlier run had decided " + result.repeated());
+        failures.stream()
+                .limit(MAX_FAILURES_SHOWN)
+                .forEach(failure -> Progress.say("%s: line %d: %s"
+                        .formatted(file, rows.line(Math.toIntExact(failure.row())), Words.of(failure.reason()))));
+        if (!failures.isEmpty()) {
+            throw new CommandException("%d of %d rows moved nothing, the first for %s; retry those under a new batch id"
+                    .formatted(
+                            failures.size(),
+                            rows.size(),
+                            Words.of(failures.getFirst().reason())));
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package kestrel.cli.input;
+
+import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.protocol.Words;
+import tools.jackson.core.JacksonException;
+
+/** One pass over a CSV file as people save it, with typed cells. Every error names its line and column. */
+final class CsvInput {
+    private static final String SEPARATORS = ",;\t|";
+    private static final int SAMPLE_BYTES = 64 * 1024;
+    private static final int MAX_TITLE_ROWS = 20;
+    private static final int MAX_QUOTED_CHARACTERS = 40;
+    private static final int PROGRESS_ROWS = 1 << 14;
+
+    private record Layout(char separator, long headerLine, List<String> names) {}
+
+    private final Path file;
+    private final Header header;
+    private final Rows rows;
+    private final Layout layout;
+    private final int[] places;
+    private final NumberStyle style;
+    private final Amount amount = new Amount();
+    private int numberColumn;
+
+    private CsvInput(Path file, Header header, Rows rows, Layout layout) {
+        this.file = file;
+        this.header = header;
+        this.rows = rows;
+        this.layout = layout;
+        places = header.all().stream().mapToInt(layout.names()::indexOf).toArray();
+        style = new NumberStyle(layout.separator(), problem -> badValue(numberColumn, problem));
+    }
+
+    /** Hands over each row. A fault may show only at the end, so the caller must not act on any row before then. */
+    static void read(Path file, Header header, Consumer<CsvInput> eachRow) {
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] sample = in.readNBytes(SAMPLE_BYTES);
+            Layout layout = findHeader(file, header, sample);
+            Ending whole = new Ending(new SequenceInputStream(new ByteArrayInputStream(sample), in));
+            try (Rows rows = new Rows(whole, layout.separator())) {
+                new CsvInput(file, header, rows, layout).readRows(eachRow, whole);
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("read", file, e);
+        }
+    }
+
+    long line() {
+        return rows.line();
+    }
+
+    boolean has(int column) {
+        return !cell(column).isEmpty();
+    }
+
+    String text(int column) {
+        String text = cell(column);
+        if (text.isEmpty()) {
+            throw fault(column, "is empty");
+        }
+        return text;
+    }
+
+    /** Valid until the next number is read. */
+    Amount amount(int column) {
+        numberColumn = column;
+        style.parse(text(column), amount);
+        return amount;
+    }
+
+    long integer(int column, long min, long max) {
+        long value = amount(column).count(Step.ONE);
+        if (value < min || value > max || (value == 0 && amount.value().signum() != 0)) {
+            throw badValue(column, "is not a whole number from " + min + " to " + max);
+        }
+        return value;
+    }
+
+    <E extends Enum<E>> E word(int column, E[] choices) {
+        String text = text(column);
+        for (E choice : choices) {
+            if (choice.name().equalsIgnoreCase(text)) {
+                return choice;
+            }
+        }
+        throw badValue(
+                column, "is not one of " + Arrays.stream(choices).map(Words::of).collect(Collectors.joining(", ")));
+    }
+
+    CommandException badValue(int column, String problem) {
+        return fault(column, quote(cell(column)) + " " + problem);
+    }
+
+    private CommandException fault(int column, String problem) {
+        return fault(rows.line(), places[column], problem);
+    }
+
+    private CommandException fault(long line, int place, String problem) {
+        String name = place < layout.names().size() ? layout.names().get(place) : "";
+        return new CommandException("%s: line %d, column %d%s: %s"
+                .formatted(file, line, place + 1, name.matches("\\w+") ? " (" + name + ")" : "", problem));
+    }
+
+    private String cell(int column) {
+        int place = places[column];
+        return place >= 0 && place < rows.cells().size() ? rows.cells().get(place) : "";
+    }
+
+    private void readRows(Consumer<CsvInput> eachRow, Ending ending) {
+        checkColumnNames();
+        Progress progress = new Progress("rows checked in " + file, 0);
+        long lastLine = 0;
+        int lastCells = Integer.MAX_VALUE;
+        try {
+            for (long count = 1; rows.next(); count++) {
+                if (rows.line() > layout.headerLine()) {
+                    checkNoStrayCells();
+                    eachRow.accept(this);
+                    lastLine = rows.line();
+                    lastCells = rows.cells().size();
+                }
+                if (count % PROGRESS_ROWS == 0) {
+                    progress.update(count);
+                }
+            }
+        } catch (JacksonException e) {
+            throw fault(rows.line(), rows.cells().size(), "is not CSV in UTF-8: " + firstLine(e));
+        }
+        if (lastCells < layout.names().size() && !ending.isLineBreak()) {
+            throw fault(lastLine, lastCells, "is missing, so the file looks cut off");
+        }
+        style.checkNoDoubtRemains();
+    }
+
+    private void checkColumnNames() {
+        List<String> names = layout.names();
+        for (int place = 0; place < names.size(); place++) {
+            String name = names.get(place);
+            if (header.all().contains(name)) {
+                if (names.indexOf(name) != place) {
+                    throw fault(layout.headerLine(), place, "appears twice");
+                }
+            } else if (!name.isEmpty()) {
+                var meant = header.meantBy(name, names);
+                if (meant.isPresent()) {
+                    throw fault(layout.headerLine(), place, "is not known; is it " + meant.get() + "?");
+                }
+                Progress.say(file + ": ignoring column " + quote(name));
+            }
+        }
+    }
+
+    /** A cell with no heading is usually the second half of a number with a comma in it. */
+    private void checkNoStrayCells() {
+        List<String> names = layout.names();
+        for (int place = rows.cells().size() - 1; place > 0; place--) {
+            if (place < names.size() && !names.get(place).isEmpty()) {
+                return;
+            }
+            if (!rows.cells().get(place).isEmpty()) {
+                throw fault(rows.line(), place, quote(rows.cells().get(place)) + " has no heading above it");
+            }
+        }
+    }
+
+    /** Tries each separator on the start of the file, and takes the one under which a row names the columns. */
+    private static Layout findHeader(Path file, Header header, byte[] sample) {
+        List<String> fewestMissing = header.required();
+        long bestLine = 1;
+        String unreadable = "";
+        for (int i = 0; i < SEPARATORS.length(); i++) {
+            char separator = SEPARATORS.charAt(i);
+            try (Rows rows = new Rows(new ByteArrayInputStream(sample), separator)) {
+                for (int row = 0; row < MAX_TITLE_ROWS && rows.next(); row++) {
+                    List<String> names =
+                            rows.cells().stream().map(Header::normalize).toList();
+                    List<String> missing = header.missingFrom(names);
+                    if (missing.isEmpty()) {
+                        return new Layout(separator, rows.line(), names);
+                    }
+                    if (missing.size() < fewestMissing.size()) {
+                        fewestMissing = missing;
+                        bestLine = rows.line();
+                    }
+                    if (looksLikeData(names)) {
+                        break;
+                    }
+                }
+            } catch (JacksonException e) {
+                unreadable = i == 0 ? " (it is not CSV in UTF-8: " + firstLine(e) + ")" : unreadable;
+            }
+        }
+        throw new CommandException(
+                fewestMissing.size() < header.required().size()
+                        ? "%s: line %d: the header has no column %s; expected %s"
+                                .formatted(file, bestLine, String.join(", ", fewestMissing), header)
+                        : "%s: line 1, column 1: expected the header %s%s".formatted(file, header, unreadable));
+    }
+
+    /** Rows above the header are skipped as titles, which must never happen to data. */
+    private static boolean looksLikeData(List<String> cells) {
+        return cells.stream().filter(cell -> cell.matches("[0-9.,]+")).count() >= 2;
+    }
+
+    private static String firstLine(JacksonException e) {
+        return String.valueOf(e.getOriginalMessage()).lines().findFirst().orElse("");
+    }
+
+    private static String quote(String text) {
+        String shown = text.length() > MAX_QUOTED_CHARACTERS ? text.substring(0, MAX_QUOTED_CHARACTERS) + "..." : text;
+        return "'" + shown.replaceAll("\\p{C}", "?") + "'";
+    }
+
+    /** Remembers how the stream ended. */
+    private static final class Ending extends FilterInputStream {
+        private byte last;
+
+        Ending(InputStream in) {
+            super(in);
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+            int count = in.read(into, offset, length);
+            if (count > 0) {
+                last = into[offset + count - 1];
+            }
+            return count;
+        }
+
+        /** Zero is the second half of a line break in UTF-16. */
+        boolean isLineBreak() {
+            return last == '\n' || last == '\r' || last == 0;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package kestrel.cli.input;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.cluster.CommandException;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the assets and pairs files into a listing. Pairs go to the shards in turn. */
+public final class ListingFiles {
+    private static final Header ASSETS = Header.of("asset,decimals");
+    private static final Header PAIRS =
+            Header.of("pair,base,quote,tick_size,lot_size", "maker_fee_bps", "taker_fee_bps", "market_band_bps");
+    private static final int MAX_LISTED = 10_000;
+    private static final int MAX_BAND_BPS = 1_000_000;
+
+    private static final List<String> DEFAULT_BASES = List.of("BTC", "ETH", "SOL", "XRP");
+    private static final String DEFAULT_QUOTE = "USD";
+    private static final BigDecimal DEFAULT_TICK = new BigDecimal("0.01");
+    private static final BigDecimal DEFAULT_LOT = new BigDecimal("0.0001");
+
+    private final int shards;
+    private final List<Asset> assets = new ArrayList<>();
+    private final List<Pair> pairs = new ArrayList<>();
+    private final Names assetIds = new Names(List.of());
+    private final Names pairIds = new Names(List.of());
+
+    private ListingFiles(int shards) {
+        this.shards = shards;
+    }
+
+    /** Without a pairs file, lists a few coins against the dollar. */
+    public static Listing read(@Nullable Path assetsFile, @Nullable Path pairsFile, int partitions, int shards) {
+        ListingFiles files = new ListingFiles(shards);
+        if (assetsFile != null) {
+            CsvInput.read(assetsFile, ASSETS, files::readAsset);
+        }
+        if (pairsFile == null) {
+            DEFAULT_BASES.forEach(files::addDefaultPair);
+        } else {
+            CsvInput.read(pairsFile, PAIRS, files::readPair);
+        }
+        if (files.pairs.isEmpty()) {
+            throw new CommandException(pairsFile + ": lists no pair");
+        }
+        return new Listing(partitions, shards, List.copyOf(files.assets), List.copyOf(files.pairs));
+    }
+
+    private void readAsset(CsvInput row) {
+        String name = newName(row, ASSETS.column("asset"), assetIds, assets.size());
+        int decimals = (int) row.integer(ASSETS.column("decimals"), 0, Asset.MAX_DECIMALS);
+        assets.add(new Asset(assetIds.add(name), name, decimals));
+    }
+
+    private void readPair(CsvInput row) {
+        String name = newName(row, PAIRS.column("pair"), pairIds, pairs.size());
+        Asset base = asset(Names.read(row, PAIRS.column("base")));
+        Asset quote = asset(Names.read(row, PAIRS.column("quote")));
+        if (base.equals(quote)) {
+            throw row.badValue(PAIRS.column("quote"), "is also the base");
+        }
+        BigDecimal tick = size(row, PAIRS.column("tick_size"));
+        BigDecimal lot = size(row, PAIRS.column("lot_size"));
+        addPair(
+                name,
+                base,
+                quote,
+                units(row, PAIRS.column("lot_size"), base, lot, ""),
+                units(row, PAIRS.column("tick_size"), quote, tick.multiply(lot), "times the lot size "),
+                bps(row, "maker_fee_bps", 0, Pair.BPS),
+                bps(row, "taker_fee_bps", 0, Pair.BPS),
+                bps(row, "market_band_bps", Pair.DEFAULT_MARKET_BAND_BPS, MAX_BAND_BPS));
+    }
+
+    /** The grid is made coarser where the assets file gives an asset few decimals. */
+    private void addDefaultPair(String baseName) {
+        Asset base = asset(baseName);
+        Asset quote = asset(DEFAULT_QUOTE);
+        BigDecimal lot = DEFAULT_LOT.max(base.amount(1));
+        BigDecimal tickLot = DEFAULT_TICK.multiply(lot).max(quote.amount(1));
+        String name = base.name() + "-" + quote.name();
+        addPair(name, base, quote, base.units(lot), quote.units(tickLot), 0, 0, Pair.DEFAULT_MARKET_BAND_BPS);
+    }
+
+    private void addPair(
+            String name, Asset base, Asset quote, long lotUnits, long tickLotUnits, int maker, int taker, int band) {
+        int id = pairIds.add(name);
+        pairs.add(new Pair(id, name, base.id(), quote.id(), lotUnits, tickLotUnits, maker, taker, band, id % shards));
+    }
+
+    private Asset asset(String name) {
+        if (assetIds.find(name) == Names.UNKNOWN) {
+            assets.add(new Asset(assetIds.add(name), name, Asset.DEFAULT_DECIMALS));
+        }
+        return assets.get(assetIds.find(name));
+    }
+
+    private static String newName(CsvInput row, int column, Names known, int count) {
+        String name = Names.read(row, column);
+        if (known.find(name) != Names.UNKNOWN) {
+            throw row.badValue(column, "is listed twice");
+        }
+        if (count == MAX_LISTED) {
+            throw row.badValue(column, "is one more than the " + MAX_LISTED + " that can be listed");
+        }
+        return name;
+    }
+
+    private static BigDecimal size(CsvInput row, int column) {
+        BigDecimal size = row.amount(column).value();
+        if (size.signum() <= 0) {
+            throw row.badValue(column, "is not positive");
+        }
+        return size;
+    }
+
+    private static long units(CsvInput row, int column, Asset asset, BigDecimal amount, String times) {
+        try {
+            return asset.units(amount);
+        } catch (ArithmeticException _) {
+            throw row.badValue(
+                    column,
+                    "%sis not a whole, 64-bit number of units of %s, which has %d decimals"
+                            .formatted(times, asset.name(), asset.decimals()));
+        }
+    }
+
+    private static int bps(CsvInput row, String name, int otherwise, int max) {
+        int column = PAIRS.column(name);
+        return row.has(column) ? (int) row.integer(column, 0, max) : otherwise;
+    }
+}

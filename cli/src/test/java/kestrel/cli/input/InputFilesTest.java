@@ -1,0 +1,161 @@
+package kestrel.cli.input;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.cluster.CommandException;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InputFilesTest {
+    private static final Listing LISTING = ListingFiles.read(null, null, 1, 4);
+    private static final List<Row> TRANSFERS = List.of(new Row(1, 1, 1234_5000_0000L), new Row(2, 0, 1_1250_0000L));
+    private static final String TRANSFER_HEADER = "account,asset,amount\n";
+    private static final String PAIR_HEADER = "pair,base,quote,tick_size,lot_size";
+    private static final String ORDER_HEADER =
+            "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id,max_spend\n";
+
+    private final Path folder;
+
+    InputFilesTest(@TempDir Path folder) {
+        this.folder = folder;
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "account,asset,amount\n1,USD,1234.5\n2,BTC,1.125",
+                "\uFEFFAccount,ASSET, Amount \r\n1,usd, 1234.50 \r\n2,BTC,1.125\r\n",
+                "Monday's deposits\n\namount\taccount\tasset\n\t\t\n1234.5\t1\tUSD\n\n1.125\t2\tBTC\n\n",
+                "sep=;\naccount;asset;amount\n1;USD;1234,5\n2;BTC;1,125\n",
+                "account;asset;amount\n1;USD;1234.5\n2;BTC;1.125\n",
+                "account;asset;amount\n1;USD;1.234,50\n2;BTC;1,125\n",
+                "\"account\",\"asset\",\"amount\",note,\n1,USD,\"1,234.5\",\"a\nb\",\n2,BTC,1.125,,\n"
+            })
+    void filesAsPeopleSaveThemMeanTheSame(String text) throws IOException {
+        assertThat(transfers(text)).isEqualTo(TRANSFERS);
+    }
+
+    @Test
+    void utf16IsRead() throws IOException {
+        String text = "\uFEFFaccount\tasset\tamount\r\n1\tUSD\t1234.5\r\n2\tBTC\t1.125\r\n";
+        Path file = Files.writeString(folder.resolve("wide.csv"), text, UTF_16LE);
+        assertThat(TransferFile.read(file, LISTING, false)).isEqualTo(TRANSFERS);
+    }
+
+    static Stream<Arguments> badTransfers() {
+        return Stream.of(
+                Arguments.of(TRANSFER_HEADER + "1,USD,\"1,234\"\n", "line 2, column 3 (amount): '1,234' could mean"),
+                Arguments.of("account;asset;amount\n1;USD;1.234\n", "line 2, column 3 (amount): '1.234' could mean"),
+                Arguments.of("account;asset;amount\n1;USD;1.234\n1;USD;0,5\n", "line 2, column 3"),
+                Arguments.of(TRANSFER_HEADER + "1,USD,1,234\n", "line 2, column 4: '234' has no heading"),
+                Arguments.of(
+                        TRANSFER_HEADER + "\n1,USD,5\n\n1,USD,1e3\n", "line 5, column 3 (amount): '1e3' has an exp"),
+                Arguments.of(TRANSFER_HEADER + "1,USD,-5\n", "is not positive"),
+                Arguments.of(TRANSFER_HEADER + "1,USD,0.000000001\n", "8 decimals"),
+                Arguments.of(TRANSFER_HEADER + "1,USD,90000000000\n2,USD,90000000000\n", "line 3, column 3"),
+                Arguments.of(TRANSFER_HEADER + "0,USD,5\n", "line 2, column 1 (account)"),
+                Arguments.of(TRANSFER_HEADER + "1,EUR,5\n", "line 2, column 2 (asset)"),
+                Arguments.of(TRANSFER_HEADER + "1,USD\n", "line 2, column 3 (amount): is empty"),
+                Arguments.of(TRANSFER_HEADER + "1,USD,5\n1,\"USD,5\n", "line 3, column 2"),
+                Arguments.of("1,USD,5\n" + TRANSFER_HEADER, "expected the header account,asset,amount"),
+                Arguments.of("account,amount\n1,5\n", "line 1: the header has no column asset"),
+                Arguments.of("account,asset,amount,Amount\n", "column 4 (amount): appears twice"),
+                Arguments.of("", "expected the header"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("badTransfers")
+    void aBadFileIsRefusedWithItsPlace(String text, String message) {
+        assertThatThrownBy(() -> transfers(text))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void pairsAreConvertedToUnits() throws IOException {
+        Listing listing = ListingFiles.read(
+                file("asset,decimals\nUSD,2\n"), file(PAIR_HEADER + ",taker_fee_bps\nX-USD,X,USD,0.05,10,7\n"), 1, 4);
+        assertThat(listing.pairs()).containsExactly(new Pair(0, "X-USD", 1, 0, 10_0000_0000L, 50, 0, 7, 1000, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\n=cmd(),X,USD,1,1\n",
+                "\nX-USD,X,USD,0.00001,0.0001\n",
+                "\nX-X,X,X,1,1\n",
+                "\nX-USD,X,USD,1,1\nx-usd,Y,USD,1,1\n",
+                ",taker_fee\nX-USD,X,USD,1,1,5\n"
+            })
+    void badPairsAreRefused(String rest) {
+        assertThatThrownBy(() -> ListingFiles.read(null, file(PAIR_HEADER + rest), 1, 4))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining(", column ");
+    }
+
+    @Test
+    void anOrderThatBreaksARuleIsRejectedAlone() throws IOException {
+        assertThat(orders("""
+                        0,1,new,1,BTC-USD,buy,limit,post_only,100.01,0.5,,
+                        0,1,new,2,BTC-USD,buy,limit,gtc,100.001,1,,
+                        0,1,replace,3,BTC-USD,,,,100,0.00001,1,
+                        0,1,new,4,NONE,buy,limit,gtc,100,1,,
+                        0,1,new,5,BTC-USD,buy,limit,gtc,-1,1,,
+                        0,1,new,6,BTC-USD,buy,limit,gtc,99999999999999999999,1,,
+                        0,1,new,7,BTC-USD,buy,market,gtc,,1,,
+                        0,1,new,8,BTC-USD,buy,market,ioc,,1,,0
+                        0,1,cancel,9223372036854775807,BTC-USD,,,,,,1
+                        """))
+                .containsExactly(
+                        "10001 x 5000",
+                        "OFF_TICK",
+                        "OFF_LOT",
+                        "UNKNOWN_PAIR",
+                        "BAD_PRICE",
+                        "OVERFLOW",
+                        "BAD_TIF",
+                        "BAD_AMOUNT",
+                        "0 x 0");
+    }
+
+    @Test
+    void anOrdersFileThatWasCutOffIsRefused() {
+        assertThatThrownBy(() -> orders("0,1,new,1,BTC-USD,buy,limit,gtc,100,1"))
+                .hasMessageContaining("cut off");
+    }
+
+    private List<String> orders(String rows) throws IOException {
+        List<String> read = new ArrayList<>();
+        OrderFile.read(
+                file(ORDER_HEADER + rows),
+                LISTING,
+                row -> read.add(
+                        row.rejection != null
+                                ? row.rejection.name()
+                                : row.request.price + " x " + row.request.quantity));
+        return read;
+    }
+
+    private List<Row> transfers(String text) throws IOException {
+        return TransferFile.read(file(text), LISTING, false);
+    }
+
+    private Path file(String text) throws IOException {
+        return Files.writeString(Files.createTempFile(folder, "", ".csv"), text);
+    }
+}

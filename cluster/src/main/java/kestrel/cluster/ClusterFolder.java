@@ -1,0 +1,229 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kestrel.client.ClientOptions;
+import kestrel.platform.Address;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Venue;
+import kestrel.runtime.FolderDisk;
+
+/** A cluster's folder: its cluster file, its credentials, and the data and output of the processes on this host. */
+public final class ClusterFolder {
+    private static final String CLUSTER_FILE = "cluster.toml";
+    private static final String CREDENTIALS = "credentials";
+    private static final String CREATION_LOCK = "init.lock";
+
+    private final Path path;
+    private final ClusterFile file;
+
+    private ClusterFolder(Path path, ClusterFile file) {
+        this.path = path.toAbsolutePath().normalize();
+        this.file = file;
+    }
+
+    public static boolean exists(Path path) {
+        return Files.exists(path.resolve(CLUSTER_FILE));
+    }
+
+    public static ClusterFolder open(Path path) {
+        if (!exists(path)) {
+            throw new CommandException(path + " holds no cluster; create one with up or init");
+        }
+        return new ClusterFolder(path, ClusterFile.read(path.resolve(CLUSTER_FILE)));
+    }
+
+    /** Starts a new history. The cluster file is written last, so a folder that has it is complete. */
+    public static ClusterFolder create(Path path, ClusterPlan plan, Listing listing) {
+        if (listing.shards() < 1 || listing.shards() > ClusterPlan.MAX_SHARDS) {
+            throw new CommandException("shards must be from 1 to " + ClusterPlan.MAX_SHARDS);
+        }
+        List<Member> members = plan.members(listing.partitions());
+        ClusterFolder folder = new ClusterFolder(
+                path, new ClusterFile(plan.test, plan.spin, listing.shards(), Map.copyOf(plan.tuning), members));
+        try {
+            Files.createDirectories(path);
+            try (ProcessLock _ = ProcessLock.acquire(path.resolve(CREATION_LOCK), path.toString())) {
+                folder.refuseToOverwrite();
+                folder.write(listing);
+                Files.delete(path.resolve(CREATION_LOCK));
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("create", path, e);
+        }
+        return folder;
+    }
+
+    /** Deletes a folder and all in it. For clusters that a command made for itself, once they have stopped. */
+    public static void deleteTree(Path path) {
+        try (Stream<Path> tree = Files.walk(path)) {
+            for (Path each : tree.toList().reversed()) {
+                Files.delete(each);
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("delete", path, e);
+        }
+    }
+
+    public Path path() {
+        return path;
+    }
+
+    public ClusterFile file() {
+        return file;
+    }
+
+    public List<Member> members() {
+        return file.members();
+    }
+
+    public List<Member> members(Role role) {
+        return members().stream().filter(member -> member.role() == role).toList();
+    }
+
+    public Member member(String name) {
+        return members().stream()
+                .filter(member -> member.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("there is no process " + name + "; the cluster has "
+                        + members().stream().map(Member::name).collect(Collectors.joining(", "))));
+    }
+
+    /** Holds {@code log/} and {@code snapshots/}. A process can rejoin without it. */
+    public Path dataDir(String name) {
+        return path.resolve("data").resolve(name);
+    }
+
+    /** Where a process that was started in the background writes its notes. */
+    public Path outputFile(String name) {
+        return path.resolve("run").resolve(name + ".out");
+    }
+
+    /** May move money, and trade and read every account. */
+    public Credential operator() {
+        return credential("operator");
+    }
+
+    /** May trade and read every account but the venue's own. */
+    public Credential trader() {
+        return credential("trader");
+    }
+
+    public List<Address> gateways() {
+        return members().stream()
+                .map(Member::clientAddress)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Options for the {@code index}th of several clients, which are spread over the gateways. */
+    public ClientOptions clientOptions(Credential key, int index) {
+        List<Address> gateways = new ArrayList<>(gateways());
+        Collections.rotate(gateways, -index);
+        return new ClientOptions(gateways, key.id(), key.secret());
+    }
+
+    /** Claims a process's name and data for this JVM. */
+    public ProcessLock lock(String name) {
+        createRunFolder();
+        return ProcessLock.acquire(lockFile(name), dataDir(name).toString());
+    }
+
+    void createRunFolder() {
+        try {
+            Files.createDirectories(path.resolve("run"));
+        } catch (IOException e) {
+            throw CommandException.cannot("create", path.resolve("run"), e);
+        }
+    }
+
+    Path lockFile(String name) {
+        return path.resolve("run").resolve(name + ".pid");
+    }
+
+    Path jvmOptionsFile(String name) {
+        return path.resolve("jvm").resolve(name + ".options");
+    }
+
+    private Credential credential(String id) {
+        return Credential.read(path.resolve(CREDENTIALS).resolve(id + ".toml"));
+    }
+
+    private void refuseToOverwrite() throws IOException {
+        for (String part : List.of(CLUSTER_FILE, CREDENTIALS, "data")) {
+            if (Files.exists(path.resolve(part))) {
+                Files.delete(path.resolve(CREATION_LOCK));
+                throw new CommandException(
+                        exists(path)
+                                ? path + " already holds a cluster"
+                                : path + " has no cluster file but already holds " + part + "; use another folder");
+            }
+        }
+    }
+
+    private void write(Listing listing) throws IOException {
+        Files.createDirectory(
+                path.resolve(CREDENTIALS),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        for (String id : List.of("cluster", "operator", "trader")) {
+            writeDurably(
+                    path.resolve(CREDENTIALS).resolve(id + ".toml"),
+                    Credential.generate(id).toml(),
+                    "rw-------");
+        }
+        Files.createDirectories(path.resolve("jvm"));
+        for (Member member : members()) {
+            Files.writeString(jvmOptionsFile(member.name()), JvmOptions.of(member.role()));
+        }
+        List<Key> keys =
+                List.of(key(operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT), key(trader(), Key.Access.TRADE, 1));
+        Venue venue = new Venue(1, listing, keys, Placer.place(members(), listing.lanes()));
+        writeGenesis(venue);
+        FolderDisk disk = new FolderDisk(path);
+        disk.syncFolder(CREDENTIALS);
+        disk.syncFolder("");
+        writeDurably(path.resolve(CLUSTER_FILE + ".new"), file.toml(), "rw-r--r--");
+        Files.move(path.resolve(CLUSTER_FILE + ".new"), path.resolve(CLUSTER_FILE), StandardCopyOption.ATOMIC_MOVE);
+        disk.syncFolder("");
+    }
+
+    private void writeGenesis(Venue venue) throws IOException {
+        Encoder bytes = new Encoder();
+        venue.write(bytes);
+        Files.write(path.resolve("genesis"), bytes.toArray());
+    }
+
+    private static Key key(Credential credential, Key.Access access, long firstAccount) {
+        return new Key(credential.id(), Key.hash(credential.secret()), access, firstAccount, Long.MAX_VALUE);
+    }
+
+    private static void writeDurably(Path file, String text, String permissions) throws IOException {
+        try (FileChannel channel = FileChannel.open(
+                file,
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)))) {
+            ByteBuffer bytes = StandardCharsets.UTF_8.encode(text);
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import kestrel.platform.Address;
+import kestrel.protocol.Words;
+
+/** The choices for a new cluster, apart from its listing. The defaults give a test cluster on loopback. */
+public final class ClusterPlan {
+    public static final int DEFAULT_SHARDS = 40;
+    public static final int MAX_SHARDS = 1024;
+    public static final int MAX_PARTITIONS = 64;
+
+    private static final String LOOPBACK = "127.0.0.1";
+    private static final int FUNDS_REPLICAS = 3;
+    private static final int MAX_PORT = 65_535;
+    // Below the ports that systems hand out for outgoing connections.
+    private static final int FIRST_AUTOMATIC_PORT = 20_000;
+    private static final int LAST_AUTOMATIC_PORT = 32_000;
+    private static final int PORT_SEARCHES = 100;
+
+    public int matching;
+    public int gateways = 2;
+    public int spares = 1;
+
+    /** The first of a run of ports, or zero to find a run that is free on this machine. */
+    public int basePort;
+
+    public boolean spin;
+
+    /** Whether generated money and traffic may be sent to the cluster. */
+    public boolean test = true;
+
+    /** Processes go to these in turn. */
+    public List<String> hosts = List.of(LOOPBACK);
+
+    /** Exceptions to {@link #hosts}, by process name. */
+    public final Map<String, String> hostOf = new LinkedHashMap<>();
+
+    /** Settings that differ from the defaults, by name. */
+    public final Map<String, Long> tuning = new LinkedHashMap<>();
+
+    public ClusterPlan(Layout layout) {
+        matching = layout.matchingProcesses();
+    }
+
+    List<Member> members(int partitions) {
+        require(partitions >= 1 && partitions <= MAX_PARTITIONS, "partitions must be from 1 to " + MAX_PARTITIONS);
+        require(matching >= 2 && matching <= 2 * MAX_SHARDS, "matching processes must be from 2 to " + 2 * MAX_SHARDS);
+        require(gateways >= 1 && gateways <= 1000, "gateways must be from 1 to 1000");
+        require(spares >= 0 && spares <= 1000, "spares must be from 0 to 1000");
+        Map<Role, Integer> counts = new LinkedHashMap<>();
+        counts.put(Role.FUNDS, FUNDS_REPLICAS * partitions);
+        counts.put(Role.MATCHING, matching);
+        counts.put(Role.SETTLEMENT, 2);
+        counts.put(Role.GATEWAY, gateways);
+        counts.put(Role.SPARE, spares);
+        int processes = counts.values().stream().mapToInt(Integer::intValue).sum();
+        int ports = processes + gateways;
+        int first = basePort == 0 ? findFreePorts(ports) : basePort;
+        require(
+                first > 0 && first <= MAX_PORT + 1 - ports,
+                "the base port must be from 1 to " + (MAX_PORT + 1 - ports));
+
+        List<Member> members = new ArrayList<>();
+        counts.forEach((role, count) -> {
+            for (int i = 0; i < count; i++) {
+                String name = Words.of(role) + "-" + i;
+                String host = hostOf.getOrDefault(name, hosts.get(members.size() % hosts.size()));
+                require(host.matches("[A-Za-z0-9_.:-]+"), "'" + host + "' is not a host name or address");
+                members.add(new Member(
+                        name,
+                        role,
+                        role == Role.FUNDS ? i / FUNDS_REPLICAS : 0,
+                        new Address(host, first + gateways + members.size()),
+                        role == Role.GATEWAY ? new Address(host, first + i) : null));
+            }
+        });
+        for (String name : hostOf.keySet()) {
+            require(members.stream().anyMatch(member -> member.name().equals(name)), "there is no process " + name);
+        }
+        return members;
+    }
+
+    private static int findFreePorts(int count) {
+        for (int search = 0; search < PORT_SEARCHES; search++) {
+            int first = ThreadLocalRandom.current().nextInt(FIRST_AUTOMATIC_PORT, LAST_AUTOMATIC_PORT - count);
+            if (IntStream.range(first, first + count).allMatch(ClusterPlan::isFree)) {
+                return first;
+            }
+        }
+        throw new CommandException("found no " + count + " free ports in a row; give a base port");
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static void require(boolean holds, String problem) {
+        if (!holds) {
+            throw new CommandException(problem);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package kestrel.cluster;
+
+/** The JVM options that each process starts with. They are written to the cluster's folder, where they can be edited. */
+final class JvmOptions {
+    private JvmOptions() {}
+
+    static String of(Role role) {
+        boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
+        return """
+                # State lives for ever in large arrays, and little else is allocated. So the heap is reserved at its full
+                # size, which costs nothing until it is touched, large arrays go straight to the old generation, and only
+                # a small young generation is ever collected.
+                -XX:+UseSerialGC
+                -XX:InitialRAMPercentage=75
+                -XX:MaxRAMPercentage=75
+                -XX:ErgoHeapSizeLimit=%s
+                -Xmn%s
+                -XX:PretenureSizeThreshold=64k
+                -XX:TLABSize=64k
+                -XX:-ResizeTLAB
+                -XX:MaxTenuringThreshold=1
+                # Loading classes must never cause a full collection.
+                -XX:MetaspaceSize=256m
+                -XX:+DisableExplicitGC
+                -XX:+UseTransparentHugePages
+                -XX:CICompilerCount=2
+                # The JVM's counters are a mapped file, which can stall a pause behind the disk.
+                -XX:-UsePerfData
+                -XX:+ExitOnOutOfMemoryError
+                """.formatted(holdsAccounts ? "16g" : "8g", "16m");
+    }
+}

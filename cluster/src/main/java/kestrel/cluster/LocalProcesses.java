@@ -1,0 +1,195 @@
+package kestrel.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Starts and signals a cluster's processes on this machine. They run as {@code kestrel node}, from this JVM's class
+ * path, and outlive this JVM. Safe from any thread.
+ */
+public final class LocalProcesses {
+    private static final String MAIN_CLASS = "kestrel.cli.Main";
+    private static final String ERROR_PREFIX = "kestrel: ";
+    private static final long MAX_OUTPUT_BYTES = 4 << 20;
+    private static final Duration GRACE = Duration.ofSeconds(5);
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+    private static final long POLL_NANOS = 2_000_000;
+
+    private record Child(Process process, long outputStart) {}
+
+    private final ClusterFolder folder;
+    private final Map<String, Child> children = new ConcurrentHashMap<>();
+
+    public LocalProcesses(ClusterFolder folder) {
+        this.folder = folder;
+    }
+
+    /** The pid of a process that is running or paused, whoever started it. */
+    public OptionalLong pid(String name) {
+        OptionalLong holder = ProcessLock.holder(folder.lockFile(name));
+        Child child = children.get(name);
+        return holder.isEmpty() && child != null && child.process.isAlive()
+                ? OptionalLong.of(child.process.pid())
+                : holder;
+    }
+
+    /** Starts a process unless it is running, and returns at once whether it did. */
+    public synchronized boolean start(String name) {
+        if (pid(folder.member(name).name()).isPresent()) {
+            return false;
+        }
+        folder.createRunFolder();
+        Path output = folder.outputFile(name);
+        try {
+            if (output.toFile().length() > MAX_OUTPUT_BYTES) {
+                Files.move(output, Path.of(output + ".old"), StandardCopyOption.REPLACE_EXISTING);
+            }
+            long outputStart = output.toFile().length();
+            Process process = new ProcessBuilder(command(name))
+                    .directory(folder.path().toFile())
+                    .redirectInput(new File("/dev/null"))
+                    .redirectOutput(Redirect.appendTo(output.toFile()))
+                    .redirectErrorStream(true)
+                    .start();
+            children.put(name, new Child(process, outputStart));
+            return true;
+        } catch (IOException e) {
+            throw CommandException.cannot("start", name, e);
+        }
+    }
+
+    /** Why a process that this object started has ended, if it has and nobody has started another. */
+    public Optional<String> exitCause(String name) {
+        Child child = children.get(name);
+        if (child == null || pid(name).isPresent()) {
+            return Optional.empty();
+        }
+        Path output = folder.outputFile(name);
+        try (var in = Files.newInputStream(output)) {
+            in.skipNBytes(child.outputStart);
+            return Optional.of(new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith(ERROR_PREFIX))
+                    .map(line -> line.substring(ERROR_PREFIX.length()))
+                    .findFirst()
+                    .orElse("exit code " + child.process.exitValue() + "; see " + output));
+        } catch (IOException e) {
+            throw CommandException.cannot("read", output, e);
+        }
+    }
+
+    /** Sends all of them SIGKILL at once, and waits until they are gone. */
+    public void kill(Collection<String> names) {
+        handles(names).forEach(ProcessHandle::destroyForcibly);
+        if (!awaitGone(names, KILL_TIMEOUT)) {
+            throw new CommandException("these processes survive SIGKILL: " + running(names));
+        }
+        names.forEach(children::remove);
+    }
+
+    /** Asks them to stop, and kills those that do not. */
+    public void stop(Collection<String> names) {
+        handles(names).forEach(ProcessHandle::destroy);
+        signal("CONT", names);
+        awaitGone(names, GRACE);
+        kill(names);
+    }
+
+    public void pause(Collection<String> names) {
+        signal("STOP", names);
+    }
+
+    public void resume(Collection<String> names) {
+        signal("CONT", names);
+    }
+
+    public List<String> running(Collection<String> names) {
+        return names.stream().filter(name -> pid(name).isPresent()).toList();
+    }
+
+    private List<ProcessHandle> handles(Collection<String> names) {
+        return names.stream()
+                .flatMapToLong(name -> pid(name).stream())
+                .mapToObj(ProcessHandle::of)
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Java can only end a process, so other signals go through the shell. */
+    private void signal(String signal, Collection<String> names) {
+        String pids = handles(names).stream().map(handle -> " " + handle.pid()).collect(Collectors.joining());
+        if (pids.isEmpty()) {
+            return;
+        }
+        try {
+            // This fails for a process that has just ended, which needs no signal.
+            new ProcessBuilder("/bin/sh", "-c", "kill -s " + signal + pids)
+                    .redirectError(Redirect.DISCARD)
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw CommandException.cannot("signal", names, e);
+        }
+    }
+
+    private boolean awaitGone(Collection<String> names, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!running(names).isEmpty()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        return true;
+    }
+
+    private List<String> command(String name) {
+        List<String> command = new ArrayList<>();
+        // In a session of its own, the process gets no signal that is meant for the terminal's job.
+        command.add(isOnPath("setsid") ? "setsid" : "nohup");
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        if (Files.exists(folder.jvmOptionsFile(name))) {
+            command.add("@" + folder.jvmOptionsFile(name));
+        }
+        String inherited = System.getProperty("kestrel.cache", "");
+        if (!inherited.isEmpty()) {
+            command.add("-XX:AOTCache=" + inherited);
+        }
+        Stream.of(System.getenv().getOrDefault("KESTREL_JAVA_OPTIONS", "").split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(command::add);
+        command.addAll(
+                List.of("--enable-native-access=ALL-UNNAMED", "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED"));
+        command.addAll(List.of("-cp", classPath(), MAIN_CLASS));
+        command.addAll(List.of("node", "--dir", folder.path().toString(), name));
+        return command;
+    }
+
+    private static String classPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private static boolean isOnPath(String program) {
+        return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+                .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+    }
+}

@@ -1,0 +1,47 @@
+package kestrel.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import kestrel.protocol.Placement;
+
+/** Chooses where a new cluster's twins run. */
+final class Placer {
+    private Placer() {}
+
+    /**
+     * Lanes go round the matching processes, and each twin lies a stride further on. The stride changes with each
+     * round, so that two processes share as few lanes as they can, and it is long, so that the first shards, which hold
+     * the first pairs listed, share no process.
+     */
+    static Placement place(List<Member> members, int lanes) {
+        List<Member> matching = withRole(members, Role.MATCHING);
+        int count = matching.size();
+        List<List<String>> twins = new ArrayList<>();
+        for (int lane = 0; lane < lanes; lane++) {
+            int first = count >= 2 * lanes ? 2 * lane : lane % count;
+            int skipped = count >= 2 * lanes ? 0 : lane / count + (count - 1) / 3;
+            twins.add(List.of(
+                    matching.get(first).name(), twin(matching, first, skipped).name()));
+        }
+        twins.add(withRole(members, Role.SETTLEMENT).stream().map(Member::name).toList());
+        return new Placement(twins);
+    }
+
+    /** The first process from the stride on that is on another host, if any is. */
+    private static Member twin(List<Member> matching, int first, int skipped) {
+        int others = matching.size() - 1;
+        List<Member> candidates = IntStream.range(0, others)
+                .mapToObj(i -> matching.get((first + 1 + (skipped + i) % others) % matching.size()))
+                .toList();
+        String host = matching.get(first).address().host();
+        return candidates.stream()
+                .filter(candidate -> !candidate.address().host().equals(host))
+                .findFirst()
+                .orElse(candidates.getFirst());
+    }
+
+    private static List<Member> withRole(List<Member> members, Role role) {
+        return members.stream().filter(member -> member.role() == role).toList();
+    }
+}

@@ -1,0 +1,65 @@
+package kestrel.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterFolderTest {
+    private static final Listing LISTING = new Listing(
+            2,
+            4,
+            List.of(new Asset(0, "A", 0), new Asset(1, "B", 0)),
+            List.of(new Pair(0, "A-B", 0, 1, 1, 1, 0, 0, 1000, 0)));
+
+    @Test
+    void aFolderReadsBackAsItWasCreatedWithPrivateCredentials(@TempDir Path path) throws IOException {
+        ClusterFolder created = create(path);
+        ClusterFolder opened = ClusterFolder.open(path);
+        assertThat(opened.file()).isEqualTo(created.file());
+        assertThat(opened.members(Role.FUNDS)).extracting(Member::partition).containsExactly(0, 0, 0, 1, 1, 1);
+        assertThat(opened.operator().secret()).isNotEqualTo(opened.trader().secret());
+        assertThat(Files.getPosixFilePermissions(path.resolve("credentials/operator.toml")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void anExistingHistoryIsNeverOverwritten(@TempDir Path path) throws IOException {
+        create(path);
+        assertThatThrownBy(() -> create(path)).hasMessageEndingWith("already holds a cluster");
+        Files.delete(path.resolve("cluster.toml"));
+        assertThatThrownBy(() -> create(path)).hasMessageContaining("has no cluster file");
+    }
+
+    @Test
+    void aFaultInTheClusterFileIsNamed(@TempDir Path path) throws IOException {
+        create(path);
+        Path file = path.resolve("cluster.toml");
+        String good = Files.readString(file);
+        Files.writeString(file, good.replace("version = 1", "version = 2"));
+        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageContaining("version 2");
+        Files.writeString(file, good.replace("spin =", "spinn ="));
+        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageEndingWith("unknown key spinn");
+    }
+
+    @Test
+    void aPidThatNoLockVouchesForIsNotBelieved(@TempDir Path path) throws IOException {
+        ClusterFolder folder = create(path);
+        folder.createRunFolder();
+        Files.writeString(folder.lockFile("funds-0"), ProcessHandle.current().pid() + "\n");
+        assertThat(new LocalProcesses(folder).pid("funds-0")).isEmpty();
+    }
+
+    private static ClusterFolder create(Path path) {
+        return ClusterFolder.create(path, new ClusterPlan(Layout.SMALL), LISTING);
+    }
+}

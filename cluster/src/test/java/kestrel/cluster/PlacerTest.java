@@ -1,0 +1,57 @@
+package kestrel.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacerTest {
+    private static final int LANES = 41;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 7, 40, 82})
+    void twinsAreApartAndTheLoadIsEven(int processes) {
+        ClusterPlan plan = plan();
+        plan.matching = processes;
+        List<List<String>> lanes = lanes(plan);
+        assertThat(lanes).allSatisfy(twins -> assertThat(twins).hasSize(2).doesNotHaveDuplicates());
+        Map<String, Long> loads = lanes.stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+        assertThat(loads).hasSize(processes);
+        assertThat(Collections.max(loads.values()) - Collections.min(loads.values()))
+                .isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void inTheVenueLayoutTwoProcessesShareAtMostOneLane() {
+        assertThat(lanes(plan()).stream().map(Set::copyOf)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void twinsAreOnDifferentHosts() {
+        ClusterPlan plan = plan();
+        plan.hosts = List.of("a", "b", "c", "d", "e", "f", "g");
+        Map<String, String> hosts = plan.members(1).stream()
+                .collect(Collectors.toMap(
+                        Member::name, member -> member.address().host()));
+        assertThat(lanes(plan))
+                .allSatisfy(twins -> assertThat(twins.stream().map(hosts::get)).doesNotHaveDuplicates());
+    }
+
+    private static ClusterPlan plan() {
+        ClusterPlan plan = new ClusterPlan(Layout.VENUE);
+        plan.basePort = 1000;
+        return plan;
+    }
+
+    private static List<List<String>> lanes(ClusterPlan plan) {
+        return Placer.place(plan.members(1), LANES).twins().subList(0, LANES);
+    }
+}

@@ -34,6 +34,7 @@ final class Desk {
         request.sentTick = workspace.now();
         request.overtakenBy = 0;
         workspace.hold(request.sentTick);
+        workspace.sentAgain(request.account, request.id);
         inFlight.add(request);
     }
 

@@ -109,7 +109,7 @@ final class Reports {
         if (!sameTerms || reported.tradeSeq != expected.tradeSeq || reported.fee != expected.fee) {
             Promise promise = reported.tradeSeq != expected.tradeSeq ? Promise.TRADE_SEQUENCE : Promise.FEES;
             workspace.violation(
-                    sameTerms ? promise : Promise.TRADING_RULES,
+                    sameTerms ? promise : unlessTurnedDown(reported, Promise.TRADING_RULES),
                     pair.id(),
                     "reported " + reported + " where the rules give " + expected);
         }
@@ -126,13 +126,14 @@ final class Reports {
             return;
         }
         if (event.kind != Event.Kind.AMENDED || event.pairSeq != currentPairSeq) {
-            if (workspace.wasTurnedDown(event.account, event.id)) {
-                workspace.violation(Promise.NO_EFFECT, pair.id(), event + " names a refused or rejected request");
-            } else {
-                workspace.violation(promise, pair.id(), event + " is repeated, out of turn or has no cause");
-            }
+            workspace.violation(
+                    unlessTurnedDown(event, promise), pair.id(), event + " is repeated, out of turn or has no cause");
         }
         workspace.events.giveBack(event);
+    }
+
+    private Promise unlessTurnedDown(Event reported, Promise promise) {
+        return workspace.wasTurnedDown(reported.account, reported.id) ? Promise.NO_EFFECT : promise;
     }
 
     private void retire(Event expected, long toldTick) {

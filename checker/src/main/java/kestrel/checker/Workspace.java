@@ -75,6 +75,12 @@ final class Workspace {
         turnedDown[(int) hash & (RECENT_TURN_DOWNS - 1)] = hash;
     }
 
+    void sentAgain(long account, long id) {
+        if (wasTurnedDown(account, id)) {
+            turnedDown[(int) Table.mix(account, id) & (RECENT_TURN_DOWNS - 1)] = 0;
+        }
+    }
+
     boolean wasTurnedDown(long account, long id) {
         long hash = Table.mix(account, id);
         return turnedDown[(int) hash & (RECENT_TURN_DOWNS - 1)] == hash;

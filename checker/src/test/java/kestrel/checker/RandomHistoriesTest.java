@@ -1,0 +1,154 @@
+package kestrel.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RandomHistoriesTest {
+    private static final Set<String> REPORTS = Set.of("refused", "rejected", "accepted", "resting", "fill", "done");
+
+    @Test
+    void correctHistoriesPass() {
+        for (long seed = 0; seed < Long.getLong("checker.seeds", 100); seed++) {
+            List<String> lines = RandomRun.history(seed, 1_000);
+
+            Verdict verdict = Script.check(lines, new DirectChecker(Script.PAIRS));
+
+            assertThat(verdict.examples()).as("seed %d", seed).isEmpty();
+            assertThat(verdict.requests()).isEqualTo(count(lines, "accepted "));
+            assertThat(verdict.trades()).isEqualTo(count(lines, "trade "));
+            assertThat(verdict.reads()).isEqualTo(count(lines, "answer "));
+        }
+    }
+
+    @Test
+    void theHistoriesReachEveryOutcomeAndRejection() {
+        String text = String.join(
+                "\n",
+                LongStream.range(0, 10)
+                        .boxed()
+                        .flatMap(seed -> RandomRun.history(seed, 1_000).stream())
+                        .toList());
+
+        assertThat(text)
+                .contains(Stream.of(Outcome.values()).map(Outcome::name).toList())
+                .contains("DUPLICATE_ID", "INSUFFICIENT_FUNDS");
+    }
+
+    @Test
+    void anyLostOrRepeatedReportIsCaught() {
+        List<String> lines = RandomRun.history(1, 200);
+        for (int at = 0; at < lines.size(); at++) {
+            String line = lines.get(at);
+            if (REPORTS.contains(line.split(" ", 2)[0])) {
+                List<String> lost = new ArrayList<>(lines);
+                lost.remove(at);
+                List<String> repeated = new ArrayList<>(lines);
+                repeated.add(at, line);
+
+                assertThat(passes(lost)).as("lost %s", line).isFalse();
+                assertThat(passes(repeated)).as("repeated %s", line).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void anyChangedNumberInAResultOrListingIsCaught() {
+        List<String> lines = RandomRun.history(2, 120);
+        for (int at = 0; at < lines.size(); at++) {
+            String[] words = lines.get(at).split(" ", -1);
+            boolean exact = Set.of("resting", "fill", "done", "order", "trade").contains(words[0]);
+            for (int word = 1; exact && word < words.length; word++) {
+                if (Character.isDigit(words[word].charAt(0))) {
+                    String[] changed = words.clone();
+                    changed[word] = Long.toString(Long.parseLong(words[word]) + 1);
+                    List<String> doctored = new ArrayList<>(lines);
+                    doctored.set(at, String.join(" ", changed));
+
+                    assertThat(passes(doctored))
+                            .as("word %d of %s", word, lines.get(at))
+                            .isFalse();
+                }
+            }
+        }
+    }
+
+    @Test
+    void aStalledSweepGivesUpJudgingWithoutFalseAlarms() {
+        for (long seed = 0; seed < 20; seed++) {
+            List<String> lines = new ArrayList<>(RandomRun.history(seed, 1_000));
+            lines.add(100, "read stuck");
+            lines.add(1_000, "unanswered stuck");
+
+            Verdict verdict = Script.check(lines, new DirectChecker(Script.PAIRS, 20));
+
+            assertThat(verdict.examples()).as("seed %d", seed).isEmpty();
+            assertThat(verdict.inconclusive()).isPositive();
+            assertThat(verdict.reads()).isLessThan(count(lines, "answer "));
+        }
+    }
+
+    @Test
+    void theParallelFormAgreesWithTheDirectOne() {
+        List<String> lines = RandomRun.history(3, 30_000);
+        Verdict direct = Script.check(lines, new DirectChecker(Script.PAIRS));
+
+        assertThat(direct.passed()).isTrue();
+        assertThat(checkWithAHistoryPerAccount(lines)).isEqualTo(direct);
+    }
+
+    @Test
+    void theParallelFormCatchesAStaleRead() {
+        List<String> lines = new ArrayList<>(RandomRun.history(4, 2_000));
+        String first = lines.stream()
+                .filter(line -> line.startsWith("answer "))
+                .findFirst()
+                .orElseThrow();
+        String[] words = first.split(" ", 4);
+        lines.add(PlainVenue.line("read late", words[2]));
+        lines.add(PlainVenue.line("answer late", words[2], words[3]));
+
+        assertThat(checkWithAHistoryPerAccount(lines).counts()).containsOnlyKeys(Promise.BALANCE_READ);
+    }
+
+    @Test
+    void aFailureOnACheckerThreadReachesTheCaller() {
+        try (Checker checker = new ParallelChecker(Script.PAIRS, 2)) {
+            checker.newHistory().readFailed(42);
+
+            assertThatThrownBy(checker::finish).hasMessageContaining("token 42");
+        }
+    }
+
+    private static Verdict checkWithAHistoryPerAccount(List<String> lines) {
+        try (Checker checker = new ParallelChecker(Script.PAIRS, 4)) {
+            List<History> histories = Stream.generate(checker::newHistory)
+                    .limit(RandomRun.ACCOUNTS + 1)
+                    .toList();
+            Script script = new Script();
+            for (String line : lines) {
+                if (!Script.isListing(line)) {
+                    String[] words = line.split(" ", -1);
+                    script.play(
+                            line,
+                            histories.get(Integer.parseInt(words[Character.isDigit(words[1].charAt(0)) ? 1 : 2])));
+                }
+            }
+            return script.list(lines, checker.finish());
+        }
+    }
+
+    private static boolean passes(List<String> lines) {
+        return Script.check(lines, new DirectChecker(Script.PAIRS)).passed();
+    }
+
+    private static long count(List<String> lines, String start) {
+        return lines.stream().filter(line -> line.startsWith(start)).count();
+    }
+}

@@ -1,0 +1,101 @@
+package kestrel.checker;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Plays a history written as text, one call a line, so that tests can doctor it. Words follow the order of the call's
+ * parameters. A read or a batch of transfers has a name in place of its token.
+ */
+final class Script {
+    static final List<Pair> PAIRS = List.of(
+            new Pair(0, 1, 0, 100, 10, 10, 25, 1000),
+            new Pair(1, 2, 0, 7, 3, 0, 30, 200),
+            new Pair(2, 2, 1, 7, 5, 5, 5, 0));
+
+    private static final List<String> LISTINGS = List.of("balance", "order", "trade");
+
+    private final Map<String, Long> tokens = new HashMap<>();
+    private String[] words = {};
+
+    static Verdict check(String text) {
+        return check(text.lines().toList(), new DirectChecker(PAIRS));
+    }
+
+    /** The verdict covers the listings if the text has any. */
+    static Verdict check(List<String> lines, Checker checker) {
+        try (checker) {
+            Script script = new Script();
+            History history = checker.newHistory();
+            lines.stream().filter(line -> !isListing(line)).forEach(line -> script.play(line, history));
+            return script.list(lines, checker.finish());
+        }
+    }
+
+    static boolean isListing(String line) {
+        return LISTINGS.contains(line.split(" ", 2)[0]);
+    }
+
+    Verdict list(List<String> lines, FinalState state) {
+        List<String> listings = lines.stream().filter(Script::isListing).toList();
+        for (String line : listings) {
+            words = line.split(" ", -1);
+            switch (words[0]) {
+                case "balance" -> state.balance(n(1), i(2), n(3), n(4), n(5));
+                case "order" -> state.openOrder(n(1), n(2), i(3), side(4), n(5), n(6));
+                default -> state.ledgerTrade(i(1), n(2), n(3), n(4), n(5), n(6), n(7), n(8), n(9), n(10));
+            }
+        }
+        return listings.isEmpty() ? state.historyVerdict() : state.verdict();
+    }
+
+    void play(String line, History history) {
+        words = line.split(" ", -1);
+        switch (words[0]) {
+            case "" -> {}
+            case "funded" -> history.funded(n(1), i(2), n(3));
+            case "transfers" -> tokens.put(words[1], history.transfersStarted());
+            case "transferred" -> {
+                history.transferApplied(token(), n(2), i(3), n(4));
+                history.transfersEnded(token());
+            }
+            case "limit" -> history.sentLimit(n(1), n(2), i(3), side(4), TimeInForce.valueOf(words[5]), n(6), n(7));
+            case "market" -> history.sentMarket(n(1), n(2), i(3), side(4), n(5), n(6));
+            case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
+            case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));
+            case "refused" -> history.refused(n(1), n(2), i(3));
+            case "rejected" -> history.rejected(n(1), n(2), i(3), Rejection.valueOf(words[4]));
+            case "accepted" -> history.accepted(n(1), n(2), i(3), n(4), n(5));
+            case "resting" -> history.resting(n(1), n(2), i(3), n(4), side(5), n(6), n(7));
+            case "fill" ->
+                history.fill(n(1), n(2), i(3), n(4), side(5), n(6), n(7), n(8), Liquidity.valueOf(words[9]), n(10));
+            case "done" -> history.done(n(1), n(2), i(3), n(4), Outcome.valueOf(words[5]));
+            case "read" -> tokens.put(words[1], history.readStarted());
+            case "unanswered" -> history.readFailed(token());
+            case "answer" -> {
+                for (int at = 3; at < words.length; at += 4) {
+                    history.readBalance(token(), i(at), n(at + 1), n(at + 2), n(at + 3));
+                }
+                history.readAnswered(token(), n(2), true);
+            }
+            default -> throw new IllegalArgumentException(line);
+        }
+    }
+
+    private long token() {
+        return tokens.getOrDefault(words[1], -1L);
+    }
+
+    private long n(int at) {
+        return Long.parseLong(words[at]);
+    }
+
+    private int i(int at) {
+        return Integer.parseInt(words[at]);
+    }
+
+    private Side side(int at) {
+        return Side.valueOf(words[at]);
+    }
+}

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>During a snapshot each page is handed over once: just before its first write, or when the sweep reaches it.
  */
 public final class LongArray {
-    public static final int PAGE_WORDS = 512;
-    private static final int PAGE_SHIFT = 9;
+    public static final int PAGE_WORDS = 64;
+    private static final int PAGE_SHIFT = 6;
     private static final int CHUNK_SHIFT = 15;
     private static final int CHUNK_WORDS = 1 << CHUNK_SHIFT;
     private static final long[] UNWRITTEN = new long[CHUNK_WORDS];

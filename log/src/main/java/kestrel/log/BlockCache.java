@@ -1,0 +1,78 @@
+package kestrel.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a log in memory: every entry not yet durable, and as many before them as fit. */
+final class BlockCache {
+    private final LogOptions options;
+    private final List<Block> blocks = new ArrayList<>();
+    private final ArrayDeque<Block> unused = new ArrayDeque<>();
+    private long capacity;
+
+    BlockCache(LogOptions options, Cursor end) {
+        this.options = options;
+        blocks.add(new Block(0).reset(end.position(), end.chain()));
+    }
+
+    Block last() {
+        return blocks.getLast();
+    }
+
+    /** The block in which an entry at this position starts, or would start; null if that has left memory. */
+    @Nullable
+    Block find(long position) {
+        if (position >= last().start()) {
+            return last();
+        }
+        int low = -1;
+        int high = blocks.size() - 1;
+        while (high - low > 1) {
+            int middle = (low + high) >>> 1;
+            if (blocks.get(middle).start() <= position) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low < 0 ? null : blocks.get(low);
+    }
+
+    /** Starts a block with room for {@code bytes}, and lets go of old ones that end at or before {@code durable}. */
+    Block extend(int bytes, long durable) {
+        long end = last().end();
+        int chain = last().chainAt(end);
+        while (capacity > options.cacheBytes()
+                && !blocks.isEmpty()
+                && blocks.getFirst().end() <= durable) {
+            release(blocks.removeFirst());
+        }
+        Block block = bytes <= options.blockBytes() ? unused.poll() : null;
+        if (block == null) {
+            block = new Block(Math.max(bytes, options.blockBytes()));
+        }
+        capacity += block.capacity();
+        blocks.add(block.reset(end, chain));
+        return block;
+    }
+
+    void cut(Cursor end) {
+        while (!blocks.isEmpty() && last().start() >= end.position()) {
+            release(blocks.removeLast());
+        }
+        if (blocks.isEmpty()) {
+            blocks.add(new Block(0).reset(end.position(), end.chain()));
+        } else {
+            last().cut(end.position());
+        }
+    }
+
+    private void release(Block block) {
+        capacity -= block.capacity();
+        if (block.capacity() == options.blockBytes()) {
+            unused.push(block);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package kestrel.log;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+
+/**
+ * A place between two entries of a log.
+ *
+ * @param position bytes before it
+ * @param chain the checksum of all entries before it, which tells two histories apart
+ */
+public record Cursor(long position, int chain) {
+    public static final Cursor START = new Cursor(0, 0);
+
+    public void write(Encoder out) {
+        out.varint(position).i32(chain);
+    }
+
+    public static Cursor read(Decoder in) {
+        long position = in.varint();
+        if (position < 0) {
+            throw new MalformedException("a log position is negative");
+        }
+        return new Cursor(position, in.i32());
+    }
+}

@@ -1,0 +1,38 @@
+package kestrel.log;
+
+import java.util.List;
+import kestrel.platform.Disk;
+
+/** Where one kind of a cluster's files are kept. */
+public record Folder(Disk disk, String path, long clusterId) {
+    public String file(String name) {
+        return path.isEmpty() ? name : path + "/" + name;
+    }
+
+    public void sync() {
+        disk.syncFolder(path);
+    }
+
+    /** The file whose name is a number, padded so that names sort as numbers do. */
+    public String numbered(long number, String suffix) {
+        String digits = Long.toString(number);
+        return file("0".repeat(20 - digits.length()) + digits + suffix);
+    }
+
+    /** The numbers of the files with this suffix, in order. */
+    public List<Long> numbers(String suffix) {
+        return disk.list(path).stream()
+                .filter(name -> name.length() == 20 + suffix.length() && name.endsWith(suffix))
+                .map(name -> name.substring(0, 20))
+                .filter(digits -> digits.matches("00[0-9]+"))
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    public void deleteAll() {
+        if (disk.exists(path)) {
+            disk.list(path).forEach(name -> disk.delete(file(name)));
+            sync();
+        }
+    }
+}

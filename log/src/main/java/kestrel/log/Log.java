@@ -1,0 +1,268 @@
+package kestrel.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import kestrel.platform.DiskFile;
+import kestrel.platform.Worker;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only log of checksummed entries, owned by the process's thread. Appends go to memory, and {@link #flush}
+ * has a worker write and sync them.
+ *
+ * <p>Below the snapshot that it was opened at, a log may have damage or a hole. Readers notice, and {@link #repair}
+ * fills it from another copy.
+ */
+public final class Log {
+    public static final int MAX_ENTRY_BYTES = 1 << 30;
+
+    private final Segments segments;
+    private final LogOptions options;
+    private final Worker writeWorker;
+    private final Worker upkeepWorker;
+    private final Spares spares;
+    private final SegmentWriter writer;
+    private final BlockCache cache;
+    private final Block recent;
+    /** The segment that holds {@link #written}, and those begun in memory after it. */
+    private final ArrayDeque<Cursor> openSegments = new ArrayDeque<>();
+
+    private long start;
+    private long end;
+    private long written;
+    private long durable;
+    private boolean writing;
+    private boolean preparing;
+    /** Raised when the end moves back, so that a write in flight is not taken for the new entries. */
+    private int generation;
+
+    private Log(Segments segments, LogOptions options, Cursor tail, Worker writeWorker, Worker upkeepWorker) {
+        this.segments = segments;
+        this.options = options;
+        this.writeWorker = writeWorker;
+        this.upkeepWorker = upkeepWorker;
+        spares = new Spares(segments.folder(), options);
+        writer = new SegmentWriter(segments, spares);
+        cache = new BlockCache(options, tail);
+        recent = new Block(0);
+        start = segments.starts().first();
+        end = tail.position();
+        written = end;
+        durable = end;
+        openSegments.add(new Cursor(segments.starts().last(), 0));
+    }
+
+    /**
+     * Opens a log that is known to reach {@code from}, and ends it at the first entry after that which does not
+     * verify. This blocks, and may run on any thread.
+     */
+    public static Log open(Segments segments, Cursor from, LogOptions options, Worker writeWorker, Worker upkeep) {
+        Block scratch = new Block(options.blockBytes());
+        if (segments.starts().floor(from.position()) == null) {
+            segments.beginDurably(Cursor.START);
+        }
+        Cursor tail = segments.scan(from, Long.MAX_VALUE, scratch);
+        segments.removeAfter(tail.position());
+        long position = tail.position();
+        if (!segments.read(position, position, 0, scratch) || scratch.chainAt(position) != tail.chain()) {
+            segments.beginDurably(tail);
+        }
+        // What a killed process wrote may still be only in the page cache.
+        for (long segment : segments.starts().tailSet(segments.starts().floor(from.position()), true)) {
+            try (DiskFile file = segments.folder().disk().open(segments.path(segment))) {
+                file.sync();
+            }
+        }
+        segments.folder().sync();
+        return new Log(segments, options, tail, writeWorker, upkeep);
+    }
+
+    /** Writes a new log of one entry, and blocks until it is durable. */
+    public static void create(Folder folder, long stamp, Encoder payload) {
+        Block block = new Block(payload.size() + Block.MAX_OVERHEAD);
+        block.append(stamp, payload.array(), 0, payload.size());
+        try (DiskFile file = new Segments(folder).begin(Cursor.START, null)) {
+            file.write(Segments.HEADER_BYTES, block.array(), Block.CHAIN_BYTES, (int) block.end());
+            file.sync();
+        }
+        folder.sync();
+    }
+
+    /** The first position that has not been trimmed. */
+    public long start() {
+        return start;
+    }
+
+    public long end() {
+        return end;
+    }
+
+    public int endChain() {
+        return cache.last().chainAt(end);
+    }
+
+    /** Everything before this position survives power loss. */
+    public long durable() {
+        return durable;
+    }
+
+    public long diskBytes() {
+        return end - start + (spares.count() + 1L) * options.segmentBytes() * Integer.signum(options.spareSegments());
+    }
+
+    public LogOptions options() {
+        return options;
+    }
+
+    /** For workers that read below {@link #durable}. */
+    public Segments segments() {
+        return segments;
+    }
+
+    /** Appends what remains in {@code payload}, without consuming it. */
+    public void append(long stamp, Decoder payload) {
+        int needed = payload.remaining() + Block.MAX_OVERHEAD + Long.BYTES;
+        Invariant.check(needed <= MAX_ENTRY_BYTES, "an entry fits the log");
+        boolean newSegment = options.startsSegment(openSegments.getLast().position(), end);
+        if (newSegment) {
+            openSegments.add(new Cursor(end, endChain()));
+        }
+        Block block = newSegment || cache.last().room() < needed ? cache.extend(needed, durable) : cache.last();
+        block.append(stamp, payload.array(), payload.offset(), payload.remaining());
+        end = block.end();
+    }
+
+    /** Starts to write and sync what has been appended, unless a write is under way. */
+    public void flush() {
+        if (writing || written == end) {
+            return;
+        }
+        List<SegmentWriter.Piece> pieces = takeUnwritten();
+        long target = end;
+        int startedIn = generation;
+        writing = true;
+        writeWorker.submit(() -> writer.writeAndSync(pieces), () -> {
+            if (startedIn == generation) {
+                writing = false;
+                durable = target;
+            }
+        });
+        if (!preparing && spares.needsOne() && end - openSegments.getLast().position() > options.segmentBytes() / 64) {
+            preparing = true;
+            upkeepWorker.submit(spares::prepare, () -> preparing = false);
+        }
+    }
+
+    /** The block in memory that holds this position or ends at it, or null if it is only on disk. */
+    public @Nullable Block cached(long position) {
+        return cache.find(position);
+    }
+
+    /**
+     * The block that holds the entry after a cursor, read from disk if need be, or null if that is damaged. It blocks,
+     * so it is for a service's own recovery, and is valid until the next call.
+     */
+    public @Nullable Block readNow(long position, int chain) {
+        Block block = cache.find(position);
+        if (block != null) {
+            return block;
+        }
+        if (recent.holds(position)
+                || segments.readAfter(new Cursor(position, chain), durable, options.blockBytes(), recent)) {
+            return recent;
+        }
+        recent.reset(0, 0);
+        return null;
+    }
+
+    /** Drops the entries after a cursor. This blocks for a write in flight. */
+    public void truncate(Cursor newEnd) {
+        quiesce();
+        segments.removeAfter(newEnd.position());
+        cache.cut(newEnd);
+        recent.reset(0, 0);
+        end = newEnd.position();
+        durable = Math.min(durable, end);
+        written = durable;
+        // What was in flight is written again, which is simpler than working out how much of it stands.
+        openSegments.removeIf(
+                segment -> segment.position() > end || segments.starts().contains(segment.position()));
+        for (long segment : segments.starts()
+                .tailSet(segments.starts().floor(written), true)
+                .descendingSet()) {
+            openSegments.addFirst(new Cursor(segment, 0));
+        }
+    }
+
+    /** Lets go of whole segments that end at or before a position. Returns whether there were any. */
+    public boolean trim(long position) {
+        Long keep = segments.starts().floor(Math.min(position, durable - 1));
+        if (keep == null || keep <= start) {
+            return false;
+        }
+        start = keep;
+        upkeepWorker.submit(() -> removeBefore(keep), () -> {});
+        return true;
+    }
+
+    /** Gives up on a hole that another copy has already trimmed, by starting at that copy's first cursor. */
+    public void skipTo(Cursor newStart, Runnable done) {
+        long position = newStart.position();
+        Invariant.check(position <= segments.starts().last(), "the segment being written is not split");
+        start = Math.max(start, position);
+        upkeepWorker.submit(
+                () -> {
+                    if (position >= segments.starts().first()) {
+                        if (!segments.starts().contains(position)) {
+                            segments.beginDurably(newStart);
+                        }
+                        removeBefore(position);
+                    }
+                },
+                done);
+    }
+
+    /** Writes entries from another copy over damaged or missing ones below {@code limit}. */
+    public void repair(Block block, long limit, Runnable done) {
+        long below = Math.min(limit, durable);
+        upkeepWorker.submit(() -> SegmentRepair.overwrite(segments, options, block, below), done);
+    }
+
+    /** Blocks until the workers have finished with the files. */
+    public void close() {
+        quiesce();
+        upkeepWorker.drain();
+    }
+
+    private void quiesce() {
+        writeWorker.drain();
+        writer.close();
+        generation++;
+        writing = false;
+    }
+
+    private void removeBefore(long position) {
+        List.copyOf(segments.starts().headSet(position, false)).forEach(old -> spares.recycle(segments, old));
+    }
+
+    private List<SegmentWriter.Piece> takeUnwritten() {
+        List<SegmentWriter.Piece> pieces = new ArrayList<>(2);
+        while (written < end) {
+            Cursor segment = openSegments.removeFirst();
+            while (!openSegments.isEmpty() && openSegments.getFirst().position() <= written) {
+                segment = openSegments.removeFirst();
+            }
+            openSegments.addFirst(segment);
+            Block block = Objects.requireNonNull(cache.find(written));
+            pieces.add(new SegmentWriter.Piece(
+                    segment, written, block.array(), block.offsetOf(written), (int) (block.end() - written)));
+            written = block.end();
+        }
+        return pieces;
+    }
+}

@@ -1,0 +1,103 @@
+package kestrel.log;
+
+import kestrel.platform.DiskFile;
+import kestrel.protocol.Bytes;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** A file written once: a preamble, then records of length, bytes and a checksum chained to the record before. */
+public final class RecordFile implements AutoCloseable {
+    private static final String PARTIAL = ".partial";
+
+    private final DiskFile file;
+    private final Encoder buffer = new Encoder();
+    private long offset = Preamble.BYTES;
+    private int chain;
+
+    private RecordFile(DiskFile file) {
+        this.file = file;
+    }
+
+    static RecordFile create(Folder folder, String path) {
+        DiskFile file = folder.disk().create(path);
+        file.write(0, Preamble.write(folder).array(), 0, Preamble.BYTES);
+        return new RecordFile(file);
+    }
+
+    /** Throws {@link MalformedException} here or from {@link #next} if the file is damaged. */
+    static RecordFile open(Folder folder, String path) {
+        DiskFile file = folder.disk().open(path);
+        if (!Preamble.check(folder, path, file)) {
+            file.close();
+            throw new MalformedException("its preamble is damaged");
+        }
+        return new RecordFile(file);
+    }
+
+    /** Durably and atomically replaces a file of one record. */
+    public static void replace(Folder folder, String name, Encoder contents) {
+        try (RecordFile file = create(folder, folder.file(name + PARTIAL))) {
+            file.append(contents.array(), contents.size());
+            file.sync();
+        }
+        folder.disk().rename(folder.file(name + PARTIAL), folder.file(name));
+        folder.sync();
+    }
+
+    /** What {@link #replace} wrote, or null if it is missing or damaged. */
+    public static @Nullable Decoder read(Folder folder, String name) {
+        if (!folder.disk().exists(folder.file(name))) {
+            return null;
+        }
+        try (RecordFile file = open(folder, folder.file(name))) {
+            return file.next();
+        } catch (MalformedException _) {
+            return null;
+        }
+    }
+
+    void append(byte[] bytes, int length) {
+        buffer.clear().i32(chain).i32(length).raw(bytes, 0, length);
+        chain = Bytes.crc32c(buffer.array(), 0, buffer.size());
+        buffer.i32(chain);
+        file.write(offset, buffer.array(), Integer.BYTES, buffer.size() - Integer.BYTES);
+        offset += buffer.size() - Integer.BYTES;
+    }
+
+    /** The next record, valid until the next call. */
+    Decoder next() {
+        buffer.clear().i32(chain);
+        int length = Bytes.getInt(buffer.array(), take(Integer.BYTES));
+        int start = take(length);
+        chain = Bytes.crc32c(buffer.array(), 0, buffer.size());
+        int stored = take(Integer.BYTES);
+        if (Bytes.getInt(buffer.array(), stored) != chain) {
+            throw new MalformedException("a checksum is wrong before byte " + offset);
+        }
+        return new Decoder().wrap(buffer.array(), start, length);
+    }
+
+    long offset() {
+        return offset;
+    }
+
+    void sync() {
+        file.sync();
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private int take(int length) {
+        if (length < 0 || length > file.size() - offset) {
+            throw new MalformedException("it is cut short at byte " + offset);
+        }
+        int start = buffer.reserve(length);
+        offset += file.read(offset, buffer.array(), start, length);
+        return start;
+    }
+}

@@ -1,0 +1,66 @@
+package kestrel.log;
+
+import java.util.List;
+import kestrel.platform.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a log's new entries on disk. Only the log's write worker calls it, or its owner once that is drained. */
+final class SegmentWriter {
+    /**
+     * Entries to write.
+     *
+     * @param segment the start of the segment that they belong to
+     */
+    @SuppressWarnings("ArrayRecordComponent") // a view of a block's bytes, never compared
+    record Piece(Cursor segment, long position, byte[] bytes, int offset, int length) {}
+
+    private final Segments segments;
+    private final Spares spares;
+    private @Nullable DiskFile file;
+    private long fileStart;
+    private boolean fileIsNew;
+
+    SegmentWriter(Segments segments, Spares spares) {
+        this.segments = segments;
+        this.spares = spares;
+    }
+
+    void writeAndSync(List<Piece> pieces) {
+        for (Piece piece : pieces) {
+            long offset =
+                    Segments.HEADER_BYTES + piece.position() - piece.segment().position();
+            fileFor(piece.segment()).write(offset, piece.bytes(), piece.offset(), piece.length());
+        }
+        sync();
+    }
+
+    void close() {
+        if (file != null) {
+            file.close();
+            file = null;
+        }
+    }
+
+    private DiskFile fileFor(Cursor segment) {
+        if (file == null || fileStart != segment.position()) {
+            sync();
+            close();
+            fileStart = segment.position();
+            fileIsNew = !segments.starts().contains(fileStart);
+            file = fileIsNew
+                    ? segments.begin(segment, spares.take())
+                    : segments.folder().disk().open(segments.path(fileStart));
+        }
+        return file;
+    }
+
+    private void sync() {
+        if (file != null) {
+            file.sync();
+            if (fileIsNew) {
+                segments.folder().sync();
+                fileIsNew = false;
+            }
+        }
+    }
+}

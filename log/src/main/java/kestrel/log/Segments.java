@@ -1,0 +1,160 @@
+package kestrel.log;
+
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import kestrel.platform.DiskFile;
+import kestrel.protocol.Bytes;
+import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one log. Each is named by the position of its first entry, and ends where the next one starts. Every
+ * call blocks. One thread may change the files while others read.
+ *
+ * <p>A file starts with a header of {@link #HEADER_BYTES}: the preamble, the start cursor, their checksum, zeros, and
+ * in its last four bytes the chain again, so that every entry has its chain just before it.
+ */
+public final class Segments {
+    public static final int HEADER_BYTES = 64;
+    static final String SUFFIX = ".segment";
+    private static final int CURSOR_END = Preamble.BYTES + Long.BYTES + Integer.BYTES;
+
+    private final Folder folder;
+    private final NavigableSet<Long> starts = new ConcurrentSkipListSet<>();
+
+    public Segments(Folder folder) {
+        this.folder = folder;
+        starts.addAll(folder.numbers(SUFFIX));
+    }
+
+    /** The segments' first positions, as a live view. */
+    public NavigableSet<Long> starts() {
+        return Collections.unmodifiableNavigableSet(starts);
+    }
+
+    public String path(long start) {
+        return folder.numbered(start, SUFFIX);
+    }
+
+    /** The cursor in a segment's header, or null if the header is damaged or the segment is gone. */
+    public @Nullable Cursor startCursor(long start) {
+        try (DiskFile file = openIfPresent(start)) {
+            return file == null ? null : readHeader(file, start);
+        }
+    }
+
+    /**
+     * Fills a block with the valid entries from a position, up to {@code limit} and about {@code wantedBytes}. Returns
+     * false if not even the chain before that position can be read. The caller checks that chain.
+     */
+    public boolean read(long position, long limit, int wantedBytes, Block into) {
+        into.reset(position, 0);
+        Long start = starts.floor(position);
+        if (start == null) {
+            return false;
+        }
+        Long next = starts.higher(start);
+        long available = Math.min(limit, next == null ? Long.MAX_VALUE : next) - position;
+        try (DiskFile file = openIfPresent(start)) {
+            boolean readable = file != null
+                    && (position > start || readHeader(file, start) != null)
+                    && into.load(file, HEADER_BYTES + position - start, position, wantedBytes, available);
+            // A file that was recycled during the read may have given another position's entries.
+            if (readable && starts.contains(start)) {
+                return true;
+            }
+        }
+        into.reset(position, 0);
+        return false;
+    }
+
+    /** As {@link #read}, and true only if it gave entries that follow on from the cursor. */
+    public boolean readAfter(Cursor cursor, long limit, int wantedBytes, Block into) {
+        return read(cursor.position(), limit, wantedBytes, into)
+                && !into.isEmpty()
+                && into.chainAt(cursor.position()) == cursor.chain();
+    }
+
+    /** Where the valid entries after a cursor end. */
+    public Cursor scan(Cursor from, long limit, Block scratch) {
+        Cursor end = from;
+        while (end.position() < limit && readAfter(end, limit, scratch.capacity(), scratch)) {
+            end = scratch.endCursor();
+        }
+        return end;
+    }
+
+    Folder folder() {
+        return folder;
+    }
+
+    /** Starts a segment, in a pre-written file if one is given. The caller syncs the file and then the folder. */
+    DiskFile begin(Cursor start, @Nullable String spare) {
+        String path = path(start.position());
+        if (spare != null) {
+            folder.disk().rename(spare, path);
+        }
+        DiskFile file = spare != null ? folder.disk().open(path) : folder.disk().create(path);
+        writeHeader(file, start);
+        starts.add(start.position());
+        return file;
+    }
+
+    void beginDurably(Cursor start) {
+        try (DiskFile file = begin(start, null)) {
+            file.sync();
+        }
+        folder.sync();
+    }
+
+    void writeHeader(DiskFile file, Cursor start) {
+        Encoder header = Preamble.write(folder).i64(start.position()).i32(start.chain());
+        header.i32(Bytes.crc32c(header.array(), 0, CURSOR_END));
+        header.reserve(HEADER_BYTES - Block.CHAIN_BYTES - header.size());
+        file.write(0, header.i32(start.chain()).array(), 0, HEADER_BYTES);
+    }
+
+    /** Deletes a segment, or keeps its file as {@code spare}. */
+    void remove(long start, @Nullable String spare) {
+        starts.remove(start);
+        if (spare == null) {
+            folder.disk().delete(path(start));
+        } else {
+            folder.disk().rename(path(start), spare);
+        }
+    }
+
+    /** Durably deletes the segments that start after a position. */
+    void removeAfter(long position) {
+        List<Long> later = List.copyOf(starts.tailSet(position, false).descendingSet());
+        later.forEach(start -> remove(start, null));
+        if (!later.isEmpty()) {
+            folder.sync();
+        }
+    }
+
+    private @Nullable DiskFile openIfPresent(long start) {
+        try {
+            return folder.disk().open(path(start));
+        } catch (UncheckedIOException e) {
+            if (folder.disk().exists(path(start))) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    private @Nullable Cursor readHeader(DiskFile file, long start) {
+        byte[] header = new byte[HEADER_BYTES];
+        if (!Preamble.check(folder, path(start), file) || file.read(0, header, 0, HEADER_BYTES) < HEADER_BYTES) {
+            return null;
+        }
+        int chain = Bytes.getInt(header, Preamble.BYTES + Long.BYTES);
+        boolean intact = Bytes.getInt(header, CURSOR_END) == Bytes.crc32c(header, 0, CURSOR_END)
+                && Bytes.getLong(header, Preamble.BYTES) == start;
+        return intact ? new Cursor(start, chain) : null;
+    }
+}

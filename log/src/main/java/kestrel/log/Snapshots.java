@@ -1,0 +1,126 @@
+package kestrel.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.platform.DiskFile;
+import kestrel.protocol.MalformedException;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot files of one service: the newest, and one to fall back on. Files are numbered in the order written.
+ * Every call but {@link #kept} blocks, and only one thread makes them at a time.
+ */
+public final class Snapshots {
+    private static final String SUFFIX = ".snapshot";
+    private static final int KEPT = 2;
+
+    /** A snapshot that is whole and durable, as far as is known. */
+    public record Kept(long number, SnapshotHeader header, long bytes) {}
+
+    private final Folder folder;
+    private final Consumer<String> onDamage;
+    private volatile List<Kept> kept = List.of();
+    private long nextNumber = 1;
+
+    /** Reads the headers. {@code onDamage} is told, on the calling thread, of each file that is dropped as damaged. */
+    public Snapshots(Folder folder, Consumer<String> onDamage) {
+        this.folder = folder;
+        this.onDamage = onDamage;
+        List<Kept> found = new ArrayList<>();
+        for (long number : folder.numbers(SUFFIX)) {
+            nextNumber = number + 1;
+            try {
+                found.add(describe(number));
+            } catch (MalformedException e) {
+                drop(number, e);
+            }
+        }
+        kept = List.copyOf(found);
+    }
+
+    /** Oldest first. */
+    public List<Kept> kept() {
+        return kept;
+    }
+
+    /** The snapshot that recovery would need if the newest were damaged, or null if there is none. */
+    public @Nullable SnapshotHeader fallback() {
+        List<Kept> now = kept;
+        return now.size() < KEPT ? null : now.get(now.size() - KEPT).header();
+    }
+
+    public Folder folder() {
+        return folder;
+    }
+
+    public String path(long number) {
+        return folder.numbered(number, SUFFIX);
+    }
+
+    /** The newest snapshot that is intact, or null. */
+    public <M extends StateMachine> @Nullable Restored<M> loadNewest(Function<Memory, M> factory) {
+        for (Kept candidate : kept.reversed()) {
+            try {
+                return SnapshotFile.load(folder, path(candidate.number()), factory);
+            } catch (MalformedException e) {
+                drop(candidate.number(), e);
+            }
+        }
+        return null;
+    }
+
+    /** Reads every kept file, drops the damaged ones, and returns whether all were intact. */
+    public boolean verify() {
+        List<Kept> before = kept;
+        for (Kept candidate : before) {
+            try {
+                if (!folder.disk().exists(path(candidate.number()))) {
+                    throw new MalformedException("it is gone");
+                }
+                SnapshotFile.verify(folder, path(candidate.number()));
+            } catch (MalformedException e) {
+                drop(candidate.number(), e);
+            }
+        }
+        return before.size() == kept.size();
+    }
+
+    /** Makes a whole, synced file the newest snapshot, and deletes those no longer needed. */
+    public void add(String partialPath) {
+        long number = nextNumber++;
+        folder.disk().rename(partialPath, path(number));
+        folder.sync();
+        List<Kept> all = new ArrayList<>(kept);
+        try {
+            all.add(describe(number));
+        } catch (MalformedException e) {
+            drop(number, e);
+        }
+        int surplus = Math.max(0, all.size() - KEPT);
+        kept = List.copyOf(all.subList(surplus, all.size()));
+        all.subList(0, surplus).forEach(old -> folder.disk().delete(path(old.number())));
+    }
+
+    public void deleteAll() {
+        List<Kept> old = kept;
+        kept = List.of();
+        old.forEach(snapshot -> folder.disk().delete(path(snapshot.number())));
+        folder.sync();
+    }
+
+    private Kept describe(long number) {
+        try (DiskFile file = folder.disk().open(path(number))) {
+            return new Kept(number, SnapshotFile.header(folder, path(number)), file.size());
+        }
+    }
+
+    private void drop(long number, MalformedException cause) {
+        kept = kept.stream().filter(snapshot -> snapshot.number() != number).toList();
+        folder.disk().delete(path(number));
+        onDamage.accept("dropped the damaged snapshot " + path(number) + ": " + cause.getMessage());
+    }
+}

@@ -1,0 +1,63 @@
+package kestrel.log;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import kestrel.platform.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/** Pre-written files that wait to become segments. One thread adds them and another takes them. */
+final class Spares {
+    private static final String SUFFIX = ".spare";
+    private static final byte[] ZEROS = new byte[256 * 1024];
+
+    private final Folder folder;
+    private final LogOptions options;
+    private final Queue<String> ready = new ConcurrentLinkedQueue<>();
+    private long nextNumber;
+
+    Spares(Folder folder, LogOptions options) {
+        this.folder = folder;
+        this.options = options;
+        for (long number : folder.numbers(SUFFIX)) {
+            ready.add(folder.numbered(number, SUFFIX));
+            nextNumber = number + 1;
+        }
+    }
+
+    @Nullable
+    String take() {
+        return ready.poll();
+    }
+
+    int count() {
+        return ready.size();
+    }
+
+    boolean needsOne() {
+        return options.spareSegments() > 0 && ready.isEmpty();
+    }
+
+    /** Takes over a segment's file, or deletes it if there are enough. */
+    void recycle(Segments segments, long start) {
+        String spare = ready.size() < options.spareSegments() ? folder.numbered(nextNumber++, SUFFIX) : null;
+        segments.remove(start, spare);
+        if (spare != null) {
+            // Otherwise power loss could bring the old name back on the file's new contents.
+            folder.sync();
+            ready.add(spare);
+        }
+    }
+
+    /** Writes a new one, syncing piece by piece so that a log's own sync never waits behind much of it. */
+    void prepare() {
+        String spare = folder.numbered(nextNumber++, SUFFIX);
+        long size = Segments.HEADER_BYTES + options.segmentBytes() + (long) options.blockBytes();
+        try (DiskFile file = folder.disk().create(spare)) {
+            for (long offset = 0; offset < size; offset += ZEROS.length) {
+                file.write(offset, ZEROS, 0, (int) Math.min(ZEROS.length, size - offset));
+                file.sync();
+            }
+        }
+        ready.add(spare);
+    }
+}

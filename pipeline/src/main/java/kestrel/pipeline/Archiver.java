@@ -1,0 +1,84 @@
+package kestrel.pipeline;
+
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import kestrel.log.Archive;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Log;
+import kestrel.platform.Platform;
+import kestrel.platform.RarePath;
+import kestrel.platform.Worker;
+
+/** Moves a log's sealed segments to an archive. The log is trimmed only as far as that has got. */
+final class Archiver {
+    private static final long RETRY_NANOS = 1_000_000_000;
+
+    private final Platform platform;
+    private final Archive archive;
+    private final Worker worker;
+    private final Block scratch = new Block(256 * 1024);
+    private long archived;
+    private boolean busy;
+    private boolean failing;
+    private long retryAt;
+
+    Archiver(Platform platform, Archive archive) {
+        this.platform = platform;
+        this.archive = archive;
+        worker = platform.newWorker("archive");
+    }
+
+    long archived() {
+        return archived;
+    }
+
+    void step(long nowNanos, Log log, Runnable onFailure) {
+        long start = Math.max(archived, log.start());
+        Long segment = log.segments().starts().floor(start);
+        Long end = log.segments().starts().higher(start);
+        if (busy || nowNanos < retryAt || segment == null || end == null || end > log.durable()) {
+            return;
+        }
+        busy = true;
+        worker.submit(() -> store(log, segment, end), failure -> {
+            busy = false;
+            if (failure.isEmpty()) {
+                archived = end;
+                platform.reached(RarePath.SEGMENT_ARCHIVED);
+            } else {
+                retryAt = platform.nanos() + RETRY_NANOS;
+                onFailure.run();
+            }
+            if (failing == failure.isEmpty()) {
+                platform.note(
+                        failing
+                                ? "the archive works again"
+                                : "cannot archive the ledger, which stays here: " + failure);
+            }
+            failing = !failure.isEmpty();
+        });
+    }
+
+    void read(Cursor cursor, long limit, int wantedBytes, Block into, Consumer<Boolean> done) {
+        worker.submit(
+                () -> {
+                    try {
+                        return archive.readAfter(cursor, limit, wantedBytes, into);
+                    } catch (UncheckedIOException _) {
+                        return false;
+                    }
+                },
+                done);
+    }
+
+    private String store(Log log, long start, long end) {
+        try {
+            return archive.store(log.segments(), start, end, scratch)
+                    ? ""
+                    : "the segment at " + start + " does not verify";
+        } catch (UncheckedIOException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package kestrel.pipeline;
+
+import java.util.List;
+
+/**
+ * What a process must know before it can reach the funds log: who the others are, and the secret that they share.
+ *
+ * @param id stamped on every file, so that another cluster's folder is noticed
+ */
+public record ClusterSpec(long id, String secret, List<ProcessSpec> processes, Tuning tuning) {
+    public static final int MEMBERS = 3;
+
+    public ClusterSpec {
+        processes = List.copyOf(processes);
+        if (processes.stream().map(ProcessSpec::name).distinct().count() != processes.size()) {
+            throw new IllegalArgumentException("two processes have the same name");
+        }
+        for (int partition = 0; partition < Math.max(1, partitions(processes)); partition++) {
+            if (members(processes, partition).size() != MEMBERS) {
+                throw new IllegalArgumentException("funds partition " + partition + " needs exactly three processes");
+            }
+        }
+    }
+
+    public ProcessSpec process(String name) {
+        return processes.stream()
+                .filter(process -> process.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no process named " + name));
+    }
+
+    public int partitions() {
+        return partitions(processes);
+    }
+
+    /** The names of a funds partition's members. */
+    public List<String> members(int partition) {
+        return members(processes, partition);
+    }
+
+    @Override
+    public String toString() {
+        return "cluster " + Long.toHexString(id);
+    }
+
+    private static int partitions(List<ProcessSpec> processes) {
+        return processes.stream()
+                .filter(process -> process.role() == Role.FUNDS)
+                .mapToInt(process -> process.partition() + 1)
+                .max()
+                .orElse(0);
+    }
+
+    private static List<String> members(List<ProcessSpec> processes, int partition) {
+        return processes.stream()
+                .filter(process -> process.role() == Role.FUNDS && process.partition() == partition)
+                .map(ProcessSpec::name)
+                .toList();
+    }
+}

@@ -1,0 +1,106 @@
+package kestrel.pipeline;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.log.Snapshots;
+import kestrel.platform.DiskFile;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/** Gives other copies, and tools, pieces of this process's logs and snapshots. An empty answer means "not here". */
+final class CopyServer {
+    static final int BLOCK = 1;
+    static final int TRIMMED = 2;
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Host host;
+    // Only the read worker fills it.
+    private final Block block = new Block(0);
+
+    private CopyServer(Host host) {
+        this.host = host;
+    }
+
+    static void serve(Host host, Mesh mesh) {
+        CopyServer server = new CopyServer(host);
+        mesh.onCall(MessageType.READ_BLOCK, server::readBlock);
+        mesh.onCall(MessageType.READ_SNAPSHOT, server::readSnapshot);
+        mesh.onCall(MessageType.VERIFY, server::verify);
+    }
+
+    private void readBlock(Decoder question, Consumer<Encoder> answer) {
+        Source source = host.source(question.text());
+        long position = question.varint();
+        Log log = source == null ? null : source.store().log();
+        if (source == null || log == null) {
+            answer.accept(new Encoder());
+            return;
+        }
+        long start = log.start();
+        long limit = Math.min(source.visible(), log.durable());
+        int wanted = log.options().blockBytes();
+        log.flush();
+        host.readWorker.submit(() -> readBlock(log.segments(), position, start, limit, wanted), answer);
+    }
+
+    private Encoder readBlock(Segments segments, long position, long start, long limit, int wanted) {
+        Encoder out = new Encoder();
+        if (position < start) {
+            Cursor first = segments.startCursor(start);
+            if (first != null) {
+                first.write(out.u8(TRIMMED));
+            }
+        } else if (position < limit && segments.read(position, limit, wanted, block) && !block.isEmpty()) {
+            block.write(position, block.end(), out.u8(BLOCK));
+        }
+        return out;
+    }
+
+    /** The question names a snapshot by number, or by zero for the newest. */
+    private void readSnapshot(Decoder question, Consumer<Encoder> answer) {
+        Source source = host.source(question.text());
+        long number = question.varint();
+        long offset = question.varint();
+        Snapshots snapshots = source == null ? null : source.store().snapshots();
+        Optional<Snapshots.Kept> wanted = snapshots == null
+                ? Optional.empty()
+                : snapshots.kept().reversed().stream()
+                        .filter(kept -> number == 0 || kept.number() == number)
+                        .findFirst();
+        if (snapshots == null || wanted.isEmpty()) {
+            answer.accept(new Encoder());
+        } else {
+            // The snapshot worker is the one that deletes these files.
+            host.snapshotWorker.submit(() -> readPiece(snapshots, wanted.get(), offset), answer);
+        }
+    }
+
+    private static Encoder readPiece(Snapshots snapshots, Snapshots.Kept kept, long offset) {
+        Encoder out = new Encoder();
+        String path = snapshots.path(kept.number());
+        if (snapshots.folder().disk().exists(path)) {
+            try (DiskFile file = snapshots.folder().disk().open(path)) {
+                kept.header().write(out.varint(kept.number()));
+                int length = Math.clamp(file.size() - offset, 0, PIECE_BYTES);
+                int at = out.reserve(length);
+                out.rewind(at + file.read(offset, out.array(), at, length));
+            }
+        }
+        return out;
+    }
+
+    /** Checks every file of a service now, and answers with a description of what is damaged, if anything. */
+    private void verify(Decoder question, Consumer<Encoder> answer) {
+        String service = question.text();
+        Source source = host.source(service);
+        if (source == null) {
+            answer.accept(new Encoder().text(service + " does not run here"));
+        } else {
+            source.store().verify(damage -> answer.accept(new Encoder().text(damage)));
+        }
+    }
+}

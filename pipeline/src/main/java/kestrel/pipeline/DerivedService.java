@@ -1,0 +1,303 @@
+package kestrel.pipeline;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import kestrel.log.Archive;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Entry;
+import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Restored;
+import kestrel.log.SnapshotHeader;
+import kestrel.platform.Agent;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.DerivedMachine;
+import kestrel.state.Invariant;
+import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One twin of a shard, the transfer lane or settlement: it merges its upstream logs, applies them, and appends the
+ * output to its own log. After a restart it replays from its snapshot, and checks that it regenerates the very bytes
+ * that its log already holds.
+ */
+public final class DerivedService implements Agent, Source, Store.Owner<DerivedMachine> {
+    private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
+    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    private static final long TICK_NANOS = 50_000_000;
+    private static final long FLUSH_NANOS = 5_000_000_000L;
+
+    private final Host host;
+    private final int index;
+    private final String name;
+    private final int inputCount;
+    private final Function<Memory, DerivedMachine> machines;
+    private final Store<DerivedMachine> store;
+    private Wiring wiring;
+    private List<String> consumers;
+    private @Nullable Run run;
+
+    public DerivedService(
+            Host host, Wiring wiring, int index, Function<Memory, DerivedMachine> machines, @Nullable Archive archive) {
+        this.host = host;
+        this.wiring = wiring;
+        this.index = index;
+        this.machines = machines;
+        name = wiring.service(index);
+        inputCount = wiring.inputs(index, host.mesh().self()).size();
+        consumers = wiring.consumers(index);
+        Tuning tuning = host.tuning();
+        LogOptions options =
+                new LogOptions((int) tuning.get(Setting.SEGMENT_BYTES), (int) tuning.get(Setting.CACHE_BYTES), 0);
+        long grace = index < wiring.shards() ? tuning.nanos(Setting.RESUME_GRACE_MS) : 0;
+        store = new Store<>(host, name, options, grace, archive, this);
+        host.add(name, this);
+    }
+
+    /** Follows a change of placement. */
+    public void rewire(Wiring changed) {
+        wiring = changed;
+        consumers = wiring.consumers(index);
+        if (run != null) {
+            List<Wiring.Input> inputs = wiring.inputs(index, host.mesh().self());
+            for (int i = 0; i < inputCount; i++) {
+                run.inputs.get(i).useCopies(inputs.get(i).copies());
+            }
+        }
+    }
+
+    /** For a twin that has been placed elsewhere. */
+    public void delete() {
+        host.remove(name);
+        store.delete();
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        long deadline = run == null ? IDLE : run.step(nowNanos);
+        return Math.min(deadline, store.step(nowNanos));
+    }
+
+    @Override
+    public Store<DerivedMachine> store() {
+        return store;
+    }
+
+    @Override
+    public long visible() {
+        return run == null ? 0 : run.log.end();
+    }
+
+    @Override
+    public long watermark() {
+        return run == null ? 0 : run.watermark;
+    }
+
+    @Override
+    public boolean isLive() {
+        return run != null && run.live;
+    }
+
+    @Override
+    public long regeneratedBytes() {
+        return run == null ? 0 : run.regeneratedBytes;
+    }
+
+    @Override
+    public DerivedMachine newMachine(Memory memory) {
+        return machines.apply(memory);
+    }
+
+    @Override
+    public int inputCount() {
+        return inputCount;
+    }
+
+    @Override
+    public void onOpened(Log log, Restored<DerivedMachine> state) {
+        run = new Run(log, state);
+    }
+
+    @Override
+    public void onClosing() {
+        Objects.requireNonNull(run).inputs.forEach(Upstream::close);
+        run = null;
+    }
+
+    @Override
+    public @Nullable Restored<DerivedMachine> state() {
+        if (run == null) {
+            return null;
+        }
+        List<Cursor> cursors = run.inputs.stream().map(Upstream::cursor).toList();
+        return new Restored<>(
+                run.machine, run.memory, new SnapshotHeader(new Cursor(run.output, run.chain), run.stamp, cursors, 0));
+    }
+
+    @Override
+    public Store.Progress progress() {
+        Run current = Objects.requireNonNull(run);
+        return new Store.Progress(current.appliedBytes, current.inputPositions(), current.memory.bytes());
+    }
+
+    @Override
+    public long finalPosition() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public List<String> peers() {
+        return wiring.twins(index).stream()
+                .filter(twin -> !twin.equals(host.mesh().self()))
+                .toList();
+    }
+
+    @Override
+    public List<String> consumers() {
+        return consumers;
+    }
+
+    /** The service from the loading of one snapshot on. */
+    private final class Run implements Merge.Sink {
+        final Log log;
+        final DerivedMachine machine;
+        final Memory memory;
+        final List<Upstream> inputs = new ArrayList<>();
+        final Merge merge;
+        final Encoder out = new Encoder();
+        final Decoder written = new Decoder();
+        final Entry stored = new Entry();
+        final String consumerName = ServiceNames.twin(name, host.mesh().self());
+        final BitSet inputsCaughtUp = new BitSet();
+        /** The end of the machine's output, which is short of the log's while it regenerates. */
+        long output;
+
+        int chain;
+        long stamp;
+        long watermark;
+        long appliedBytes;
+        long regeneratedBytes;
+        boolean live;
+        long tickAt;
+        long flushAt;
+
+        Run(Log log, Restored<DerivedMachine> state) {
+            this.log = log;
+            machine = state.machine();
+            memory = state.memory();
+            output = state.header().output().position();
+            chain = state.header().output().chain();
+            stamp = state.header().stamp();
+            for (Wiring.Input input : wiring.inputs(index, host.mesh().self())) {
+                inputs.add(host.upstreams()
+                        .open(
+                                input.stream(),
+                                input.copies(),
+                                state.header().inputs().get(inputs.size())));
+            }
+            merge = new Merge(inputs, wiring.firstInput(index));
+        }
+
+        long step(long nowNanos) {
+            long limit = appliedBytes + INPUT_BYTES_PER_TURN;
+            while (appliedBytes < limit && log.end() - log.durable() < MAX_UNSYNCED_BYTES) {
+                long next = merge.nextStamp();
+                if (next == Merge.NOT_YET) {
+                    break;
+                }
+                Invariant.check(next > stamp, "stamps rise");
+                stamp = next;
+                appliedBytes += merge.take(next, this);
+            }
+            watermark = Math.max(watermark, merge.watermark());
+            // The output can be recomputed, so it is published at once and synced in bulk.
+            if (log.end() - log.durable() >= log.options().blockBytes() || nowNanos >= flushAt) {
+                flushAt = nowNanos + FLUSH_NANOS;
+                log.flush();
+            }
+            if (!live) {
+                checkLive();
+            }
+            if (nowNanos >= tickAt) {
+                tickAt = nowNanos + TICK_NANOS;
+                tendInputs();
+            }
+            return appliedBytes >= limit ? nowNanos : IDLE;
+        }
+
+        @Override
+        public void apply(int source, long entryStamp, Decoder entry) {
+            machine.apply(source, entryStamp, entry, out.clear());
+            if (out.isEmpty()) {
+                return;
+            }
+            if (output < log.end()) {
+                requireStored(entryStamp);
+                regeneratedBytes += stored.end() - output;
+                output = stored.end();
+                chain = stored.chain();
+            } else {
+                log.append(entryStamp, written.wrap(out));
+                output = log.end();
+                chain = log.endChain();
+            }
+        }
+
+        long inputPositions() {
+            return inputs.stream().mapToLong(Upstream::position).sum();
+        }
+
+        private void requireStored(long entryStamp) {
+            Block block = log.readNow(output, chain);
+            if (block == null) {
+                throw new IllegalStateException("the " + name + " log was damaged at position " + output
+                        + " while it was being replayed; start the process again");
+            }
+            if (!stored.read(block, output).equalTo(entryStamp, written.wrap(out))) {
+                throw Invariant.broken(name + " regenerated other bytes than its log holds at position " + output);
+            }
+        }
+
+        private void checkLive() {
+            for (int i = 0; i < inputCount; i++) {
+                if (inputs.get(i).isCaughtUp()) {
+                    inputsCaughtUp.set(i);
+                }
+            }
+            if (inputsCaughtUp.cardinality() == inputCount && output == log.end()) {
+                live = true;
+                if (regeneratedBytes > 0) {
+                    host.platform().reached(RarePath.OUTPUT_REGENERATED);
+                    host.platform()
+                            .note(name + " is live: it replayed " + appliedBytes
+                                    + " bytes from upstream and regenerated " + regeneratedBytes
+                                    + " bytes of its log, all identical");
+                }
+            }
+        }
+
+        private void tendInputs() {
+            List<Cursor> covered = store.covered().inputs();
+            for (int i = 0; i < inputCount; i++) {
+                inputs.get(i).requireOneHistory();
+                inputs.get(i).pin(consumerName, covered.get(i).position());
+            }
+            for (int i = 0; i < inputCount; i++) {
+                if (inputs.get(i).isTrimmed()) {
+                    int stuck = i;
+                    live = false;
+                    inputsCaughtUp.clear();
+                    store.replaceWith(header -> header.inputs().get(stuck).position()
+                            > inputs.get(stuck).position());
+                    return;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package kestrel.pipeline;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.log.Block;
+import kestrel.log.Folder;
+import kestrel.log.SnapshotWriter;
+import kestrel.platform.Agent;
+import kestrel.platform.Disk;
+import kestrel.platform.Platform;
+import kestrel.platform.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** What the services of one process share: its disk, workers and links, and the serving of their logs. */
+public final class Host {
+    private static final int LOADERS = 4;
+    private static final long SCRUB_GAP_NANOS = 1_000_000;
+
+    private final Mesh mesh;
+    private final Disk disk;
+    private final Upstreams upstreams;
+    private final StreamServer streamServer;
+    private final Map<String, Source> sources = new TreeMap<>();
+    private final Map<String, Long> pins = new HashMap<>();
+    private final List<Worker> loaders = new ArrayList<>();
+    private final Block scrubBlock = new Block(0);
+    final Worker writeWorker;
+    final Worker upkeepWorker;
+    final Worker readWorker;
+    final Worker snapshotWorker;
+    final SnapshotWriter snapshotWriter;
+    private int loads;
+    private long scrubAt;
+    private boolean shortOfDisk;
+
+    public Host(Mesh mesh, Disk disk) {
+        this.mesh = mesh;
+        this.disk = disk;
+        upstreams = new Upstreams(mesh);
+        writeWorker = mesh.platform().newWorker("log-writer");
+        upkeepWorker = mesh.platform().newWorker("log-upkeep");
+        readWorker = mesh.platform().newWorker("log-reader");
+        snapshotWorker = mesh.platform().newWorker("snapshots");
+        snapshotWriter = new SnapshotWriter(snapshotWorker);
+        streamServer = new StreamServer(this, mesh);
+        CopyServer.serve(this, mesh);
+        mesh.on(MessageType.PIN, (_, message) -> pins.put(message.text() + "/" + message.text(), message.varint()));
+    }
+
+    public Mesh mesh() {
+        return mesh;
+    }
+
+    public Platform platform() {
+        return mesh.platform();
+    }
+
+    public Tuning tuning() {
+        return mesh.spec().tuning();
+    }
+
+    public Upstreams upstreams() {
+        return upstreams;
+    }
+
+    public Folder folder(String path) {
+        return new Folder(disk, path, mesh.spec().id());
+    }
+
+    public void add(String service, Source source) {
+        sources.put(service, source);
+    }
+
+    public void remove(String service) {
+        sources.remove(service);
+    }
+
+    public Collection<Source> sources() {
+        return sources.values();
+    }
+
+    /** While true, services snapshot often and keep nothing that is not pinned. */
+    public void setShortOfDisk(boolean value) {
+        shortOfDisk = value;
+    }
+
+    public long diskBytes() {
+        return sources.values().stream()
+                .mapToLong(source -> source.store().diskBytes())
+                .sum();
+    }
+
+    /** Sends consumers what the services produced in this turn. */
+    public long serve(long nowNanos) {
+        long deadline = Math.min(streamServer.step(nowNanos), upstreams.step(nowNanos));
+        mesh.flush();
+        return deadline;
+    }
+
+    /** The turn's least urgent work. */
+    public long snapshot(long nowNanos) {
+        return snapshotWriter.work() ? nowNanos : Agent.IDLE;
+    }
+
+    @Nullable
+    Source source(String service) {
+        return sources.get(service);
+    }
+
+    /** The first position that a consumer still needs. Until it has said, that is all of them. */
+    long pin(String service, String consumer) {
+        return pins.getOrDefault(service + "/" + consumer, 0L);
+    }
+
+    boolean isShortOfDisk() {
+        return shortOfDisk;
+    }
+
+    Worker loader() {
+        if (loaders.size() < LOADERS) {
+            loaders.add(platform().newWorker("loader-" + loaders.size()));
+        }
+        return loaders.get(loads++ % loaders.size());
+    }
+
+    /** Only the read worker uses it. */
+    Block scrubBlock() {
+        return scrubBlock;
+    }
+
+    /** Books a background read, and returns when it may start, so that all logs together are checked gently. */
+    long bookScrub(long nowNanos) {
+        scrubAt = Math.max(scrubAt, nowNanos) + SCRUB_GAP_NANOS;
+        return scrubAt;
+    }
+}

@@ -1,0 +1,163 @@
+package kestrel.pipeline;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process's links. It dials those whose services it wants, and answers on the link that a message came by, so all
+ * that it wants from one process shares one connection.
+ */
+public final class Mesh implements Agent {
+    private static final long TICK_NANOS = 50_000_000;
+    private static final long NOTE_GAP_NANOS = 10_000_000_000L;
+
+    /** Takes one type of message, whose bytes are valid only during the call. */
+    @FunctionalInterface
+    public interface Handler {
+        void onMessage(Link from, Decoder message);
+    }
+
+    /** Answers a {@link Link#call}, once, now or later. */
+    @FunctionalInterface
+    public interface CallHandler {
+        void onCall(Decoder question, Consumer<Encoder> answer);
+    }
+
+    private final Platform platform;
+    private final ClusterSpec spec;
+    private final String self;
+    private final long timeoutNanos;
+    private final Map<String, Link> dialled = new HashMap<>();
+    private final List<Link> links = new ArrayList<>();
+    private final List<Link> unflushed = new ArrayList<>();
+    private final Map<MessageType, Handler> handlers = new EnumMap<>(MessageType.class);
+    private final List<Consumer<Link>> watchers = new ArrayList<>();
+    private final Encoder outgoing = new Encoder(4096);
+    private long tickAt;
+    private long noteAt;
+
+    /** A tool takes any name that no process has. */
+    public Mesh(Platform platform, ClusterSpec spec, String self) {
+        this.platform = platform;
+        this.spec = spec;
+        this.self = self;
+        timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
+    }
+
+    public Platform platform() {
+        return platform;
+    }
+
+    public ClusterSpec spec() {
+        return spec;
+    }
+
+    public String self() {
+        return self;
+    }
+
+    public void listen() {
+        platform.network().listen(spec.process(self).address(), () -> {
+            Link link = new Link(this, "", null);
+            links.add(link);
+            return link.listener();
+        });
+    }
+
+    /** The link to a process, dialled from now on. */
+    public Link link(String process) {
+        return dialled.computeIfAbsent(process, name -> {
+            Link link = new Link(this, name, spec.process(name).address());
+            links.add(link);
+            link.tick(platform.nanos(), timeoutNanos);
+            return link;
+        });
+    }
+
+    public void on(MessageType type, Handler handler) {
+        Invariant.check(handlers.put(type, handler) == null, "a message type has one handler");
+    }
+
+    public void onCall(MessageType type, CallHandler handler) {
+        on(type, (from, message) -> {
+            long id = message.varint();
+            int generation = from.generation();
+            handler.onCall(message, answer -> {
+                if (from.generation() == generation) {
+                    from.begin(MessageType.REPLY).varint(id).raw(answer);
+                    from.send();
+                }
+            });
+        });
+    }
+
+    /** Told whenever any link opens or closes. */
+    public void onLinkChange(Consumer<Link> watcher) {
+        watchers.add(watcher);
+    }
+
+    /** Sends what is queued, ahead of the turn's less urgent work. */
+    public void flush() {
+        for (int i = 0; i < unflushed.size(); i++) {
+            unflushed.get(i).flush();
+        }
+        unflushed.clear();
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        if (nowNanos >= tickAt) {
+            tickAt = nowNanos + Math.min(TICK_NANOS, timeoutNanos / 8);
+            for (int i = 0; i < links.size(); i++) {
+                links.get(i).tick(nowNanos, timeoutNanos);
+            }
+            links.removeIf(Link::isFinished);
+        }
+        flush();
+        return tickAt;
+    }
+
+    /** Closes every link, for a tool that has finished. */
+    public void close() {
+        List.copyOf(links).forEach(Link::close);
+        links.clear();
+    }
+
+    Encoder outgoing() {
+        return outgoing;
+    }
+
+    void flushLater(Link link) {
+        unflushed.add(link);
+    }
+
+    void dispatch(MessageType type, Link from, Decoder message) {
+        Handler handler = handlers.get(type);
+        if (handler != null) {
+            handler.onMessage(from, message);
+        }
+    }
+
+    void changed(Link link) {
+        for (int i = 0; i < watchers.size(); i++) {
+            watchers.get(i).accept(link);
+        }
+    }
+
+    void refused(@Nullable String cause) {
+        if (platform.nanos() >= noteAt) {
+            noteAt = platform.nanos() + NOTE_GAP_NANOS;
+            platform.note("refused a connection: " + cause);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package kestrel.pipeline;
+
+/** The first byte of a message between processes. */
+public enum MessageType {
+    PING,
+    /** The answer to a {@link Link#call}. */
+    REPLY,
+
+    SUBSCRIBE,
+    UNSUBSCRIBE,
+    CREDIT,
+    CHECK_CHAIN,
+    STREAM_DATA,
+    STREAM_END,
+    PIN,
+
+    READ_BLOCK,
+    READ_SNAPSHOT,
+    VERIFY,
+    STATUS,
+
+    WATCH,
+    LEADER,
+    VENUE,
+    HEALTH,
+    /** Asks another partition's leader to commit a stamp later than this one. */
+    DEMAND,
+    /** Between a gateway and a funds leader, in either direction. */
+    DESK,
+
+    ASK_STANDING,
+    STANDING,
+    ASK_VOTE,
+    VOTE,
+    APPEND,
+    APPENDED
+}

@@ -1,0 +1,66 @@
+package kestrel.pipeline;
+
+import java.util.List;
+import kestrel.log.SnapshotHeader;
+import kestrel.log.Snapshots;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/**
+ * One copy of one service, for operators and tools. Positions are in its own log.
+ *
+ * @param whole whether its log has been checked from its start and has no known damage
+ * @param settled the end of what is final and durable
+ * @param loadedAt where the snapshot that it started from ended, or zero
+ * @param regeneratedBytes log that it produced again after starting, and found identical
+ * @param snapshotDuePercent how near its next snapshot is
+ */
+public record ServiceStatus(
+        String service,
+        boolean live,
+        boolean whole,
+        long start,
+        long end,
+        long settled,
+        long watermark,
+        long diskBytes,
+        long loadedAt,
+        long regeneratedBytes,
+        int snapshotDuePercent,
+        List<Snapshots.Kept> snapshots) {
+    public void write(Encoder out) {
+        out.text(service)
+                .flag(live)
+                .flag(whole)
+                .varint(start)
+                .varint(end)
+                .varint(settled)
+                .i64(watermark);
+        out.varint(diskBytes).varint(loadedAt).varint(regeneratedBytes).signed(snapshotDuePercent);
+        out.list(
+                snapshots,
+                (kept, item) -> kept.header().write(item.varint(kept.number()).varint(kept.bytes())));
+    }
+
+    public static ServiceStatus read(Decoder in) {
+        return new ServiceStatus(
+                in.text(),
+                in.flag(),
+                in.flag(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.i64(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                (int) in.signed(),
+                in.list(ServiceStatus::readKept));
+    }
+
+    private static Snapshots.Kept readKept(Decoder in) {
+        long number = in.varint();
+        long bytes = in.varint();
+        return new Snapshots.Kept(number, SnapshotHeader.read(in), bytes);
+    }
+}

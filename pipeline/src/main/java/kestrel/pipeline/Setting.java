@@ -1,0 +1,46 @@
+package kestrel.pipeline;
+
+/** A size or a time that an operator may change. None of them affects a promise. */
+public enum Setting {
+    /** Silence after which a funds leader is replaced. A closed connection counts at once. */
+    FAILURE_TIMEOUT_MS(150, 10),
+    /** Silence after which a connection between processes is closed. */
+    LINK_TIMEOUT_MS(3000, 100),
+    /** Absence after which a funds member is marked out, so that the other two can restart without it. */
+    MARK_OUT_MS(3000, 10),
+    /** Absence after which a twin is started on another process. */
+    REPLACE_TWIN_MS(60_000, 10),
+    /** While a batch is uncommitted, the next waits this long after it. */
+    BATCH_GAP_US(100, 0),
+    /** The least time between two sends of results to funds. */
+    FEEDBACK_PACE_US(500, 0),
+    /** The least time between two sends to settlement, or of the ledger to funds. */
+    SETTLEMENT_PACE_US(5000, 0),
+    FUNDS_SEGMENT_BYTES(64 << 20, 512),
+    FUNDS_CACHE_BYTES(256 << 20, 512),
+    /** For the logs of shards and settlement. */
+    SEGMENT_BYTES(16 << 20, 512),
+    CACHE_BYTES(2 << 20, 512),
+    /** Input that a restart may have to replay. For a large state it is a third of the state's size. */
+    SNAPSHOT_REPLAY_BYTES(64 << 20, 1),
+    /** Upstream log that may pass between snapshots. For a large state it is the state's size. */
+    SNAPSHOT_PINNED_BYTES(192 << 20, 1),
+    /** The longest time for which a change goes without a snapshot. */
+    SNAPSHOT_INTERVAL_MS(120_000, 1),
+    /** How long shard logs are kept for clients that resume, while the disk has room. */
+    RESUME_GRACE_MS(30_000, 0),
+    /** The time between background checks of each log and its snapshots. */
+    SCRUB_INTERVAL_MS(600_000, 1),
+    /** What one process may hold. New orders are refused at three quarters of it. */
+    DISK_BUDGET_BYTES(8L << 30, 4096),
+    /** New orders are also refused when the device has less than this free. */
+    DISK_RESERVE_BYTES(512 << 20, 0);
+
+    final long standard;
+    final long least;
+
+    Setting(long standard, long least) {
+        this.standard = standard;
+        this.least = least;
+    }
+}

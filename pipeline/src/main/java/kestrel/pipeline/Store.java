@@ -1,0 +1,487 @@
+package kestrel.pipeline;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import kestrel.log.Archive;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Restored;
+import kestrel.log.Segments;
+import kestrel.log.SnapshotHeader;
+import kestrel.log.SnapshotWriter;
+import kestrel.log.Snapshots;
+import kestrel.platform.Agent;
+import kestrel.platform.RarePath;
+import kestrel.platform.Worker;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable side of one copy of a service, the same for all three kinds: it recovers the log and the state, takes
+ * snapshots, trims, repairs, and starts afresh from another copy's snapshot when its own files cannot catch up.
+ */
+public final class Store<M extends StateMachine> {
+    private static final long TICK_NANOS = 50_000_000;
+    private static final long FETCH_RETRY_NANOS = 200_000_000;
+    private static final String WRITING = "writing.partial";
+    private static final String FETCHING = "fetching.partial";
+
+    /**
+     * Running totals that decide when a snapshot is due.
+     *
+     * @param replayBytes input applied
+     * @param pinnedBytes upstream log passed, whether or not it was for this service
+     */
+    public record Progress(long replayBytes, long pinnedBytes, long stateBytes) {}
+
+    /** The service whose files these are. */
+    public interface Owner<M extends StateMachine> {
+        /** Runs on a worker. */
+        M newMachine(Memory memory);
+
+        int inputCount();
+
+        /** The log is open, and reaches at least the state's position. */
+        void onOpened(Log log, Restored<M> state);
+
+        /** The log and the state are about to be replaced. */
+        void onClosing();
+
+        /** The state as of now, or null if it cannot be captured now. */
+        @Nullable
+        Restored<M> state();
+
+        Progress progress();
+
+        /** Entries before this position will never change. */
+        long finalPosition();
+
+        /** The other processes that hold this service. */
+        List<String> peers();
+
+        /** Those whose pins hold back trimming, or null while that is not known. */
+        @Nullable
+        List<String> consumers();
+    }
+
+    private record Opened<M extends StateMachine>(
+            Snapshots snapshots, @Nullable Log log, Restored<M> state) {}
+
+    private final Host host;
+    private final String service;
+    private final LogOptions options;
+    private final Owner<M> owner;
+    private final Folder logFolder;
+    private final Folder snapshotFolder;
+    private final SnapshotSchedule schedule;
+    private final Retention retention;
+    private final @Nullable Archiver archiver;
+    private final Worker loader;
+    private final ArrayDeque<String> notes = new ArrayDeque<>();
+
+    private @Nullable Snapshots snapshots;
+    private @Nullable Log log;
+    private @Nullable Scrubber scrubber;
+    private SnapshotWriter.@Nullable Job job;
+    /** The end of the log in a snapshot that is written, and waits until the log is settled that far. */
+    private long pendingEnd = -1;
+
+    private boolean adding;
+    private boolean fetching;
+    private boolean needsSnapshot;
+    private boolean closed;
+    private int fetches;
+    private long fetchAt;
+    private long tickAt;
+    private @Nullable SnapshotHeader loadedFrom;
+
+    public Store(
+            Host host, String service, LogOptions options, long graceNanos, @Nullable Archive archive, Owner<M> owner) {
+        this.host = host;
+        this.service = service;
+        this.options = options;
+        this.owner = owner;
+        logFolder = host.folder(logPath(service));
+        snapshotFolder = host.folder(snapshotPath(service));
+        schedule = new SnapshotSchedule(host);
+        retention = new Retention(host, service, graceNanos);
+        archiver = archive == null ? null : new Archiver(host.platform(), archive);
+        loader = host.loader();
+        loader.submit(this::recover, this::onRecovered);
+    }
+
+    public static String logPath(String service) {
+        return "log/" + service;
+    }
+
+    public static String snapshotPath(String service) {
+        return "snapshots/" + service;
+    }
+
+    public String service() {
+        return service;
+    }
+
+    /** Null until the files have been read, and while they are being replaced. */
+    public @Nullable Log log() {
+        return log;
+    }
+
+    /** Whether the log is trimmed and no snapshot is left, so that only another copy can help. */
+    public boolean needsSnapshot() {
+        return needsSnapshot;
+    }
+
+    /**
+     * What this copy lets its upstream trim: what its fallback snapshot covers, once its own log is known to be whole.
+     */
+    public SnapshotHeader covered() {
+        SnapshotHeader fallback = snapshots == null || !isWhole() ? null : snapshots.fallback();
+        return fallback != null ? fallback : SnapshotHeader.empty(owner.inputCount());
+    }
+
+    public long step(long nowNanos) {
+        if (closed) {
+            return Agent.IDLE;
+        }
+        if (needsSnapshot) {
+            replaceWith(_ -> true);
+            return nowNanos + TICK_NANOS;
+        }
+        if (log == null || scrubber == null || snapshots == null) {
+            return Agent.IDLE;
+        }
+        if (pendingEnd >= 0) {
+            finishSnapshot(log, snapshots);
+        }
+        if (nowNanos >= tickAt) {
+            // Aligned, so that a process with many services wakes once for them all.
+            tickAt = (nowNanos / TICK_NANOS + 1) * TICK_NANOS;
+            considerSnapshot(nowNanos, snapshots);
+            if (archiver != null) {
+                archiver.step(nowNanos, log, scrubber::suspect);
+            }
+            trim(nowNanos, log, snapshots.fallback());
+        }
+        return Math.min(tickAt, scrubber.step(nowNanos));
+    }
+
+    /** Starts afresh from another copy's newest snapshot, if it is one that the test accepts. Call it until it has. */
+    public void replaceWith(Predicate<SnapshotHeader> useful) {
+        List<String> peers = owner.peers();
+        if (fetching || snapshots == null || peers.isEmpty() || host.platform().nanos() < fetchAt) {
+            return;
+        }
+        fetching = true;
+        Link peer = host.mesh().link(peers.get(fetches++ % peers.size()));
+        new SnapshotFetch(
+                        peer,
+                        service,
+                        host.snapshotWorker,
+                        snapshotFolder,
+                        snapshotFolder.file(FETCHING),
+                        header -> !closed && useful.test(header),
+                        fetched -> onFetched(fetched, peer))
+                .start(SnapshotFetch.NEWEST);
+    }
+
+    /** Loads the newest snapshot again, for an owner whose state ran ahead of a log that has been cut. */
+    public void reloadState(Consumer<Restored<M>> done) {
+        cancelSnapshot();
+        Snapshots files = Objects.requireNonNull(snapshots);
+        Log current = Objects.requireNonNull(log);
+        host.snapshotWorker.submit(() -> loadState(files), state -> {
+            tellNotes();
+            if (!current.equals(log)) {
+                return;
+            }
+            if (state.header().output().position() < current.start()) {
+                shut();
+                needsSnapshot = true;
+            } else {
+                done.accept(state);
+            }
+        });
+    }
+
+    /** A read of the log failed. */
+    public void suspectDamage() {
+        if (scrubber != null) {
+            scrubber.suspect();
+        }
+    }
+
+    /** Stops, and deletes the service's files. */
+    public void delete() {
+        closed = true;
+        loader.drain();
+        shut();
+        host.snapshotWorker.submit(
+                () -> {
+                    snapshotFolder.deleteAll();
+                    logFolder.deleteAll();
+                },
+                () -> {});
+        host.snapshotWorker.drain();
+    }
+
+    public ServiceStatus status(Source source) {
+        List<Snapshots.Kept> kept = snapshots == null ? List.of() : snapshots.kept();
+        return new ServiceStatus(
+                service,
+                source.isLive(),
+                isWhole(),
+                log == null ? 0 : log.start(),
+                log == null ? 0 : source.visible(),
+                settled(),
+                source.watermark(),
+                diskBytes(),
+                loadedFrom == null ? 0 : loadedFrom.output().position(),
+                source.regeneratedBytes(),
+                log == null ? 0 : (int) Math.min(100, 100 * schedule.owed(owner.progress())),
+                kept);
+    }
+
+    long diskBytes() {
+        long snapshotBytes = snapshots == null
+                ? 0
+                : snapshots.kept().stream().mapToLong(Snapshots.Kept::bytes).sum();
+        return snapshotBytes + (log == null ? 0 : log.diskBytes());
+    }
+
+    @Nullable
+    Snapshots snapshots() {
+        return snapshots;
+    }
+
+    boolean isArchived() {
+        return archiver != null;
+    }
+
+    List<String> peers() {
+        return owner.peers();
+    }
+
+    /** The end of what is both final and durable. */
+    long settled() {
+        return log == null ? 0 : Math.min(log.durable(), owner.finalPosition());
+    }
+
+    long newestSnapshotEnd() {
+        List<Snapshots.Kept> kept = snapshots == null ? List.of() : snapshots.kept();
+        return kept.isEmpty() ? 0 : kept.getLast().header().output().position();
+    }
+
+    /** Reads entries that have left memory, from the log's files or the archive. */
+    void read(Cursor cursor, long limit, Block into, Consumer<Boolean> done) {
+        Log current = Objects.requireNonNull(log);
+        long end = Math.min(limit, current.durable());
+        if (archiver != null && cursor.position() < current.start()) {
+            archiver.read(cursor, end, options.blockBytes(), into, done);
+            return;
+        }
+        host.readWorker.submit(() -> current.segments().readAfter(cursor, end, options.blockBytes(), into), found -> {
+            if (!found && cursor.position() >= current.start()) {
+                suspectDamage();
+            }
+            done.accept(found);
+        });
+    }
+
+    void verifySnapshots() {
+        Snapshots files = Objects.requireNonNull(snapshots);
+        host.snapshotWorker.submit(files::verify, _ -> tellNotes());
+    }
+
+    /** Checks the snapshots and the whole log now, and describes the damage; an empty text means none. */
+    void verify(Consumer<String> done) {
+        Snapshots files = snapshots;
+        Log current = log;
+        if (files == null || current == null) {
+            done.accept(service + " is still starting");
+            return;
+        }
+        long end = settled();
+        host.snapshotWorker.submit(
+                () -> files.verify() ? findDamage(current, end) : "a snapshot was damaged", damage -> {
+                    tellNotes();
+                    if (!damage.isEmpty()) {
+                        suspectDamage();
+                    }
+                    done.accept(damage);
+                });
+    }
+
+    private static String findDamage(Log log, long end) {
+        Block scratch = new Block(log.options().blockBytes());
+        long start;
+        long reached;
+        do {
+            start = log.segments().starts().first();
+            Cursor first = log.segments().startCursor(start);
+            reached = first == null
+                    ? start
+                    : log.segments().scan(first, end, scratch).position();
+            // Trimming may have overtaken the scan.
+        } while (reached < end && reached < log.segments().starts().first());
+        return reached >= end ? "" : "the log does not verify at position " + reached;
+    }
+
+    private boolean isWhole() {
+        return scrubber != null && scrubber.isWhole();
+    }
+
+    private Opened<M> recover() {
+        Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
+        Restored<M> state = loadState(files);
+        Segments segments = new Segments(logFolder);
+        // This stops the process if the files are another cluster's.
+        segments.starts().forEach(segments::startCursor);
+        Cursor from = state.header().output();
+        boolean stranded = from.position() == 0
+                && !segments.starts().isEmpty()
+                && segments.starts().first() > 0;
+        return new Opened<>(
+                files, stranded ? null : Log.open(segments, from, options, host.writeWorker, host.upkeepWorker), state);
+    }
+
+    private Restored<M> loadState(Snapshots files) {
+        Restored<M> loaded = files.loadNewest(owner::newMachine);
+        if (loaded != null) {
+            return loaded;
+        }
+        Memory memory = new Memory();
+        return new Restored<>(owner.newMachine(memory), memory, SnapshotHeader.empty(owner.inputCount()));
+    }
+
+    private void onRecovered(Opened<M> opened) {
+        tellNotes();
+        if (closed) {
+            return;
+        }
+        snapshots = opened.snapshots();
+        fetching = false;
+        log = opened.log();
+        needsSnapshot = log == null;
+        if (log == null) {
+            host.platform().note(service + " has no usable snapshot and a trimmed log; waiting for " + peers());
+            return;
+        }
+        loadedFrom = opened.state().header();
+        if (!opened.snapshots().kept().isEmpty()) {
+            host.platform().reached(RarePath.SNAPSHOT_LOADED);
+            host.platform()
+                    .note(service + " loaded its snapshot at position "
+                            + loadedFrom.output().position() + "; its log ends at " + log.end());
+        }
+        scrubber = new Scrubber(host, this, log);
+        owner.onOpened(log, opened.state());
+        schedule.restart(host.platform().nanos(), owner.progress());
+    }
+
+    private void onFetched(boolean fetched, Link peer) {
+        Snapshots old = snapshots;
+        if (!fetched || closed || old == null) {
+            fetching = false;
+            fetchAt = host.platform().nanos() + FETCH_RETRY_NANOS;
+            return;
+        }
+        host.platform().reached(RarePath.COPIED_FROM_PEER);
+        host.platform().note(service + " starts afresh from the snapshot of " + peer.peer());
+        shut();
+        snapshots = null;
+        needsSnapshot = false;
+        // The old log goes before the new snapshot counts, since a funds log may end in entries that never committed.
+        host.snapshotWorker.submit(
+                () -> {
+                    old.deleteAll();
+                    logFolder.deleteAll();
+                    old.add(snapshotFolder.file(FETCHING));
+                },
+                () -> {
+                    if (!closed) {
+                        loader.submit(this::recover, this::onRecovered);
+                    }
+                });
+    }
+
+    private void shut() {
+        cancelSnapshot();
+        if (log != null) {
+            owner.onClosing();
+            log.close();
+        }
+        log = null;
+        scrubber = null;
+    }
+
+    private void considerSnapshot(long nowNanos, Snapshots files) {
+        if (job != null || adding || host.snapshotWriter.isBusy()) {
+            return;
+        }
+        Progress progress = owner.progress();
+        Restored<M> state = schedule.owed(progress) >= 1 || schedule.isOverdue(nowNanos) ? owner.state() : null;
+        if (state == null) {
+            return;
+        }
+        schedule.restart(nowNanos, progress);
+        SnapshotHeader header = state.header();
+        if (!header.equals(files.fallback()) && !header.equals(SnapshotHeader.empty(owner.inputCount()))) {
+            long end = header.output().position();
+            job = host.snapshotWriter.start(
+                    snapshotFolder, snapshotFolder.file(WRITING), state, () -> pendingEnd = end);
+        }
+    }
+
+    private void finishSnapshot(Log current, Snapshots files) {
+        if (settled() < pendingEnd) {
+            current.flush();
+            return;
+        }
+        job = null;
+        pendingEnd = -1;
+        adding = true;
+        host.snapshotWorker.submit(() -> files.add(snapshotFolder.file(WRITING)), () -> {
+            adding = false;
+            tellNotes();
+        });
+    }
+
+    private void cancelSnapshot() {
+        if (job != null) {
+            job.cancel();
+        }
+        job = null;
+        pendingEnd = -1;
+    }
+
+    private void trim(long nowNanos, Log current, @Nullable SnapshotHeader fallback) {
+        long floor = retention.floor(nowNanos, current, owner.consumers());
+        floor = Math.min(floor, fallback == null ? 0 : fallback.output().position());
+        if (current.trim(archiver == null ? floor : Math.min(floor, archiver.archived()))) {
+            host.platform().reached(RarePath.LOG_TRIMMED);
+        }
+    }
+
+    private void noteLater(String note) {
+        synchronized (notes) {
+            notes.add(note);
+        }
+    }
+
+    private void tellNotes() {
+        synchronized (notes) {
+            for (String note = notes.poll(); note != null; note = notes.poll()) {
+                host.platform().reached(RarePath.SNAPSHOT_DAMAGED);
+                host.platform().note(note);
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package kestrel.pipeline;
+
+/** Why a copy stopped serving a stream. */
+enum StreamEnd {
+    /** The process does not run the service, or the service is starting again. */
+    ABSENT,
+    TRIMMED,
+    /** The copy is damaged there, or the cursor is not one of this log's. */
+    UNREADABLE,
+    DIVERGED
+}

@@ -1,0 +1,42 @@
+# Checking clients' histories as they stream
+
+## The problem
+
+Half an hour at 300,000 requests a second is 540 million requests, too many to keep and check afterwards. Reports are
+ordered only within an account and pair, and a balance depends on every pair that the account trades.
+
+## Events
+
+Each request's first event gives its `pair_seq`, so a pair's requests can be put in order and run on a second book. A list of
+events for each `pair_seq` would need a last-seen number for every account and pair to check order, and that grows with
+history. Instead an account has one queue on a pair, holding whichever of the reported and expected events came first.
+It checks order and content together, and is empty when nothing is in flight.
+
+The ledger is compared by a count and a digest for each pair. Keeping the trades would name the one that differs, but would
+cost about 2 GB over half an hour.
+
+## Balances
+
+Finding an order of all operations that explains every read is a subset-sum problem. Each effect on an account instead
+gets the tick before which it cannot show and the tick after which it must. A second stage sweeps through the ticks behind
+the oldest unanswered request. Bounds on each figure alone would pass a read that shows half of a trade, so with up to seven
+effects in flight (at most 3^7 combinations) the search is exact.
+
+The clock is a shared counter that moves every 128 records and at each read, so recording needs no call to the system's
+clock. Equal ticks are always settled in the venue's favour.
+
+A first design of the overspending check subtracted an order's own refund from everything credited by the time of its
+acknowledgement. That accuses a correct venue: another order may spend the refund and be acknowledged first. The check
+uses two weaker bounds, each of which always holds.
+
+## Speed
+
+The direct form checks 0.38 million requests a second at full size. In the parallel form about half of the profile's samples
+are look-ups in the large tables of balances, orders and ids. Huge pages changed nothing (3.1 million a second on eight
+threads either way), and the parallel collector gave 3.4. More threads are what helps: 4.8 million on sixteen.
+
+## Bugs found
+
+The doctored histories showed two wrong names, though no missed violation. An id that had been refused and then sent again
+stayed marked as refused, so its later faults were called `NO_EFFECT`. An event of a refused order that collided with a real
+event was called a breach of the trading rules.

@@ -28,6 +28,7 @@ public final class BlockingClient implements AutoCloseable {
         final Client client;
         final Thread thread = Thread.currentThread();
         final ArrayDeque<Offer> offers = new ArrayDeque<>();
+        final ArrayDeque<CompletableFuture<Void>> drains = new ArrayDeque<>();
 
         Driver(Client client) {
             this.client = client;
@@ -36,8 +37,11 @@ public final class BlockingClient implements AutoCloseable {
         @Override
         public long step(long nowNanos) {
             offerWaiting();
+            while (!drains.isEmpty() && (client.outstanding() == 0 || client.failure() != null)) {
+                drains.removeFirst().complete(null);
+            }
             long due = client.step(nowNanos);
-            return offerWaiting() ? nowNanos : due;
+            return offerWaiting() || (!drains.isEmpty() && client.outstanding() == 0) ? nowNanos : due;
         }
 
         private boolean offerWaiting() {
@@ -128,6 +132,15 @@ public final class BlockingClient implements AutoCloseable {
     /** See {@link Client#sync}. */
     public void sync() {
         await(Client::sync);
+    }
+
+    /** Waits for a moment with nothing outstanding, and then for {@link #sync}. */
+    public void drain() {
+        await(client -> {
+            CompletableFuture<Void> idle = new CompletableFuture<>();
+            driver.drains.add(idle);
+            return idle.thenCompose(_ -> client.sync());
+        });
     }
 
     public Checkpoint checkpoint() {

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -23,6 +24,9 @@ final class SessionDesk {
     private final Limits limits;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
     private final RequestRun run = new RequestRun();
+    private final Request[] group =
+            Stream.generate(Request::new).limit(Prefetch.GROUP).toArray(Request[]::new);
+    private final Prefetch prefetch;
 
     SessionDesk(
             FundsState state,
@@ -37,6 +41,7 @@ final class SessionDesk {
         this.admission = admission;
         this.queues = queues;
         this.limits = limits;
+        this.prefetch = new Prefetch(state);
     }
 
     void attach(Caller caller, long keyTag, Call.Attach attach) {
@@ -80,8 +85,10 @@ final class SessionDesk {
         if (sessions.wouldFreeBlock(slot, answeredUpTo)) {
             recorder.forget(slot, answeredUpTo);
         }
-        while (run.next(message)) {
-            onRequest(from, sender, run.request);
+        while (message.hasRemaining()) {
+            for (int i = 0, count = readGroup(message); i < count; i++) {
+                onRequest(from, sender, group[i]);
+            }
         }
         while (sessions.rememberedAnswers() > limits.rememberedAnswers()) {
             evictLongestIdle();
@@ -96,6 +103,15 @@ final class SessionDesk {
                 each.remove();
             }
         }
+    }
+
+    private int readGroup(Decoder message) {
+        int count = 0;
+        while (count < group.length && run.next(message)) {
+            prefetch.request(group[count++].copyFrom(run.request));
+        }
+        prefetch.fetch();
+        return count;
     }
 
     private void onRequest(Attachment from, Envelope sender, Request request) {

@@ -31,6 +31,7 @@ final class TransferDesk {
     private final Limits limits;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private final Transfer transfer = new Transfer();
+    private final Prefetch prefetch;
 
     TransferDesk(
             FundsState state,
@@ -47,6 +48,7 @@ final class TransferDesk {
         this.barriers = barriers;
         this.waiters = waiters;
         this.limits = limits;
+        this.prefetch = new Prefetch(state);
     }
 
     void submit(Caller caller, Envelope sender, Call.Transfers call) {
@@ -125,7 +127,7 @@ final class TransferDesk {
                 if (!waiters.spend(1)) {
                     return null;
                 }
-                Row row = call.rows().get((int) rowsDone());
+                Row row = nextRow();
                 Reason reason = check(row);
                 if (reason == null) {
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
@@ -138,6 +140,20 @@ final class TransferDesk {
                 }
             }
             return failure == null ? result() : new Reply.Failed(call.callId(), failure);
+        }
+
+        private Row nextRow() {
+            int index = (int) rowsDone();
+            if (index % Prefetch.GROUP == 0) {
+                for (Row row : call.rows()
+                        .subList(
+                                index,
+                                Math.min(index + Prefetch.GROUP, call.rows().size()))) {
+                    prefetch.balance(row.account(), row.asset());
+                }
+                prefetch.fetch();
+            }
+            return call.rows().get(index);
         }
 
         private long rowsDone() {

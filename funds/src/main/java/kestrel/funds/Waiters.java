@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 
 /** Gives everything that waits a turn whenever its condition may have changed, a bounded amount of work at a time. */
 final class Waiters {
-    /** In requests, rows or checks of a waiter: well under a millisecond. */
-    private static final int BUDGET = 2048;
+    /** In requests, rows or checks of a waiter: under a millisecond. */
+    private static final int BUDGET = 1024;
 
     private static final long TIMEOUT_CHECK_NANOS = 10_000_000;
     /** A longer gap between turns means that this process was paused, which is no reason to refuse anyone. */

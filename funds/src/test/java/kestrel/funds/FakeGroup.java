@@ -1,0 +1,166 @@
+package kestrel.funds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import kestrel.state.LeaderContext;
+import kestrel.state.Leadership;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+import kestrel.state.MemoryImage;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** The frame of one partition: a leader, and a follower that applies each batch as it is sealed. */
+final class FakeGroup implements LeaderContext {
+    record Sealed(long stamp, List<Decoder> slices, Decoder body) implements ReplicatedMachine.Batch {
+        @Override
+        public Decoder slice(int lane) {
+            return slices.get(lane);
+        }
+    }
+
+    private record Copy(Memory memory, FundsMachine machine) {}
+
+    final BitSet deadShards = new BitSet();
+    /** The next entry of each shard's log, and last of the ledger. */
+    int[] cursors;
+
+    @Nullable
+    Reason pressure;
+
+    Leadership leadership;
+    boolean watermarkRequested;
+    long bodyBytes;
+
+    private final int partition;
+    private final Limits limits;
+    private final Encoder body = new Encoder();
+    private final List<Encoder> slices;
+    private final List<byte[]> replies = new ArrayList<>();
+    private int[] loggedCursors;
+    private boolean sealRequested;
+    private Copy leader;
+    private Copy follower;
+
+    FakeGroup(int partition, int shards, Limits limits) {
+        this.partition = partition;
+        this.limits = limits;
+        slices = Stream.generate(Encoder::new).limit(shards + 1L).toList();
+        cursors = new int[shards + 1];
+        loggedCursors = cursors.clone();
+        leader = emptyCopy(partition, limits);
+        follower = emptyCopy(partition, limits);
+        leadership = leader.machine.lead(this);
+    }
+
+    FundsMachine machine() {
+        return leader.machine;
+    }
+
+    boolean wantsSeal() {
+        return sealRequested || !body.isEmpty() || !replies.isEmpty();
+    }
+
+    /** Commits the open batch, and returns its slices. */
+    List<byte[]> seal(long stamp, Consumer<byte[]> gateway) {
+        leadership.seal(stamp);
+        List<byte[]> sealed = slices.stream().map(Encoder::toArray).toList();
+        Sealed batch = new Sealed(stamp, sealed.stream().map(Decoder::of).toList(), new Decoder().wrap(body));
+        follower.machine.apply(stamp, batch);
+        bodyBytes += body.size();
+        loggedCursors = cursors.clone();
+        replies.forEach(gateway);
+        dropOpenBatch();
+        return sealed;
+    }
+
+    /** The leader dies with its open batch. The follower takes over, and a new one starts from its snapshot. */
+    void failOver() {
+        dropOpenBatch();
+        cursors = loggedCursors.clone();
+        leader = follower;
+        follower = emptyCopy(partition, limits);
+        new MemoryImage(leader.memory, leader.machine).restore(follower.memory, follower.machine);
+        leadership = leader.machine.lead(this);
+    }
+
+    void assertCopiesEqual() {
+        assertThat(contents(follower).equals(contents(leader)))
+                .as("the follower's pages equal the leader's")
+                .isTrue();
+    }
+
+    @Override
+    public Encoder body() {
+        return body;
+    }
+
+    @Override
+    public Encoder slice(int lane) {
+        return slices.get(lane);
+    }
+
+    @Override
+    public void reply(int origin, Encoder message) {
+        replies.add(message.toArray());
+    }
+
+    @Override
+    public void requestSeal() {
+        sealRequested = true;
+    }
+
+    @Override
+    public void requestWatermark() {
+        sealRequested = true;
+        watermarkRequested = true;
+    }
+
+    @Override
+    public boolean isShardLive(int shard) {
+        return !deadShards.get(shard);
+    }
+
+    @Override
+    public @Nullable Reason pressure() {
+        return pressure;
+    }
+
+    private void dropOpenBatch() {
+        body.clear();
+        slices.forEach(Encoder::clear);
+        replies.clear();
+        sealRequested = false;
+    }
+
+    private static Copy emptyCopy(int partition, Limits limits) {
+        Memory memory = new Memory();
+        return new Copy(memory, new FundsMachine(memory, partition, limits));
+    }
+
+    private static Map<String, Object> contents(Copy copy) {
+        Map<String, Object> contents = new TreeMap<>();
+        Encoder small = new Encoder();
+        copy.memory.startCapture(
+                small,
+                (array, page, words, offset) -> contents.put(
+                        array + "/" + page,
+                        LongBuffer.wrap(Arrays.copyOfRange(words, offset, offset + LongArray.PAGE_WORDS))));
+        copy.memory.sweep(Integer.MAX_VALUE);
+        copy.machine.save(small);
+        contents.put("small", Arrays.toString(small.toArray()));
+        return contents;
+    }
+}

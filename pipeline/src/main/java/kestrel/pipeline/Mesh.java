@@ -52,6 +52,7 @@ public final class Mesh implements Agent {
         this.spec = spec;
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
+        onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
     }
 
     public Platform platform() {

@@ -5,6 +5,8 @@ public enum MessageType {
     PING,
     /** The answer to a {@link Link#call}. */
     REPLY,
+    /** A call that is answered at once, to show that the link works both ways. */
+    ECHO,
 
     SUBSCRIBE,
     UNSUBSCRIBE,

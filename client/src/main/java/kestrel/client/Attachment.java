@@ -22,6 +22,7 @@ final class Attachment {
     private final long session;
     private final RequestRun run = new RequestRun();
     private long epoch;
+    private long epochGap = RESTART_EPOCH_GAP;
     private boolean known;
     private int shortSession = -1;
     private boolean attachDue = true;
@@ -80,7 +81,15 @@ final class Attachment {
                 }
             }
             case NOT_ATTACHED -> attachDue = true;
-            case STALE_EPOCH -> throw new ClientException("session_taken", "another client has taken the session over");
+            case STALE_EPOCH -> {
+                if (highestAtStart >= 0) {
+                    throw new ClientException("session_taken", "another client has taken the session over");
+                }
+                // A restarted client is meant to take over, even if the earlier run's clock was ahead of its own.
+                epochGap *= 2;
+                epoch += epochGap;
+                attachDue = true;
+            }
             case UNKNOWN_SESSION, CLOSED ->
                 throw new ClientException("session_expired", "funds no longer knows the session");
         }

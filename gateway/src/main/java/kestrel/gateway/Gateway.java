@@ -1,5 +1,7 @@
 package kestrel.gateway;
 
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Mesh;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
@@ -17,6 +19,11 @@ public final class Gateway implements Agent {
     private @Nullable Services services;
     private long graceEndNanos;
     private boolean live;
+
+    /** Listens for clients at once. It takes the mesh's stream and desk messages, and its owner steps the mesh. */
+    public Gateway(Platform platform, Mesh mesh, Leaders leaders, Address address) {
+        this(platform, new MeshBackend(mesh, leaders), address, Limits.DEFAULT);
+    }
 
     Gateway(Platform platform, Backend backend, Address address, Limits limits) {
         this.platform = platform;

@@ -8,8 +8,7 @@ import java.time.Duration;
  * @param backlogBytes unsent bytes at which a client is closed as too slow
  * @param totalBacklogBytes the sum over all congested clients at which the next to be sent anything is closed
  */
-public record Limits(
-        int connections, Duration logonTimeout, Duration idleTimeout, long backlogBytes, long totalBacklogBytes) {
-    public static final Limits DEFAULT =
+record Limits(int connections, Duration logonTimeout, Duration idleTimeout, long backlogBytes, long totalBacklogBytes) {
+    static final Limits DEFAULT =
             new Limits(20_000, Duration.ofSeconds(5), Duration.ofSeconds(30), 32 << 20, 128 << 20);
 }

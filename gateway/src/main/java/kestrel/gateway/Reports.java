@@ -117,7 +117,9 @@ final class Reports implements Agent {
     private boolean isReached(Subscription subscription, Sync sync) {
         for (; sync.shard < shards.length && !subscription.accounts.isEmpty(); sync.shard++) {
             Feed feed = subscription.feeds[sync.shard];
-            if ((feed == null ? 0 : feed.stream.watermark()) < sync.stamps.get(sync.shard)) {
+            // Reports that have not started will start after these stamps, so none are owed.
+            boolean started = subscription.cursor.position(sync.shard) != ReportCursor.UNSET;
+            if (started && (feed == null ? 0 : feed.stream.watermark()) < sync.stamps.get(sync.shard)) {
                 return false;
             }
         }

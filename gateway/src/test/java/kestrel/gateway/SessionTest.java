@@ -127,12 +127,13 @@ class SessionTest {
 
     @Test
     void aFreshClientSendsNothingToAShardWhoseReportsHaveNotStarted() {
+        rig.venue.match(buy(1, 9, 1));
         rig.gatewayHost(0).kill();
         rig.startGateway(0);
         rig.backends[0].lostShards.add(1);
         Rig.User user = rig.connect(Rig.optionsFor(0));
         user.send(buy(1, 1, 1), buy(1, 2, 0));
-        rig.await(() -> user.client.outstanding() == 0);
+        user.finish();
         rig.backends[0].lostShards.clear();
         rig.run(20);
         user.send(buy(1, 3, 1));
@@ -140,7 +141,7 @@ class SessionTest {
 
         assertThat(user.story())
                 .containsExactly("1 refused shard_recovering", "2 accepted", "2 resting", "3 accepted", "3 resting");
-        assertThat(rig.venue.accepted).hasSize(2);
+        assertThat(rig.venue.accepted).extracting("clientOrderId").containsExactly(9L, 2L, 3L);
     }
 
     @Test
@@ -172,6 +173,15 @@ class SessionTest {
         assertThat(first.failure()).isEqualTo("session_taken");
         assertThat(second.client.isReady()).isTrue();
         assertThat(rig.venue.accepted).isEmpty();
+    }
+
+    @Test
+    void oneCheckpointCanBeResumedAgainUnderAnEarlierClock() {
+        Checkpoint saved = rig.connect(Rig.options()).client.checkpoint();
+        rig.run(5000);
+        rig.connect(Rig.options().resume(saved));
+        rig.world.host("client-2").jumpWallClock(Duration.ofHours(-1));
+        assertThat(rig.connect(Rig.options().resume(saved)).client.isReady()).isTrue();
     }
 
     @Test

@@ -1,0 +1,218 @@
+package kestrel.gateway;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import kestrel.log.Cursor;
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.StreamSpec;
+import kestrel.pipeline.Upstream;
+import kestrel.pipeline.Upstreams;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** The real cluster, reached through the process's links. */
+final class MeshBackend implements Backend {
+    private static final long CHECK_NANOS = 20_000_000;
+
+    /** A stream that is behind its copies and brings nothing for this long is not getting its requests through. */
+    private static final long STUCK_NANOS = 150_000_000;
+
+    private final Mesh mesh;
+    private final Leaders leaders;
+    private final Upstreams upstreams;
+    private final int turn;
+    private final long[] tenures;
+    private final Map<Link, Pulse> pulses = new HashMap<>();
+    private final List<Stream> streams = new ArrayList<>();
+    private @Nullable Listener listener;
+    private long placedVersion;
+    private long checkNanos;
+
+    MeshBackend(Mesh mesh, Leaders leaders) {
+        this.mesh = mesh;
+        this.leaders = leaders;
+        upstreams = new Upstreams(mesh);
+        turn = mesh.spec().processes().indexOf(mesh.spec().process(mesh.self()));
+        tenures = new long[mesh.spec().partitions()];
+    }
+
+    @Override
+    public void start(Listener started) {
+        listener = started;
+        mesh.on(MessageType.DESK, (from, message) -> {
+            pulse(from).prove();
+            started.onReply(leaders.partitionOf(from), message);
+        });
+    }
+
+    @Override
+    public @Nullable Venue venue() {
+        return leaders.venue();
+    }
+
+    @Override
+    public boolean reachesFunds(int partition) {
+        Link leader = leaders.leader(partition);
+        return leader != null && pulse(leader).isBeating();
+    }
+
+    @Override
+    public void send(int partition, Encoder message) {
+        Link leader = leaders.leader(partition);
+        if (leader != null) {
+            leader.begin(MessageType.DESK).raw(message);
+            leader.send();
+        }
+    }
+
+    @Override
+    public long unsentBytes(int partition) {
+        Link leader = leaders.leader(partition);
+        return leader == null ? 0 : leader.unsentBytes();
+    }
+
+    @Override
+    public ShardStream openAtEnd(int shard) {
+        return new Stream(shard, null);
+    }
+
+    @Override
+    public ShardStream openAt(int shard, long position, int chain) {
+        return new Stream(shard, new Cursor(position, chain));
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        for (int partition = 0; listener != null && partition < tenures.length; partition++) {
+            if (leaders.tenure(partition) != tenures[partition] && leaders.leader(partition) != null) {
+                tenures[partition] = leaders.tenure(partition);
+                listener.onLeader(partition);
+            }
+        }
+        if (nowNanos >= checkNanos) {
+            checkNanos = nowNanos + CHECK_NANOS;
+            check(nowNanos);
+        }
+        return Math.min(checkNanos, upstreams.step(nowNanos));
+    }
+
+    private void check(long nowNanos) {
+        Venue venue = leaders.venue();
+        if (venue != null && venue.version() != placedVersion) {
+            placedVersion = venue.version();
+            streams.forEach(stream -> stream.upstream.useCopies(twins(stream.shard)));
+        }
+        for (int partition = 0; partition < tenures.length; partition++) {
+            Link leader = leaders.leader(partition);
+            if (leader != null) {
+                pulse(leader).check(nowNanos);
+            }
+        }
+        for (Stream stream : streams) {
+            if (stream.isLive) {
+                stream.check(nowNanos);
+            }
+        }
+    }
+
+    private Pulse pulse(Link link) {
+        return pulses.computeIfAbsent(link, Pulse::new);
+    }
+
+    private List<String> twins(int shard) {
+        Venue venue = Objects.requireNonNull(leaders.venue());
+        return Upstreams.preferring(venue.placement().twins().get(shard), turn);
+    }
+
+    private final class Stream implements ShardStream {
+        final int shard;
+        final boolean isLive;
+        final Upstream upstream;
+        private boolean reachable;
+        private long checkedPosition;
+        private long movedNanos;
+
+        Stream(int shard, @Nullable Cursor from) {
+            this.shard = shard;
+            isLive = from == null;
+            upstream = upstreams.open(StreamSpec.prompt(ServiceNames.shard(shard)), twins(shard), from);
+            streams.add(this);
+        }
+
+        void check(long nowNanos) {
+            // Only a client's cursor can be false. A live stream that meets another history proves a loss.
+            upstream.requireOneHistory();
+            boolean answers = false;
+            for (String twin : twins(shard)) {
+                Link link = mesh.link(twin);
+                Pulse pulse = pulse(link);
+                if (link.silentNanos(nowNanos) == 0) {
+                    pulse.prove();
+                }
+                pulse.check(nowNanos);
+                answers |= pulse.isBeating();
+            }
+            if (upstream.isCaughtUp() || upstream.position() != checkedPosition) {
+                checkedPosition = upstream.position();
+                movedNanos = nowNanos;
+            }
+            reachable = answers && upstream.hasLiveCopy() && nowNanos - movedNanos < STUCK_NANOS;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return upstream.hasCursor();
+        }
+
+        @Override
+        public boolean isReachable() {
+            return reachable;
+        }
+
+        @Override
+        public boolean isExpired() {
+            return upstream.isTrimmed() || upstream.isUnreadable() || (!isLive && upstream.isDiverged());
+        }
+
+        @Override
+        public @Nullable Decoder next() {
+            if (!upstream.hasNext()) {
+                return null;
+            }
+            // The bytes stay where they are until the next message arrives, which is in a later turn.
+            Decoder payload = upstream.entry();
+            upstream.advance();
+            return payload;
+        }
+
+        @Override
+        public long position() {
+            return upstream.position();
+        }
+
+        @Override
+        public int chain() {
+            return upstream.chain();
+        }
+
+        @Override
+        public long watermark() {
+            return upstream.watermark();
+        }
+
+        @Override
+        public void close() {
+            upstream.close();
+            streams.remove(this);
+        }
+    }
+}

@@ -96,7 +96,7 @@ public final class Host {
 
     /** Sends consumers what the services produced in this turn. */
     public long serve(long nowNanos) {
-        long deadline = Math.min(streamServer.step(nowNanos), upstreams.step(nowNanos));
+        long deadline = streamServer.step(nowNanos);
         mesh.flush();
         return deadline;
     }

@@ -32,6 +32,7 @@ public enum MessageType {
 
     ASK_STANDING,
     STANDING,
+    PULL,
     ASK_VOTE,
     VOTE,
     APPEND,

@@ -280,7 +280,7 @@ public final class Store<M extends StateMachine> {
     }
 
     /** Reads entries that have left memory, from the log's files or the archive. */
-    void read(Cursor cursor, long limit, Block into, Consumer<Boolean> done) {
+    public void read(Cursor cursor, long limit, Block into, Consumer<Boolean> done) {
         Log current = Objects.requireNonNull(log);
         long end = Math.min(limit, current.durable());
         if (archiver != null && cursor.position() < current.start()) {

@@ -1,0 +1,89 @@
+package kestrel.node;
+
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.SnapshotFetch;
+import kestrel.pipeline.StreamSpec;
+import kestrel.pipeline.Upstream;
+import kestrel.pipeline.Upstreams;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.platform.Worker;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tool's way into a running cluster, as a peer that knows the cluster's secret. Drive it as an agent, and call it
+ * only on that thread. Links open some turns after they are first used, and until then questions get no answer.
+ */
+public final class Inspector implements Agent {
+    private final Mesh mesh;
+    private final Upstreams upstreams;
+    private final Leaders leaders;
+    private @Nullable Worker worker;
+
+    public Inspector(Platform platform, ClusterSpec spec) {
+        mesh = new Mesh(platform, spec, "(tool)");
+        upstreams = new Upstreams(mesh);
+        leaders = new Leaders(mesh);
+    }
+
+    /** Null until a funds member has told it. */
+    public @Nullable Venue venue() {
+        return leaders.venue();
+    }
+
+    /** Dials the process if need be, and says whether the link is open yet. */
+    public boolean isConnected(String process) {
+        return mesh.link(process).isOpen();
+    }
+
+    /** The answer is null if the process cannot be reached. */
+    public void status(String process, Consumer<@Nullable ProcessStatus> answer) {
+        mesh.link(process)
+                .call(
+                        MessageType.STATUS,
+                        new Encoder(),
+                        reply -> answer.accept(reply == null ? null : ProcessStatus.read(reply)));
+    }
+
+    /** Has a process check a service's snapshots and whole log. The answer describes the damage, and is empty if none. */
+    public void verify(String process, String service, Consumer<String> answer) {
+        mesh.link(process)
+                .call(
+                        MessageType.VERIFY,
+                        new Encoder().text(service),
+                        reply -> answer.accept(reply == null ? process + " cannot be reached" : reply.text()));
+    }
+
+    /** Follows a log. The ledger can be read from {@link Cursor#START}, archive included. See {@link Wiring}. */
+    public Upstream open(StreamSpec stream, List<String> copies, Cursor from) {
+        return upstreams.open(stream, copies, from);
+    }
+
+    /** Copies a snapshot that the process's status lists to a local file, for {@link SnapshotFile#load}. */
+    public void fetchSnapshot(
+            String process, String service, long number, Folder folder, String path, Consumer<Boolean> done) {
+        if (worker == null) {
+            worker = mesh.platform().newWorker("fetch");
+        }
+        new SnapshotFetch(mesh.link(process), service, worker, folder, path, _ -> true, done).start(number);
+    }
+
+    /** Call it after taking entries from streams, so that more are asked for. */
+    @Override
+    public long step(long nowNanos) {
+        return Math.min(upstreams.step(nowNanos), mesh.step(nowNanos));
+    }
+
+    public void close() {
+        mesh.close();
+    }
+}

@@ -1,0 +1,76 @@
+package kestrel.node;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import kestrel.gateway.Gateway;
+import kestrel.log.Folder;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Store;
+import kestrel.platform.Agent;
+import kestrel.platform.Disk;
+import kestrel.platform.Platform;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
+import kestrel.replication.Genesis;
+import kestrel.state.Memory;
+
+/** One process of a cluster, of any role. */
+public final class Node implements Agent {
+    private final Mesh mesh;
+    private final Agent role;
+    private final Supplier<ProcessStatus> status;
+
+    /**
+     * Starts to listen and to recover.
+     *
+     * @param disk the process's data folder
+     * @param archiveDisk where sealed ledger segments go; processes may share it
+     */
+    public Node(ClusterSpec spec, String name, Platform platform, Disk disk, Disk archiveDisk) {
+        ProcessSpec process = spec.process(name);
+        mesh = new Mesh(platform, spec, name);
+        mesh.listen();
+        Leaders leaders = new Leaders(mesh);
+        if (process.role() == Role.GATEWAY) {
+            Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
+            role = gateway;
+            status = () -> new ProcessStatus(gateway.isLive(), false, 0, List.of());
+        } else {
+            Services services = new Services(mesh, leaders, disk, archiveDisk);
+            role = services;
+            status = services::status;
+        }
+        mesh.onCall(MessageType.STATUS, (_, answer) -> {
+            Encoder out = new Encoder();
+            status.get().write(out);
+            answer.accept(out);
+        });
+    }
+
+    /**
+     * Prepares the data folder of a new cluster's funds member. Other processes start from empty folders. Every member
+     * must be given the same venue and time.
+     */
+    public static void init(ClusterSpec spec, String name, Disk disk, Venue venue, long wallMicros) {
+        int partition = spec.process(name).partition();
+        Folder folder = new Folder(disk, Store.logPath(ServiceNames.funds(partition)), spec.id());
+        Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
+    }
+
+    public ProcessStatus status() {
+        return status.get();
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        long deadline = role.step(nowNanos);
+        return Math.min(deadline, mesh.step(nowNanos));
+    }
+}

@@ -1,0 +1,35 @@
+package kestrel.node;
+
+import java.util.List;
+import java.util.Optional;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/** What a process says of itself. It is live once all that it runs has caught up. */
+public record ProcessStatus(boolean live, boolean leader, long diskBytes, List<ServiceStatus> services) {
+    private static final String SHARD_PREFIX = ServiceNames.shard(0).replace("0", "");
+
+    /** The matching shards that it runs. */
+    public List<Integer> shards() {
+        return services.stream()
+                .map(ServiceStatus::service)
+                .filter(name -> name.startsWith(SHARD_PREFIX))
+                .map(name -> Integer.valueOf(name.substring(SHARD_PREFIX.length())))
+                .sorted()
+                .toList();
+    }
+
+    public Optional<ServiceStatus> service(String name) {
+        return services.stream().filter(status -> status.service().equals(name)).findFirst();
+    }
+
+    void write(Encoder out) {
+        out.flag(live).flag(leader).varint(diskBytes).list(services, ServiceStatus::write);
+    }
+
+    static ProcessStatus read(Decoder in) {
+        return new ProcessStatus(in.flag(), in.flag(), in.varint(), in.list(ServiceStatus::read));
+    }
+}

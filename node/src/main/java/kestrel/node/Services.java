@@ -1,0 +1,101 @@
+package kestrel.node;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import kestrel.log.Archive;
+import kestrel.log.Folder;
+import kestrel.pipeline.Health;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+import kestrel.platform.Agent;
+import kestrel.platform.Disk;
+import kestrel.replication.Replica;
+import org.jspecify.annotations.Nullable;
+
+/** The logs and machines of a process that is not a gateway: a funds member, or whatever twins are placed on it. */
+final class Services implements Agent {
+    private static final long HEALTH_NANOS = 50_000_000;
+
+    private final Disk disk;
+    private final Host host;
+    private final Leaders leaders;
+    private final @Nullable Replica replica;
+    private final @Nullable Twins twins;
+    private final Map<Link, Integer> healthSentOn = new HashMap<>();
+    private Health health = new Health(false, List.of());
+    private long healthAt;
+
+    Services(Mesh mesh, Leaders leaders, Disk disk, Disk archiveDisk) {
+        this.disk = disk;
+        this.leaders = leaders;
+        host = new Host(mesh, disk);
+        ProcessSpec process = mesh.spec().process(mesh.self());
+        int partition = process.partition();
+        if (process.role() == Role.FUNDS) {
+            replica = new Replica(host, leaders, partition, memory -> Machines.funds(memory, partition));
+            twins = null;
+        } else {
+            replica = null;
+            twins = new Twins(
+                    host,
+                    leaders,
+                    new Archive(new Folder(archiveDisk, "ledger", mesh.spec().id()), mesh.self()));
+        }
+    }
+
+    ProcessStatus status() {
+        boolean live = (replica == null || replica.isReady()) && (twins == null || twins.isLive());
+        List<ServiceStatus> services = host.sources().stream()
+                .map(source -> source.store().status(source))
+                .toList();
+        return new ProcessStatus(live, replica != null && replica.leads(), host.diskBytes(), services);
+    }
+
+    /** What requests wait for comes first, and is sent before the rest is begun. */
+    @Override
+    public long step(long nowNanos) {
+        long deadline = replica != null
+                ? replica.replicate(nowNanos)
+                : Objects.requireNonNull(twins).step(nowNanos);
+        deadline = Math.min(deadline, host.serve(nowNanos));
+        if (replica != null) {
+            deadline = Math.min(deadline, replica.work(nowNanos));
+        }
+        deadline = Math.min(deadline, host.upstreams().step(nowNanos));
+        if (nowNanos >= healthAt
+                || (twins != null && twins.liveCount() != health.liveServices().size())) {
+            healthAt = (nowNanos / HEALTH_NANOS + 1) * HEALTH_NANOS;
+            reportHealth();
+        }
+        return Math.min(Math.min(deadline, healthAt), host.snapshot(nowNanos));
+    }
+
+    private void reportHealth() {
+        Tuning tuning = host.tuning();
+        boolean diskShort = host.diskBytes() > tuning.get(Setting.DISK_BUDGET_BYTES) / 4 * 3
+                || disk.freeBytes() < tuning.get(Setting.DISK_RESERVE_BYTES);
+        boolean heardOfShortage = replica != null ? replica.isAnyDiskShort(diskShort) : leaders.isShortOfDisk();
+        host.setShortOfDisk(diskShort || heardOfShortage);
+        Health now = new Health(diskShort, twins == null ? List.of() : twins.liveIndexes());
+        if (!now.equals(health)) {
+            health = now;
+            healthSentOn.clear();
+        }
+        for (Link link : leaders.links()) {
+            if (link.isOpen() && !Objects.equals(healthSentOn.put(link, link.generation()), link.generation())) {
+                health.write(link.begin(MessageType.HEALTH));
+                link.send();
+            }
+        }
+    }
+}

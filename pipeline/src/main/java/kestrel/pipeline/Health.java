@@ -1,0 +1,20 @@
+package kestrel.pipeline;
+
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/**
+ * What each process tells the funds members about itself.
+ *
+ * @param liveServices the placement indexes of the derived services that it runs and that have caught up
+ */
+public record Health(boolean shortOfDisk, List<Integer> liveServices) {
+    public void write(Encoder out) {
+        out.flag(shortOfDisk).list(liveServices, (index, item) -> item.varint(index));
+    }
+
+    public static Health read(Decoder in) {
+        return new Health(in.flag(), in.list(Decoder::count));
+    }
+}

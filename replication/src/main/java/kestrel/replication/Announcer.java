@@ -1,0 +1,56 @@
+package kestrel.replication;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
+import kestrel.protocol.Venue;
+
+/** Tells the processes that watch this member whether it leads, and the committed configuration. */
+final class Announcer {
+    private final Leaders leaders;
+    private final Set<Link> watchers = new LinkedHashSet<>();
+    private long term;
+    private boolean leads;
+    private boolean shortOfDisk;
+    private long venueVersion = -1;
+
+    Announcer(Mesh mesh, Leaders leaders) {
+        this.leaders = leaders;
+        mesh.on(MessageType.WATCH, (from, _) -> {
+            watchers.add(from);
+            sendVenue(from);
+            sendLeader(from);
+        });
+        mesh.onLinkChange(watchers::remove);
+    }
+
+    void update(long newTerm, boolean nowLeads, boolean nowShortOfDisk) {
+        Venue venue = leaders.venue();
+        if (venue != null && venue.version() != venueVersion) {
+            venueVersion = venue.version();
+            watchers.forEach(this::sendVenue);
+        }
+        if (nowLeads != leads || (leads && (newTerm != term || nowShortOfDisk != shortOfDisk))) {
+            term = newTerm;
+            leads = nowLeads;
+            shortOfDisk = nowShortOfDisk;
+            watchers.forEach(this::sendLeader);
+        }
+    }
+
+    private void sendLeader(Link to) {
+        to.begin(MessageType.LEADER).varint(term).flag(leads).flag(shortOfDisk);
+        to.send();
+    }
+
+    private void sendVenue(Link to) {
+        Venue venue = leaders.venue();
+        if (venue != null) {
+            venue.write(to.begin(MessageType.VENUE).i64(leaders.venueStamp()));
+            to.send();
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.MalformedException;
+import kestrel.state.ReplicatedMachine;
+
+/** Reads what a {@link BatchWriter} wrote. */
+public final class BatchReader implements ReplicatedMachine.Batch {
+    private static final int MAX_LANES = 4096;
+
+    private final List<Decoder> slices = new ArrayList<>();
+    private final Decoder directory = new Decoder();
+    private Decoder body = new Decoder();
+    private long epoch;
+
+    /** Narrows a payload to one lane's slice, reading only the directory. Returns false if it has none. */
+    public static boolean narrow(Decoder payload, int lane) {
+        payload.varint();
+        payload.varint();
+        int before = 0;
+        int length = 0;
+        for (int left = payload.count(); left > 0; left--) {
+            int listed = payload.count();
+            int bytes = payload.count();
+            before += listed < lane ? bytes : 0;
+            length = listed == lane ? bytes : length;
+            if (listed > lane && length == 0) {
+                return false;
+            }
+        }
+        payload.skip(before);
+        payload.wrap(payload.array(), payload.skip(length), length);
+        return length > 0;
+    }
+
+    /** Reads a batch, and moves the feedback cursors as it says. */
+    public BatchReader read(Decoder payload, FeedbackCursors cursors) {
+        epoch = payload.varint();
+        payload.varint();
+        int count = payload.count();
+        directory.wrap(payload.array(), payload.offset(), payload.remaining());
+        for (int left = count; left > 0; left--) {
+            payload.count();
+            payload.count();
+        }
+        for (int lane = 0; lane < slices.size(); lane++) {
+            slices.get(lane).skip(slices.get(lane).remaining());
+        }
+        for (int left = count; left > 0; left--) {
+            Decoder slice = slice(directory.count());
+            int length = directory.count();
+            slice.wrap(payload.array(), payload.skip(length), length);
+        }
+        for (int left = payload.count(); left > 0; left--) {
+            cursors.advance(bounded(payload.count()), payload.varint(), payload.i32());
+        }
+        body = payload;
+        return this;
+    }
+
+    @Override
+    public Decoder body() {
+        return body;
+    }
+
+    @Override
+    public Decoder slice(int lane) {
+        while (slices.size() <= bounded(lane)) {
+            slices.add(new Decoder());
+        }
+        return slices.get(lane);
+    }
+
+    long epoch() {
+        return epoch;
+    }
+
+    private static int bounded(int lane) {
+        if (lane > MAX_LANES) {
+            throw new MalformedException("a batch names lane " + lane);
+        }
+        return lane;
+    }
+}

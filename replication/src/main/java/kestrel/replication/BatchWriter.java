@@ -1,0 +1,69 @@
+package kestrel.replication;
+
+import java.util.Arrays;
+import kestrel.protocol.Encoder;
+
+/**
+ * Builds the payload of a funds log entry:
+ *
+ * <pre>
+ * epoch | bytes between the leader's commit and this entry
+ * count, then (lane, length) for each slice | the slices
+ * count, then (source, bytes advanced, chain) for each feedback source that moved
+ * the machine's body
+ * </pre>
+ */
+final class BatchWriter {
+    final Encoder body = new Encoder(4096);
+    private final Encoder[] slices;
+    private final Encoder cursors = new Encoder();
+    private final Encoder payload = new Encoder(4096);
+    private int cursorCount;
+
+    BatchWriter(int lanes) {
+        slices = new Encoder[lanes];
+        Arrays.setAll(slices, _ -> new Encoder());
+    }
+
+    Encoder slice(int lane) {
+        return slices[lane];
+    }
+
+    int sliceBytes() {
+        int bytes = 0;
+        for (Encoder slice : slices) {
+            bytes += slice.size();
+        }
+        return bytes;
+    }
+
+    void cursor(int source, long advance, int chain) {
+        cursors.varint(source).varint(advance).i32(chain);
+        cursorCount++;
+    }
+
+    /** Returns the payload, valid until the next call, and starts an empty batch. */
+    Encoder finish(long epoch, long uncommittedBytes) {
+        int count = 0;
+        for (Encoder slice : slices) {
+            count += slice.isEmpty() ? 0 : 1;
+        }
+        payload.clear().varint(epoch).varint(uncommittedBytes).varint(count);
+        for (int lane = 0; lane < slices.length; lane++) {
+            if (!slices[lane].isEmpty()) {
+                payload.varint(lane).varint(slices[lane].size());
+            }
+        }
+        for (Encoder slice : slices) {
+            if (!slice.isEmpty()) {
+                payload.raw(slice);
+                slice.clear();
+            }
+        }
+        payload.varint(cursorCount).raw(cursors).raw(body);
+        cursorCount = 0;
+        cursors.clear();
+        body.clear();
+        return payload;
+    }
+}

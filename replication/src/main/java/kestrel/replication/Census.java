@@ -1,0 +1,96 @@
+package kestrel.replication;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import kestrel.pipeline.Health;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.Setting;
+
+/** What a funds member has heard of every other process's {@link Health}. Followers keep it too, ready to lead. */
+final class Census {
+    private static final long TICK_NANOS = 50_000_000;
+
+    private final Host host;
+    private final long silenceNanos;
+    private final Map<Link, Health> reports = new LinkedHashMap<>();
+    private final Map<String, Long> seenAt = new HashMap<>();
+    private final Map<String, Health> present = new HashMap<>();
+    private final BitSet live = new BitSet();
+    private final long startedAt;
+    private boolean ownDiskShort;
+    private boolean shortOfDisk;
+    private long tickAt;
+
+    Census(Host host) {
+        this.host = host;
+        startedAt = host.platform().nanos();
+        silenceNanos = host.tuning().nanos(Setting.LINK_TIMEOUT_MS) / 2;
+        host.mesh().on(MessageType.HEALTH, (from, message) -> {
+            reports.put(from, Health.read(message));
+            count(host.platform().nanos());
+        });
+        host.mesh().onLinkChange(link -> {
+            if (reports.remove(link) != null) {
+                count(host.platform().nanos());
+            }
+        });
+    }
+
+    /** Whether some twin of the service at this placement index is live. */
+    boolean isLive(int service) {
+        return live.get(service);
+    }
+
+    boolean isLive(int service, String process) {
+        Health health = present.get(process);
+        return health != null && health.liveServices().contains(service);
+    }
+
+    boolean isPresent(String process) {
+        return present.containsKey(process);
+    }
+
+    long absentNanos(String process, long nowNanos) {
+        return nowNanos - seenAt.getOrDefault(process, startedAt);
+    }
+
+    boolean isShortOfDisk() {
+        return shortOfDisk || ownDiskShort;
+    }
+
+    void setOwnDiskShort(boolean value) {
+        ownDiskShort = value;
+    }
+
+    /** Returns true if it counted again. */
+    boolean step(long nowNanos) {
+        if (nowNanos < tickAt) {
+            return false;
+        }
+        tickAt = nowNanos + TICK_NANOS;
+        count(nowNanos);
+        return true;
+    }
+
+    private void count(long nowNanos) {
+        boolean wasShort = shortOfDisk;
+        live.clear();
+        present.clear();
+        shortOfDisk = false;
+        reports.forEach((link, health) -> {
+            if (link.silentNanos(nowNanos) < silenceNanos) {
+                present.put(link.peer(), health);
+                seenAt.put(link.peer(), nowNanos);
+                health.liveServices().forEach(live::set);
+                if (health.shortOfDisk() && !wasShort && !shortOfDisk) {
+                    host.platform().note(link.peer() + " is short of disk; new orders are refused until it has room");
+                }
+                shortOfDisk |= health.shortOfDisk();
+            }
+        });
+    }
+}

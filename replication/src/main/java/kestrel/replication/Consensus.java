@@ -1,0 +1,198 @@
+package kestrel.replication;
+
+import java.util.Objects;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.Store;
+import kestrel.platform.Agent;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Decoder;
+import kestrel.state.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/** One member's part in agreeing on the log: recovering, following, standing for election or leading. */
+final class Consensus {
+    private final Group group;
+    private final Store<?> store;
+    private final Runnable beforeStepDown;
+    private final Election election;
+    private final Block scratch = new Block(0);
+    private @Nullable ReplicatedLog log;
+    private @Nullable Recovery recovery;
+    private @Nullable Follower follower;
+    private @Nullable Leader leader;
+
+    /** {@code beforeStepDown} runs while the member still leads, and may append its last entry. */
+    Consensus(Group group, Store<?> store, Runnable beforeStepDown) {
+        this.group = group;
+        this.store = store;
+        this.beforeStepDown = beforeStepDown;
+        election = new Election(group);
+        recovery = new Recovery(group, store, null);
+        Mesh mesh = group.host.mesh();
+        mesh.on(MessageType.ASK_STANDING, (from, _) -> onAskStanding(from));
+        mesh.on(MessageType.STANDING, (from, message) -> {
+            if (recovery != null) {
+                recovery.onStanding(group.indexOf(from), Recovery.Standing.read(message));
+            }
+        });
+        mesh.onCall(
+                MessageType.PULL, (question, answer) -> Recovery.servePull(store, log, Cursor.read(question), answer));
+        mesh.on(MessageType.ASK_VOTE, this::onAskVote);
+        mesh.on(MessageType.VOTE, this::onVote);
+        mesh.on(MessageType.APPEND, this::onAppend);
+        mesh.on(MessageType.APPENDED, this::onAppended);
+        mesh.onLinkChange(link -> {
+            if (follower != null && follower.link.equals(link)) {
+                follower = null;
+            }
+        });
+    }
+
+    @Nullable
+    Leader leader() {
+        return leader;
+    }
+
+    /** Whether this member has recovered, and leads or has caught up with a leader. */
+    boolean isCurrent() {
+        return recovery == null
+                && (leader != null ? leader.isEstablished() : follower != null && follower.hasCaughtUp());
+    }
+
+    void open(ReplicatedLog opened) {
+        log = opened;
+    }
+
+    void close() {
+        stepDown("its log is being replaced");
+        follower = null;
+        if (recovery == null) {
+            recovery = new Recovery(group, store, Objects.requireNonNull(log).tail());
+        }
+        log = null;
+    }
+
+    long step(long nowNanos) {
+        ReplicatedLog current = log;
+        if (current == null) {
+            return Agent.IDLE;
+        }
+        long deadline = Agent.IDLE;
+        if (follower != null && nowNanos - follower.heardAt() >= group.timeoutNanos) {
+            follower = null;
+        }
+        if (recovery != null) {
+            deadline = recovery.step(nowNanos, current, () -> follower != null);
+            if (recovery.isDone(current)) {
+                recovery = null;
+                // A leader that is there gets a moment to show itself.
+                election.standDown(nowNanos + group.heartbeatNanos());
+                group.note("recovered in term " + group.term() + ", with the log at " + current.log.end());
+            }
+        }
+        if (leader != null && leader.isAlone(nowNanos)) {
+            stepDown("it cannot reach a majority");
+        }
+        if (leader != null) {
+            leader.advanceCommit(nowNanos);
+            return deadline;
+        }
+        current.log.flush();
+        if (follower != null) {
+            follower.step(nowNanos, recovery == null);
+            return follower.heardAt() + group.timeoutNanos;
+        }
+        return recovery != null ? deadline : election.campaign(nowNanos, current.tail());
+    }
+
+    private void onAskStanding(Link from) {
+        if (log != null || store.needsSnapshot()) {
+            Tail tail = log == null ? new Tail(0, 0) : log.tail();
+            new Recovery.Standing(group.term(), tail).write(from.begin(MessageType.STANDING));
+            from.send();
+        }
+    }
+
+    private void onAskVote(Link from, Decoder message) {
+        if (log == null || recovery != null) {
+            return;
+        }
+        Election.Ask ask = Election.Ask.read(message);
+        long now = group.host.platform().nanos();
+        if (!ask.pre() && ask.term() > group.term()) {
+            leaveTerm();
+        }
+        boolean hasLeader =
+                leader != null || (follower != null && now - follower.heardAt() < group.timeoutNanos * 2 / 3);
+        if (election.onAsk(from, ask, log.tail(), hasLeader)) {
+            election.standDown(now + group.timeoutNanos / 2);
+        }
+    }
+
+    private void onVote(Link from, Decoder message) {
+        observe(message.varint());
+        if (log != null
+                && recovery == null
+                && leader == null
+                && follower == null
+                && election.onVote(from, message, log.tail())) {
+            long now = group.host.platform().nanos();
+            election.standDown(now);
+            leader = new Leader(group, log, store, now);
+            group.note("leads term " + group.term());
+        }
+    }
+
+    private void onAppend(Link from, Decoder message) {
+        long term = message.varint();
+        if (log == null || (recovery != null && !recovery.knowsTerm())) {
+            return;
+        }
+        if (term < group.term()) {
+            from.begin(MessageType.APPENDED).varint(group.term());
+            from.send();
+            return;
+        }
+        observe(term);
+        Invariant.check(leader == null, "a term has one leader");
+        if (follower == null || !follower.link.equals(from)) {
+            follower = new Follower(group, log, store, from, scratch);
+            election.standDown(0);
+        }
+        follower.onAppend(message);
+    }
+
+    private void onAppended(Link from, Decoder message) {
+        long term = message.varint();
+        observe(term);
+        if (leader != null && term == group.term() && message.hasRemaining()) {
+            leader.onAppended(
+                    group.indexOf(from), message, group.host.platform().nanos());
+        }
+    }
+
+    private void observe(long term) {
+        if (term > group.term()) {
+            leaveTerm();
+            group.record(term, Group.NOBODY);
+        }
+    }
+
+    private void leaveTerm() {
+        stepDown("there is a later term");
+        follower = null;
+    }
+
+    private void stepDown(String cause) {
+        if (leader != null) {
+            beforeStepDown.run();
+            leader = null;
+            group.reached(RarePath.LEADER_STEPPED_DOWN);
+            group.note("no longer leads term " + group.term() + ": " + cause);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package kestrel.replication;
+
+import java.util.Arrays;
+import java.util.List;
+import kestrel.log.Cursor;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Upstream;
+import kestrel.pipeline.Wiring;
+import kestrel.state.Leadership;
+
+/** A leader's following of the shard logs and the ledger. What it takes is logged, and only then unpinned. */
+final class Feedback {
+    private static final int BYTES_PER_TURN = 16 * 1024;
+    private static final long TICK_NANOS = 50_000_000;
+
+    private final Leadership leadership;
+    private final FeedbackCursors logged;
+    private final String consumer;
+    private final int partition;
+    private final Upstream[] streams;
+    private final long[] watermarks;
+    private boolean unlogged;
+    private long tickAt;
+    /** The cursors as of a position in the funds log, which become the pins when it commits. */
+    private List<Cursor> sample = List.of();
+
+    private long sampleEnd;
+
+    Feedback(Group group, Wiring wiring, FeedbackCursors logged, Leadership leadership) {
+        this.leadership = leadership;
+        this.logged = logged;
+        partition = group.partition;
+        consumer = ServiceNames.funds(partition);
+        List<Wiring.Input> inputs = wiring.feedback(partition);
+        streams = new Upstream[inputs.size()];
+        watermarks = new long[inputs.size()];
+        Arrays.setAll(
+                streams,
+                i -> group.host
+                        .upstreams()
+                        .open(inputs.get(i).stream(), inputs.get(i).copies(), logged.cursor(i)));
+    }
+
+    void rewire(Wiring wiring) {
+        List<Wiring.Input> inputs = wiring.feedback(partition);
+        for (int source = 0; source < streams.length; source++) {
+            streams[source].useCopies(inputs.get(source).copies());
+        }
+    }
+
+    boolean hasUnlogged() {
+        return unlogged;
+    }
+
+    /** Gives the machine some of what has arrived. Returns true if more could be given at once. */
+    boolean take() {
+        boolean more = false;
+        int shards = streams.length - 1;
+        for (int shard = 0; shard < shards; shard++) {
+            Upstream results = streams[shard];
+            long limit = results.position() + BYTES_PER_TURN;
+            while (results.hasNext() && results.position() < limit) {
+                leadership.onResults(shard, results.stamp(), results.entry());
+                results.advance();
+                unlogged = true;
+            }
+            more |= results.hasNext();
+            if (results.watermark() > watermarks[shard]) {
+                watermarks[shard] = results.watermark();
+                leadership.onShardProgress(shard, watermarks[shard]);
+            }
+        }
+        Upstream ledger = streams[shards];
+        long limit = ledger.position() + BYTES_PER_TURN;
+        while (ledger.hasNext() && ledger.position() < limit && leadership.onLedger(ledger.stamp(), ledger.entry())) {
+            ledger.advance();
+            unlogged = true;
+        }
+        return more || ledger.position() >= limit;
+    }
+
+    void log(BatchWriter batch) {
+        for (int source = 0; unlogged && source < streams.length; source++) {
+            long advance = streams[source].position() - logged.position(source);
+            if (advance > 0) {
+                batch.cursor(source, advance, streams[source].chain());
+                logged.advance(source, advance, streams[source].chain());
+            }
+        }
+        unlogged = false;
+    }
+
+    void tend(long nowNanos, ReplicatedLog log) {
+        if (nowNanos < tickAt || log.commit() < sampleEnd) {
+            return;
+        }
+        tickAt = nowNanos + TICK_NANOS;
+        for (int source = 0; source < streams.length; source++) {
+            streams[source].requireOneHistory();
+            if (source < sample.size()) {
+                streams[source].pin(consumer, sample.get(source).position());
+            }
+        }
+        sample = logged.toList();
+        sampleEnd = log.log.end();
+    }
+
+    void close() {
+        for (Upstream stream : streams) {
+            stream.close();
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package kestrel.replication;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import kestrel.log.Cursor;
+
+/** How far a funds partition has taken each shard's log and, last, the ledger. */
+public final class FeedbackCursors {
+    private long[] positions = new long[0];
+    private int[] chains = new int[0];
+
+    public FeedbackCursors(List<Cursor> cursors) {
+        for (int source = 0; source < cursors.size(); source++) {
+            advance(source, cursors.get(source).position(), cursors.get(source).chain());
+        }
+    }
+
+    public long position(int source) {
+        return source < positions.length ? positions[source] : 0;
+    }
+
+    public Cursor cursor(int source) {
+        return source < positions.length ? new Cursor(positions[source], chains[source]) : Cursor.START;
+    }
+
+    public List<Cursor> toList() {
+        return IntStream.range(0, positions.length).mapToObj(this::cursor).toList();
+    }
+
+    void advance(int source, long bytes, int chain) {
+        if (source >= positions.length) {
+            positions = Arrays.copyOf(positions, source + 1);
+            chains = Arrays.copyOf(chains, source + 1);
+        }
+        positions[source] += bytes;
+        chains[source] = chain;
+    }
+}

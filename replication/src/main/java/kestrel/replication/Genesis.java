@@ -1,0 +1,63 @@
+package kestrel.replication;
+
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Venue;
+import kestrel.state.Invariant;
+import kestrel.state.LeaderContext;
+import kestrel.state.Leadership;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the first entry of a funds log. Nothing else ever starts a history. */
+public final class Genesis implements LeaderContext {
+    private final BatchWriter batch;
+
+    private Genesis(Venue venue) {
+        batch = new BatchWriter(venue.listing().lanes());
+    }
+
+    /** Every member of every partition must be given the same venue and time. */
+    public static void write(Folder logFolder, ReplicatedMachine machine, int partition, Venue venue, long wallMicros) {
+        Genesis genesis = new Genesis(venue);
+        long stamp = Stamp.next(0, wallMicros, partition);
+        Leadership leadership = machine.lead(genesis);
+        leadership.configure(venue);
+        leadership.seal(stamp);
+        Log.create(logFolder, stamp, genesis.batch.finish(Membership.ALL.epoch(1), 0));
+    }
+
+    @Override
+    public Encoder body() {
+        return batch.body;
+    }
+
+    @Override
+    public Encoder slice(int lane) {
+        return batch.slice(lane);
+    }
+
+    @Override
+    public void reply(int origin, Encoder message) {
+        throw Invariant.broken("nobody asks anything of a new log");
+    }
+
+    @Override
+    public void requestSeal() {}
+
+    @Override
+    public void requestWatermark() {}
+
+    @Override
+    public boolean isShardLive(int shard) {
+        return false;
+    }
+
+    @Override
+    public @Nullable Reason pressure() {
+        return null;
+    }
+}

@@ -1,0 +1,85 @@
+package kestrel.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.log.RecordFile;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.Setting;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.Invariant;
+
+/** One member's view of its group: the other members, and its term and vote, which are kept on disk. */
+final class Group {
+    static final int NOBODY = -1;
+    private static final String TERM_FILE = "term";
+
+    final Host host;
+    final int partition;
+    final int self;
+    final List<Peer> peers = new ArrayList<>();
+    final long timeoutNanos;
+    private final List<String> names;
+    private long term;
+    private int votedFor = NOBODY;
+
+    record Peer(int index, Link link) {}
+
+    Group(Host host, int partition) {
+        this.host = host;
+        this.partition = partition;
+        names = host.mesh().spec().members(partition);
+        self = names.indexOf(host.mesh().self());
+        timeoutNanos = host.tuning().nanos(Setting.FAILURE_TIMEOUT_MS);
+        for (int index = 0; index < names.size(); index++) {
+            if (index != self) {
+                peers.add(new Peer(index, host.mesh().link(names.get(index))));
+            }
+        }
+        // A missing or damaged file is a bad disk like any other: recovery takes the term from the other members.
+        Decoder saved = RecordFile.read(host.folder(""), TERM_FILE);
+        if (saved != null) {
+            term = saved.varint();
+            votedFor = (int) saved.signed();
+        }
+    }
+
+    long term() {
+        return term;
+    }
+
+    int votedFor() {
+        return votedFor;
+    }
+
+    int indexOf(Link link) {
+        return names.indexOf(link.peer());
+    }
+
+    String name(int index) {
+        return names.get(index);
+    }
+
+    long heartbeatNanos() {
+        return timeoutNanos / 6;
+    }
+
+    /** Blocks until it is durable. */
+    void record(long newTerm, int vote) {
+        Invariant.check(newTerm >= term, "terms rise");
+        term = newTerm;
+        votedFor = vote;
+        RecordFile.replace(
+                host.folder(""), TERM_FILE, new Encoder().varint(term).signed(votedFor));
+    }
+
+    void note(String message) {
+        host.platform().note(message);
+    }
+
+    void reached(RarePath path) {
+        host.platform().reached(path);
+    }
+}

@@ -1,0 +1,302 @@
+package kestrel.replication;
+
+import java.util.List;
+import java.util.function.Function;
+import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Restored;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Source;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.Tuning;
+import kestrel.pipeline.Wiring;
+import kestrel.platform.Agent;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Venue;
+import kestrel.state.Memory;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a funds partition: the frame's {@link Store} under a replicated log, around the funds machine. */
+public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
+    private static final int SPARE_SEGMENTS = 4;
+    private static final long LIVE_WITHIN_BYTES = 256 * 1024;
+
+    private final Group group;
+    private final Leaders leaders;
+    private final Function<Memory, ReplicatedMachine> machines;
+    private final Store<ReplicatedMachine> store;
+    private final Consensus consensus;
+    private final Census census;
+    private final Announcer announcer;
+
+    private @Nullable ReplicatedLog log;
+    /** Null while it is being loaded. */
+    private @Nullable AppliedState state;
+
+    private @Nullable Sequencer sequencer;
+    private @Nullable Venue consumersOf;
+    private @Nullable List<String> consumers;
+    /** Where the machine's venue was first seen; it is announced once that has committed. */
+    private long venuePosition;
+
+    private long venueStamp;
+    private long venueVersion = -1;
+
+    public Replica(Host host, Leaders leaders, int partition, Function<Memory, ReplicatedMachine> machines) {
+        this.leaders = leaders;
+        this.machines = machines;
+        group = new Group(host, partition);
+        census = new Census(host);
+        announcer = new Announcer(host.mesh(), leaders);
+        Tuning tuning = host.tuning();
+        LogOptions options = new LogOptions(
+                (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES),
+                (int) tuning.get(Setting.FUNDS_CACHE_BYTES),
+                SPARE_SEGMENTS);
+        store = new Store<>(host, ServiceNames.funds(partition), options, 0, null, this);
+        consensus = new Consensus(group, store, this::stopSequencing);
+        host.add(store.service(), this);
+        host.mesh().on(MessageType.DESK, (from, message) -> {
+            if (sequencer != null) {
+                sequencer.onMessage(from, message);
+            }
+        });
+        host.mesh().on(MessageType.DEMAND, (_, message) -> {
+            if (sequencer != null) {
+                sequencer.passStamp(message.i64());
+            }
+        });
+        host.mesh().onLinkChange(link -> {
+            if (sequencer != null) {
+                sequencer.onLinkClosed(link);
+            }
+        });
+    }
+
+    public boolean leads() {
+        return sequencer != null;
+    }
+
+    /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
+    public boolean isReady() {
+        return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
+    }
+
+    /** Whether any process that this member hears from, itself included, is short of disk. */
+    public boolean isAnyDiskShort(boolean ownDiskShort) {
+        census.setOwnDiskShort(ownDiskShort);
+        return census.isShortOfDisk();
+    }
+
+    /** The part of a turn that requests wait for: committing, sealing and replicating. */
+    public long replicate(long nowNanos) {
+        long deadline = consensus.step(nowNanos);
+        Leader leader = consensus.leader();
+        if (leader != null && log != null) {
+            if (sequencer == null && state != null && state.position() == log.log.end()) {
+                sequencer = new Sequencer(group, leader, log, state, census, leaders);
+            }
+            if (sequencer != null) {
+                sequencer.step(nowNanos);
+            }
+            deadline = Math.min(deadline, leader.replicate(nowNanos));
+            log.log.flush();
+        }
+        announcer.update(group.term(), leads(), census.isShortOfDisk());
+        return deadline;
+    }
+
+    /** The rest of a turn: applying entries or feedback, and upkeep. */
+    public long work(long nowNanos) {
+        long deadline = sequencer != null ? sequencer.work(nowNanos) : applyEntries(nowNanos);
+        publishVenue();
+        long end = log == null ? 0 : log.log.end();
+        if (census.step(nowNanos) && sequencer != null) {
+            reconfigure(sequencer, nowNanos);
+        }
+        deadline = Math.min(deadline, store.step(nowNanos));
+        // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
+        return log != null && log.log.end() != end ? nowNanos : deadline;
+    }
+
+    @Override
+    public Store<ReplicatedMachine> store() {
+        return store;
+    }
+
+    @Override
+    public long visible() {
+        return log == null ? 0 : log.commit();
+    }
+
+    @Override
+    public long watermark() {
+        return log == null ? 0 : log.commitStamp();
+    }
+
+    @Override
+    public boolean isLive() {
+        return consensus.isCurrent();
+    }
+
+    @Override
+    public boolean isBusy() {
+        return consensus.leader() != null;
+    }
+
+    @Override
+    public boolean narrow(Decoder payload, int lane) {
+        return BatchReader.narrow(payload, lane);
+    }
+
+    @Override
+    public void onConsumerAt(long position) {
+        if (sequencer != null) {
+            sequencer.onConsumerAt(position);
+        }
+    }
+
+    @Override
+    public ReplicatedMachine newMachine(Memory memory) {
+        return machines.apply(memory);
+    }
+
+    @Override
+    public int inputCount() {
+        return 0;
+    }
+
+    @Override
+    public void onOpened(Log opened, Restored<ReplicatedMachine> restored) {
+        log = new ReplicatedLog(opened, restored.header(), this::onTruncated);
+        onLoaded(restored);
+        consensus.open(log);
+    }
+
+    @Override
+    public void onClosing() {
+        consensus.close();
+        log = null;
+        state = null;
+    }
+
+    @Override
+    public @Nullable Restored<ReplicatedMachine> state() {
+        if (sequencer != null) {
+            sequencer.sealNow();
+        }
+        return state == null ? null : state.capture();
+    }
+
+    @Override
+    public Store.Progress progress() {
+        return state == null
+                ? new Store.Progress(0, 0, 0)
+                : new Store.Progress(state.position(), 0, state.memory.bytes());
+    }
+
+    @Override
+    public long finalPosition() {
+        return visible();
+    }
+
+    @Override
+    public List<String> peers() {
+        return group.peers.stream().map(peer -> peer.link().peer()).toList();
+    }
+
+    @Override
+    public @Nullable List<String> consumers() {
+        Venue venue = leaders.venue();
+        if (venue != null && (consumersOf == null || consumersOf.version() != venue.version())) {
+            consumersOf = venue;
+            consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers();
+        }
+        return consumers;
+    }
+
+    private long applyEntries(long nowNanos) {
+        if (log == null || state == null) {
+            return Agent.IDLE;
+        }
+        // A new leader's entries will all commit, unless it is replaced first.
+        boolean leading = consensus.leader() != null;
+        long limit = leading ? log.log.end() : log.commit();
+        if (!state.apply(log.log, limit)) {
+            if (state.position() < log.log.start()) {
+                long stuckAt = log.log.start();
+                store.replaceWith(header -> header.output().position() >= stuckAt);
+            } else if (state.position() < log.commit()) {
+                store.suspectDamage();
+            } else {
+                throw new IllegalStateException("the end of the funds log has been damaged; start the process again");
+            }
+            return Agent.IDLE;
+        }
+        return state.position() < limit || leading ? nowNanos : Agent.IDLE;
+    }
+
+    private void publishVenue() {
+        Venue venue = state == null ? null : state.machine.venue();
+        if (state == null || venue == null) {
+            return;
+        }
+        if (venue.version() != venueVersion) {
+            venueVersion = venue.version();
+            venuePosition = state.position();
+            venueStamp = state.stamp();
+        }
+        if (visible() >= venuePosition) {
+            leaders.offer(venueStamp, venue);
+        }
+    }
+
+    private void reconfigure(Sequencer leading, long nowNanos) {
+        Venue next;
+        if (group.partition == 0) {
+            next = TwinReplacement.plan(group.host.mesh().spec(), leading.venue(), census, nowNanos);
+        } else {
+            next = leaders.venue();
+        }
+        if (next == null || next.version() <= leading.venue().version()) {
+            return;
+        }
+        if (group.partition == 0) {
+            group.reached(RarePath.TWIN_REPLACED);
+            group.note("moves the twins of a process that has stayed away: "
+                    + next.placement().twins());
+        }
+        leading.passStamp(leaders.venueStamp());
+        leading.configure(next);
+        // So that the state's position includes it, for publishVenue.
+        leading.sealNow();
+    }
+
+    private void onTruncated(long position) {
+        group.reached(RarePath.LOG_TRUNCATED);
+        if (state != null && state.position() > position) {
+            group.reached(RarePath.STATE_RELOADED);
+            group.note("entries that it had applied did not commit; loading its state again");
+            state = null;
+            store.reloadState(this::onLoaded);
+        }
+    }
+
+    private void onLoaded(Restored<ReplicatedMachine> restored) {
+        state = new AppliedState(restored);
+        venueVersion = -1;
+    }
+
+    private void stopSequencing() {
+        if (sequencer != null) {
+            sequencer.close();
+            sequencer = null;
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package kestrel.replication;
+
+import java.util.Objects;
+import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Wiring;
+import kestrel.platform.Agent;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Venue;
+import kestrel.state.Invariant;
+import kestrel.state.LeaderContext;
+import kestrel.state.Leadership;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's machine at work: it takes requests and feedback, and cuts what the machine decides into batches. */
+final class Sequencer implements LeaderContext {
+    private static final int FULL_BATCH_BYTES = 128 * 1024;
+    /** Feedback alone waits this long for requests to share a batch with. */
+    private static final long FEEDBACK_WAIT_NANOS = 2_000_000;
+
+    private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+    private static final long WORK_NANOS = 20_000_000;
+
+    private final Group group;
+    private final Leader leader;
+    private final ReplicatedLog log;
+    private final AppliedState state;
+    private final Census census;
+    private final Leaders leaders;
+    private final BatchWriter batch;
+    private final Replies replies = new Replies();
+    private final Decoder payload = new Decoder();
+    private final Leadership leadership;
+    private final Feedback feedback;
+    private final long gapNanos;
+    private final long[] demandTenures;
+
+    private Wiring wiring;
+    private boolean sealRequested;
+    private boolean watermarkRequested = true;
+    private long sealedAt;
+    /** The next stamp must exceed this one, of another partition. */
+    private long floor;
+
+    private long demand;
+    private boolean demandUnsent;
+    private long lossProvedAfter = Long.MAX_VALUE;
+
+    Sequencer(Group group, Leader leader, ReplicatedLog log, AppliedState state, Census census, Leaders leaders) {
+        this.group = group;
+        this.leader = leader;
+        this.log = log;
+        this.state = state;
+        this.census = census;
+        this.leaders = leaders;
+        wiring = new Wiring(group.host.mesh().spec(), Objects.requireNonNull(state.machine.venue()));
+        batch = new BatchWriter(wiring.venue().listing().lanes());
+        gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
+        demandTenures = new long[wiring.spec().partitions()];
+        leadership = state.machine.lead(this);
+        feedback = new Feedback(group, wiring, state.feedback, leadership);
+    }
+
+    @Override
+    public Encoder body() {
+        return batch.body;
+    }
+
+    @Override
+    public Encoder slice(int lane) {
+        return batch.slice(lane);
+    }
+
+    @Override
+    public void reply(int origin, Encoder message) {
+        replies.add(origin, message);
+    }
+
+    @Override
+    public void requestSeal() {
+        sealRequested = true;
+    }
+
+    @Override
+    public void requestWatermark() {
+        watermarkRequested = true;
+    }
+
+    @Override
+    public boolean isShardLive(int shard) {
+        return census.isLive(shard);
+    }
+
+    @Override
+    public @Nullable Reason pressure() {
+        if (census.isShortOfDisk()) {
+            return Reason.DISK_FULL;
+        }
+        long saved = Math.min(log.commit(), log.log.durable());
+        return log.log.end() - saved > MAX_UNCOMMITTED_BYTES ? Reason.OVERLOADED : null;
+    }
+
+    Venue venue() {
+        return wiring.venue();
+    }
+
+    void onMessage(Link from, Decoder message) {
+        leadership.onMessage(replies.origin(from), message);
+    }
+
+    void onLinkClosed(Link link) {
+        Integer origin = replies.forget(link);
+        if (origin != null) {
+            leadership.onOriginClosed(origin);
+        }
+    }
+
+    /** Shards can apply another partition's batch only once this partition has passed its stamp. */
+    void passStamp(long stamp) {
+        floor = Math.max(floor, stamp);
+    }
+
+    /** A consumer beyond this log proves a loss, once a later commit shows that this member still leads. */
+    void onConsumerAt(long position) {
+        if (position > log.log.end()) {
+            lossProvedAfter = Math.min(lossProvedAfter, log.log.end());
+            sealRequested = true;
+        }
+    }
+
+    void configure(Venue venue) {
+        leadership.configure(venue);
+        wiring = new Wiring(wiring.spec(), venue);
+        feedback.rewire(wiring);
+        sealRequested = true;
+    }
+
+    /** The urgent part of a turn: answers what has committed, and seals what has been decided. */
+    void step(long nowNanos) {
+        Invariant.check(
+                log.commit() <= lossProvedAfter,
+                "a consumer has more of the funds log than its leader; acknowledged requests have been lost");
+        replies.release(log.commit());
+        if (nowNanos >= sealAt()) {
+            seal(nowNanos);
+        }
+        sendDemand();
+    }
+
+    /** The rest of a turn, whose effects go in the next batch. */
+    long work(long nowNanos) {
+        boolean more = feedback.take();
+        more |= leadership.work(nowNanos);
+        feedback.tend(nowNanos, log);
+        return more ? nowNanos : Math.min(nowNanos + WORK_NANOS, sealAt());
+    }
+
+    /** Puts every change that the machine has made into the log. */
+    void sealNow() {
+        if (sealAt() != Agent.IDLE) {
+            seal(group.host.platform().nanos());
+        }
+    }
+
+    void close() {
+        sealNow();
+        feedback.close();
+    }
+
+    private long sealAt() {
+        int bytes = batch.sliceBytes() + replies.openBytes();
+        if (bytes + batch.body.size() >= FULL_BATCH_BYTES) {
+            return 0;
+        }
+        if (bytes > 0 || sealRequested || watermarkRequested || floor > log.lastStamp() || leader.needsEntry()) {
+            return log.commit() == log.log.end() ? 0 : sealedAt + gapNanos;
+        }
+        return batch.body.isEmpty() && !feedback.hasUnlogged() ? Agent.IDLE : sealedAt + FEEDBACK_WAIT_NANOS;
+    }
+
+    private void seal(long nowNanos) {
+        long stamp = Stamp.next(
+                Math.max(floor, log.lastStamp()), group.host.platform().wallMicros(), group.partition);
+        leadership.seal(stamp);
+        feedback.log(batch);
+        if (watermarkRequested || batch.sliceBytes() > 0) {
+            demand = stamp;
+            demandUnsent = true;
+        }
+        long epoch = leader.epoch();
+        log.append(stamp, payload.wrap(batch.finish(epoch, log.log.end() - log.commit())));
+        state.reach(log.log.end(), log.log.endChain(), stamp, epoch);
+        replies.seal(log.log.end());
+        sealRequested = false;
+        watermarkRequested = false;
+        sealedAt = nowNanos;
+    }
+
+    private void sendDemand() {
+        for (int partition = 0; partition < demandTenures.length; partition++) {
+            Link other = partition == group.partition ? null : leaders.leader(partition);
+            if (other != null && (demandUnsent || demandTenures[partition] != leaders.tenure(partition))) {
+                demandTenures[partition] = leaders.tenure(partition);
+                other.begin(MessageType.DEMAND).i64(demand);
+                other.send();
+            }
+        }
+        demandUnsent = false;
+    }
+}

@@ -1,0 +1,61 @@
+package kestrel.replication;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Setting;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** Moves the twins of a process that stays away, so that one dead machine cannot pin the logs until disks fill. */
+final class TwinReplacement {
+    /** Settlement's share of a process, against one for a lane. */
+    private static final int SETTLEMENT_LOAD = 20;
+
+    private TwinReplacement() {}
+
+    /** The venue with such twins moved to the least loaded processes, or null if none needs to move. */
+    static @Nullable Venue plan(ClusterSpec spec, Venue venue, Census census, long nowNanos) {
+        long patience = spec.tuning().nanos(Setting.REPLACE_TWIN_MS);
+        List<List<String>> twins = new ArrayList<>(venue.placement().twins());
+        for (int service = 0; service < twins.size(); service++) {
+            for (int copy = 0; copy < twins.get(service).size(); copy++) {
+                List<String> holders = twins.get(service);
+                // The new twin starts from a live one's snapshot. Without one, the absent twin's disk is needed.
+                if (census.absentNanos(holders.get(copy), nowNanos) > patience
+                        && hasLiveTwin(census, service, holders)) {
+                    twins.set(service, moved(spec, census, twins, holders, copy));
+                }
+            }
+        }
+        return twins.equals(venue.placement().twins())
+                ? null
+                : new Venue(venue.version() + 1, venue.listing(), venue.keys(), new Placement(List.copyOf(twins)));
+    }
+
+    private static boolean hasLiveTwin(Census census, int service, List<String> holders) {
+        return holders.stream().anyMatch(holder -> census.isLive(service, holder));
+    }
+
+    private static List<String> moved(
+            ClusterSpec spec, Census census, List<List<String>> twins, List<String> holders, int copy) {
+        List<String> changed = new ArrayList<>(holders);
+        spec.processes().stream()
+                .filter(process -> process.role() != Role.FUNDS && process.role() != Role.GATEWAY)
+                .map(ProcessSpec::name)
+                .filter(name -> census.isPresent(name) && !holders.contains(name))
+                .min(Comparator.comparingInt(name -> load(twins, name)))
+                .ifPresent(name -> changed.set(copy, name));
+        return List.copyOf(changed);
+    }
+
+    private static int load(List<List<String>> twins, String process) {
+        int load = (int)
+                twins.stream().filter(holders -> holders.contains(process)).count();
+        return twins.getLast().contains(process) ? load + SETTLEMENT_LOAD : load;
+    }
+}

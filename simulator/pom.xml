@@ -21,7 +21,12 @@
     </dependency>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-checker</artifactId>
+      <artifactId>kestrel-witness</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-simworld</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -32,6 +32,7 @@ public final class Main {
         commands.add(SendCommand.class);
         commands.add(BalancesCommand.class);
         commands.add(OrdersCommand.class);
+        commands.add(SimCommand.class);
         return commands;
     }
 

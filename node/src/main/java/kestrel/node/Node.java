@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import kestrel.pipeline.MessageType;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Source;
 import kestrel.pipeline.Store;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
@@ -26,6 +28,7 @@ public final class Node implements Agent {
     private final Mesh mesh;
     private final Agent role;
     private final Supplier<ProcessStatus> status;
+    private final Supplier<Collection<Source>> sources;
 
     /**
      * Starts to listen and to recover.
@@ -41,10 +44,12 @@ public final class Node implements Agent {
         if (process.role() == Role.GATEWAY) {
             Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
             role = gateway;
+            sources = List::of;
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, List.of());
         } else {
             Services services = new Services(mesh, leaders, disk, archiveDisk);
             role = services;
+            sources = services::sources;
             status = services::status;
         }
         mesh.onCall(MessageType.STATUS, (_, answer) -> {
@@ -62,6 +67,11 @@ public final class Node implements Agent {
         int partition = spec.process(name).partition();
         Folder folder = new Folder(disk, Store.logPath(ServiceNames.funds(partition)), spec.id());
         Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
+    }
+
+    /** The logs that this process holds, for the simulator to compare with their other copies. */
+    public Collection<Source> sources() {
+        return sources.get();
     }
 
     public ProcessStatus status() {

@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.ServiceStatus;
 import kestrel.pipeline.Setting;
+import kestrel.pipeline.Source;
 import kestrel.pipeline.Tuning;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
@@ -51,6 +53,10 @@ final class Services implements Agent {
                     leaders,
                     new Archive(new Folder(archiveDisk, "ledger", mesh.spec().id()), mesh.self()));
         }
+    }
+
+    Collection<Source> sources() {
+        return host.sources();
     }
 
     ProcessStatus status() {

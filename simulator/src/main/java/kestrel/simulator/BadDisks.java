@@ -1,0 +1,89 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.pipeline.Store;
+import kestrel.protocol.Encoder;
+import kestrel.simworld.SimDisk;
+import kestrel.simworld.World;
+
+/** The faults that take away what a disk had safely stored. */
+final class BadDisks {
+    private final World world;
+    private final Cluster cluster;
+    private final Redundancy redundancy;
+    private final boolean beyondRepair;
+    private final RandomGenerator random;
+    private final Vandal vandal;
+    private final Map<Machine, SimDisk.Image> backups = new HashMap<>();
+
+    BadDisks(World world, Cluster cluster, Redundancy redundancy, boolean beyondRepair) {
+        this.world = world;
+        this.cluster = cluster;
+        this.redundancy = redundancy;
+        this.beyondRepair = beyondRepair;
+        random = world.newRandom();
+        vandal = new Vandal(random);
+        cluster.machines.forEach(this::backUp);
+    }
+
+    void backUp(Machine machine) {
+        backups.put(machine, machine.host.disk().image());
+    }
+
+    /**
+     * Returns false if the machine could not be spared. Beyond repair, any can, but funds members only lose whole
+     * disks: no design can tell that a commit once existed if both of its copies are silently rolled back.
+     */
+    boolean strike(Fault wanted, Machine machine, Duration outage) {
+        if (machine.isGateway() || !(beyondRepair || redundancy.canSpare(machine))) {
+            return false;
+        }
+        redundancy.spoiled(machine);
+        switch (beyondRepair && machine.isFunds() ? Fault.EMPTY_DISK : wanted) {
+            case DAMAGED_TAIL -> damage(machine, outage, vandal::damageTail);
+            case DAMAGED_LOG -> damage(machine, outage, vandal::damageLog);
+            case DAMAGED_SNAPSHOT -> damage(machine, outage, vandal::damageSnapshots);
+            case OLD_DISK ->
+                swap(machine, outage, "an old disk")
+                        .restore(backups.computeIfAbsent(
+                                machine, _ -> machine.host.disk().image()));
+            case EMPTY_DISK -> swap(machine, outage, "an empty disk").wipe();
+            case FOREIGN_DISK -> plantForeignLogs(machine, outage);
+            default -> throw new IllegalArgumentException(wanted + " spoils no disk");
+        }
+        return true;
+    }
+
+    private void damage(Machine machine, Duration outage, Function<SimDisk, String> harm) {
+        if (random.nextInt(3) > 0) {
+            machine.stop(random.nextBoolean(), outage);
+        }
+        machine.expectDamage();
+        world.note(machine.name(), "* damage: " + harm.apply(machine.host.disk()));
+    }
+
+    private SimDisk swap(Machine machine, Duration outage, String what) {
+        machine.stop(true, outage);
+        world.note(machine.name(), "* gets " + what);
+        return machine.host.disk();
+    }
+
+    private void plantForeignLogs(Machine machine, Duration outage) {
+        SimDisk disk = swap(machine, outage, "another cluster's disk");
+        List<String> services = disk.list("log");
+        disk.wipe();
+        for (String service : services) {
+            Folder folder = new Folder(
+                    disk, Store.logPath(service), cluster.blueprint.spec().id() + 1);
+            Log.create(folder, 1, new Encoder().text("another history"));
+        }
+        machine.expectForeignData();
+    }
+}

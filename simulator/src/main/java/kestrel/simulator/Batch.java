@@ -1,0 +1,106 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Words;
+
+/** Consecutive seeds run side by side, and what they came to. */
+public final class Batch {
+    public static final int LEAST_MACHINES = Scenario.LEAST_MACHINES;
+
+    /** From this many runs on, a rare path that none has reached means that the simulator has lost its grip. */
+    public static final int RUNS_THAT_REACH_EVERY_PATH = 200;
+
+    private final List<Result> failures = new ArrayList<>();
+    private final Map<Result.Ending, Long> endings = new EnumMap<>(Result.Ending.class);
+    private final Map<Fault, Long> faults = new EnumMap<>(Fault.class);
+    private final Map<RarePath, Long> rarePaths = new EnumMap<>(RarePath.class);
+    private Duration simulated = Duration.ZERO;
+    private long runs;
+    private long accepted;
+    private long fills;
+
+    private Batch() {}
+
+    /** {@code finished} hears of each run as it ends, on one thread at a time. */
+    public static Batch run(long firstSeed, int runs, int machines, int threads, Consumer<Result> finished) {
+        Batch batch = new Batch();
+        AtomicLong taken = new AtomicLong();
+        Runnable work = () -> {
+            for (long i = taken.getAndIncrement(); i < runs; i = taken.getAndIncrement()) {
+                batch.add(Run.of(firstSeed + i, machines, null), finished);
+            }
+        };
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            Stream.generate(() -> CompletableFuture.runAsync(work, pool))
+                    .limit(threads)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        return batch;
+    }
+
+    public static Batch of(Result result) {
+        Batch batch = new Batch();
+        batch.add(result, _ -> {});
+        return batch;
+    }
+
+    public List<Result> failures() {
+        return failures.stream().sorted(Comparator.comparingLong(Result::seed)).toList();
+    }
+
+    /** The rare paths that a batch of this size should have reached, and did not. */
+    public List<RarePath> missedPaths() {
+        return runs < RUNS_THAT_REACH_EVERY_PATH
+                ? List.of()
+                : Arrays.stream(RarePath.values())
+                        .filter(path -> !rarePaths.containsKey(path))
+                        .toList();
+    }
+
+    public long count(Result.Ending ending) {
+        return endings.getOrDefault(ending, 0L);
+    }
+
+    public String summary() {
+        return "runs: " + runs + " (" + list(endings) + ")\n"
+                + "simulated: " + simulated.toSeconds() + " s, " + accepted + " accepted requests, " + fills
+                + " fills\n"
+                + "faults: " + list(faults) + "\n"
+                + "rare paths: " + list(rarePaths);
+    }
+
+    private synchronized void add(Result result, Consumer<Result> finished) {
+        runs++;
+        accepted += result.accepted();
+        fills += result.fills();
+        simulated = simulated.plus(result.simulated());
+        endings.merge(result.ending(), 1L, Long::sum);
+        result.faults().forEach((fault, count) -> faults.merge(fault, count, Long::sum));
+        result.rarePaths().forEach((path, count) -> rarePaths.merge(path, count, Long::sum));
+        if (result.failed()) {
+            failures.add(result);
+        }
+        finished.accept(result);
+    }
+
+    private static String list(Map<? extends Enum<?>, Long> counts) {
+        return counts.entrySet().stream()
+                .map(entry -> Words.of(entry.getKey()) + " " + entry.getValue())
+                .collect(Collectors.joining(", "));
+    }
+}

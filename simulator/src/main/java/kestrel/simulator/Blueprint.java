@@ -1,0 +1,97 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import kestrel.client.ClientOptions;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Upstreams;
+import kestrel.platform.Address;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Venue;
+
+/** The cluster and the venue of one scenario. */
+record Blueprint(ClusterSpec spec, Venue venue) {
+    private static final String KEY = "simulator";
+    private static final String SECRET = "simulated";
+    private static final int ASSETS = 3;
+
+    static Blueprint draw(Scenario scenario, RandomGenerator random) {
+        List<ProcessSpec> processes = new ArrayList<>();
+        for (int partition = 0; partition < scenario.partitions(); partition++) {
+            add(processes, "funds-" + partition, Role.FUNDS, ClusterSpec.MEMBERS, partition);
+        }
+        List<String> matching = add(processes, "matching", Role.MATCHING, scenario.matchingProcesses(), 0);
+        List<String> settlement = add(processes, "settlement", Role.SETTLEMENT, Scenario.SETTLEMENT_PROCESSES, 0);
+        add(processes, "gateway", Role.GATEWAY, Scenario.GATEWAYS, 0);
+        add(processes, "spare", Role.SPARE, 1, 0);
+
+        List<List<String>> twins = new ArrayList<>();
+        for (int lane = 0; lane <= scenario.shards(); lane++) {
+            twins.add(List.copyOf(Upstreams.preferring(matching, 2 * lane).subList(0, 2)));
+        }
+        twins.add(settlement);
+        Key key = new Key(KEY, Key.hash(SECRET), Key.Access.OPERATE, 0, Long.MAX_VALUE);
+        return new Blueprint(
+                new ClusterSpec(random.nextLong(), SECRET, processes, scenario.tuning()),
+                new Venue(1, drawListing(scenario, random), List.of(key), new Placement(twins)));
+    }
+
+    Listing listing() {
+        return venue.listing();
+    }
+
+    ClientOptions clientOptions(int firstGateway) {
+        List<Address> gateways = spec.processes().stream()
+                .filter(process -> process.role() == Role.GATEWAY)
+                .map(process -> Objects.requireNonNull(process.clientAddress()))
+                .toList();
+        int first = firstGateway % gateways.size();
+        return new ClientOptions(List.of(gateways.get(first), gateways.get(1 - first)), KEY, SECRET)
+                .callTimeout(Duration.ofSeconds(5));
+    }
+
+    private static List<String> add(List<ProcessSpec> processes, String prefix, Role role, int count, int partition) {
+        List<String> names =
+                IntStream.range(0, count).mapToObj(i -> prefix + "-" + i).toList();
+        for (String name : names) {
+            Address clients = role == Role.GATEWAY ? new Address(name, 2) : null;
+            processes.add(new ProcessSpec(name, role, new Address(name, 1), partition, clients));
+        }
+        return names;
+    }
+
+    /** The pairs share a few assets, so that what one frees or earns is soon wanted on another shard. */
+    private static Listing drawListing(Scenario scenario, RandomGenerator random) {
+        List<Asset> assets = IntStream.range(0, ASSETS)
+                .mapToObj(id -> new Asset(id, "A" + id, 2))
+                .toList();
+        List<Pair> pairs = new ArrayList<>();
+        for (int id = 0; id < scenario.pairs(); id++) {
+            int base = random.nextInt(ASSETS);
+            int quote = (base + random.nextInt(1, ASSETS)) % ASSETS;
+            List<Integer> fees = List.of(0, 7, 250);
+            pairs.add(new Pair(
+                    id,
+                    "P" + id,
+                    base,
+                    quote,
+                    RequestMix.MIDDLE_TICKS * Dice.pick(random, List.of(1L, 2L)),
+                    random.nextInt(1, 3),
+                    Dice.pick(random, fees),
+                    Dice.pick(random, fees),
+                    Dice.pick(random, List.of(100, Pair.DEFAULT_MARKET_BAND_BPS)),
+                    id % scenario.shards()));
+        }
+        return new Listing(scenario.partitions(), scenario.shards(), assets, pairs);
+    }
+}

@@ -1,0 +1,101 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import kestrel.node.Inspector;
+import kestrel.node.Node;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Wiring;
+import kestrel.simworld.Host;
+import kestrel.simworld.SimDisk;
+import kestrel.simworld.World;
+
+/** The production nodes on simulated machines, watched from a machine that no fault touches. */
+final class Cluster {
+    private static final Duration ROUND = Duration.ofMillis(50);
+    private static final long GENESIS_MICROS = 1_700_000_000_000_000L;
+
+    final Blueprint blueprint;
+    final List<Machine> machines = new ArrayList<>();
+    final SimDisk archive;
+    final Host watcher;
+    final Inspector inspector;
+    final LogAgreement logs = new LogAgreement();
+    private final World world;
+
+    Cluster(World world, Scenario scenario, Blueprint blueprint) {
+        this.world = world;
+        this.blueprint = blueprint;
+        archive = new SimDisk(world.newRandom());
+        for (ProcessSpec process : blueprint.spec().processes()) {
+            SimDisk disk = world.host(process.name()).disk();
+            Machine machine = new Machine(
+                    world,
+                    process,
+                    platform -> new Node(blueprint.spec(), process.name(), platform, disk, archive),
+                    scenario.beyondRepair());
+            if (machine.isFunds()) {
+                Node.init(blueprint.spec(), process.name(), disk, blueprint.venue(), GENESIS_MICROS);
+            }
+            machines.add(machine);
+        }
+        watcher = world.host("watcher");
+        inspector = watcher.start(platform -> new Inspector(platform, blueprint.spec()));
+        makeRound();
+    }
+
+    /** By the latest placement that has committed. */
+    Wiring wiring() {
+        return new Wiring(blueprint.spec(), Objects.requireNonNullElse(inspector.venue(), blueprint.venue()));
+    }
+
+    /** Every copy of every service. */
+    List<Copy> copies() {
+        List<Copy> copies = new ArrayList<>();
+        machines.stream()
+                .filter(Machine::isFunds)
+                .forEach(member -> copies.add(new Copy(ServiceNames.funds(member.process.partition()), member)));
+        Wiring wiring = wiring();
+        for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
+            for (String twin : wiring.twins(index)) {
+                copies.add(new Copy(wiring.service(index), machine(twin)));
+            }
+        }
+        return copies;
+    }
+
+    /** The machines that hold a copy of the service. */
+    List<Machine> holders(String service) {
+        return copies().stream()
+                .filter(copy -> copy.service().equals(service))
+                .map(Copy::machine)
+                .toList();
+    }
+
+    boolean isLive() {
+        return machines.stream().allMatch(machine -> machine.isDestroyed() || machine.isLive());
+    }
+
+    String describe() {
+        return machines.stream().map(Machine::describe).collect(Collectors.joining("\n  ", "\n  ", ""));
+    }
+
+    private Machine machine(String name) {
+        return machines.stream()
+                .filter(machine -> machine.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void makeRound() {
+        for (Machine machine : machines) {
+            machine.startIfDue();
+            machine.sources().forEach(source -> logs.check(machine.name(), source));
+        }
+        world.after(ROUND.toNanos(), this::makeRound);
+    }
+}

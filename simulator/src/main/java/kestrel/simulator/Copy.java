@@ -1,0 +1,56 @@
+package kestrel.simulator;
+
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.SnapshotFile;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.pipeline.Source;
+import kestrel.pipeline.Store;
+import kestrel.protocol.MalformedException;
+
+/** One machine's copy of one service. */
+record Copy(String service, Machine machine) {
+    /** Whether the copy is live, has synced its log this far, and has no damage on disk, noticed or not. */
+    boolean isSound(long position, long clusterId) {
+        for (Source source : machine.sources()) {
+            Log log = source.store().log();
+            if (log != null && source.store().service().equals(service)) {
+                ServiceStatus status = source.store().status(source);
+                return status.live()
+                        && status.whole()
+                        && status.settled() >= position
+                        && isIntact(log, status.settled())
+                        && hasIntactSnapshots(
+                                status, new Folder(machine.host.disk(), Store.snapshotPath(service), clusterId));
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public String toString() {
+        return service + " on " + machine;
+    }
+
+    private static boolean isIntact(Log log, long end) {
+        Cursor first = log.segments().startCursor(log.start());
+        return first != null
+                && log.segments()
+                                .scan(first, end, new Block(log.options().blockBytes()))
+                                .position()
+                        >= end;
+    }
+
+    private static boolean hasIntactSnapshots(ServiceStatus status, Folder folder) {
+        try {
+            for (long number : folder.numbers(".snapshot")) {
+                SnapshotFile.verify(folder, folder.numbered(number, ".snapshot"));
+            }
+            return !status.snapshots().isEmpty() || status.start() == 0;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+}

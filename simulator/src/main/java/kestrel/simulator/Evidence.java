@@ -1,0 +1,119 @@
+package kestrel.simulator;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import kestrel.checker.Checker;
+import kestrel.checker.DirectChecker;
+import kestrel.checker.FinalState;
+import kestrel.checker.History;
+import kestrel.checker.Verdict;
+import kestrel.checker.Violation;
+import kestrel.client.Client;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.client.TransferBatch;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.Call;
+import kestrel.simworld.Host;
+import kestrel.simworld.World;
+import kestrel.witness.Terms;
+import kestrel.witness.Witness;
+
+/** All that the clients of a run send and get back, on its way to the independent checker. */
+final class Evidence {
+    private final World world;
+    private final boolean tracesClients;
+    private final Checker checker;
+    private final History history;
+    private final Witness witness;
+    private boolean complete = true;
+    private boolean finished;
+    private long accepted;
+    private long fills;
+
+    Evidence(World world, Listing listing, boolean tracesClients) {
+        this.world = world;
+        this.tracesClients = tracesClients;
+        checker = new DirectChecker(Terms.pairs(listing));
+        history = checker.newHistory();
+        witness = new Witness(history);
+    }
+
+    void funded(List<Call.Transfers.Row> rows) {
+        rows.forEach(row -> history.funded(row.account(), row.asset(), row.units()));
+    }
+
+    long transferring() {
+        return witness.transferring();
+    }
+
+    void transferred(long token, List<Call.Transfers.Row> rows, TransferBatch.Result result) {
+        if (complete) {
+            witness.transferred(token, rows, result);
+        }
+    }
+
+    void sent(Host client, Request request) {
+        if (tracesClients) {
+            world.note(client.name(), "> " + request);
+        }
+        if (complete) {
+            witness.sent(request);
+        }
+    }
+
+    void heard(Host client, Report report) {
+        if (tracesClients) {
+            world.note(client.name(), "< " + report);
+        }
+        accepted += report.event == Event.ACCEPTED ? 1 : 0;
+        fills += report.event == Event.FILL ? 1 : 0;
+        if (complete) {
+            witness.heard(report);
+        }
+    }
+
+    /** A read may time out or be cut short by a restart, which the witness records. */
+    void read(Client client, long account) {
+        if (complete) {
+            var _ = witness.read(client, account);
+        }
+    }
+
+    /** The checker needs every report, so it hears no more once a client's cursor has expired. */
+    void missedReports() {
+        requireNoViolationSoFar();
+        complete = false;
+    }
+
+    boolean isComplete() {
+        return complete;
+    }
+
+    long accepted() {
+        return accepted;
+    }
+
+    long fills() {
+        return fills;
+    }
+
+    void requireNoViolationSoFar() {
+        if (complete && !finished && checker.violationCount() > 0) {
+            require(finish().historyVerdict());
+        }
+    }
+
+    FinalState finish() {
+        finished = true;
+        return checker.finish();
+    }
+
+    static void require(Verdict verdict) {
+        if (!verdict.passed()) {
+            throw new Failure("the checker found "
+                    + verdict.examples().stream().map(Violation::toString).collect(Collectors.joining("\n")));
+        }
+    }
+}

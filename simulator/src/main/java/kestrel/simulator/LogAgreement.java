@@ -1,0 +1,73 @@
+package kestrel.simulator;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import kestrel.log.Block;
+import kestrel.log.Entry;
+import kestrel.log.Log;
+import kestrel.pipeline.Source;
+
+/** Checks that whatever any copy of a log has ever let out is the same in every copy, for ever after. */
+final class LogAgreement {
+    private record Seen(long start, int chain, String process) {}
+
+    private record Reader(Log log, long position) {}
+
+    /** For each service, its entries by the position after them. */
+    private final Map<String, NavigableMap<Long, Seen>> entries = new HashMap<>();
+
+    private final Map<String, Reader> readers = new HashMap<>();
+    private final Block scratch = new Block(0);
+    private final Entry entry = new Entry();
+
+    void check(String process, Source source) {
+        Log log = source.store().log();
+        if (log == null) {
+            return;
+        }
+        String service = source.store().service();
+        String copy = service + "@" + process;
+        Reader reader = readers.get(copy);
+        long position = Math.max(log.start(), reader != null && reader.log.equals(log) ? reader.position : 0);
+        while (position < source.visible()) {
+            Block block = log.cached(position);
+            if (block == null) {
+                block = scratch;
+                log.segments().read(position, log.durable(), log.options().blockBytes(), scratch);
+            }
+            if (!block.holds(position)) {
+                // Damage or a hole, which the copy has yet to repair.
+                Long nextSegment = log.segments().starts().higher(position);
+                if (nextSegment == null) {
+                    break;
+                }
+                position = nextSegment;
+                continue;
+            }
+            for (; position < Math.min(block.end(), source.visible()); position = entry.end()) {
+                entry.read(block, position);
+                compare(service, entry.end(), new Seen(position, entry.chain(), process));
+            }
+        }
+        readers.put(copy, new Reader(log, position));
+    }
+
+    /** The furthest that any copy of the log has been seen to reach. */
+    long end(String service) {
+        NavigableMap<Long, Seen> seen = entries.get(service);
+        return seen == null ? 0 : seen.lastKey();
+    }
+
+    private void compare(String service, long end, Seen now) {
+        NavigableMap<Long, Seen> seen = entries.computeIfAbsent(service, _ -> new TreeMap<>());
+        Map.Entry<Long, Seen> overlap = seen.higherEntry(now.start);
+        if (overlap == null || overlap.getValue().start >= end) {
+            seen.put(end, now);
+        } else if (overlap.getKey() != end || overlap.getValue().chain != now.chain) {
+            throw new Failure("the " + service + " log differs at position " + now.start + ": " + now.process
+                    + " holds another entry than " + overlap.getValue().process + " did");
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import kestrel.log.ForeignDataException;
+import kestrel.node.Node;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Source;
+import kestrel.platform.Platform;
+import kestrel.simworld.DiskFault;
+import kestrel.simworld.Host;
+import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
+
+/** One machine of the cluster, with the supervisor that starts its node again whenever it stops. */
+final class Machine {
+    final ProcessSpec process;
+    final Host host;
+    private final World world;
+    private final Function<Platform, Node> program;
+    private final boolean mayGiveUp;
+    private @Nullable Node node;
+    private long downUntilNanos;
+    private boolean damaged;
+    private boolean foreign;
+
+    /** {@code mayGiveUp} is for runs beyond repair, in which stopping on a broken invariant is the right answer. */
+    Machine(World world, ProcessSpec process, Function<Platform, Node> program, boolean mayGiveUp) {
+        this.world = world;
+        this.process = process;
+        this.program = program;
+        this.mayGiveUp = mayGiveUp;
+        host = world.host(process.name());
+        host.onCrash(this::onCrash);
+    }
+
+    String name() {
+        return process.name();
+    }
+
+    boolean isFunds() {
+        return process.role() == Role.FUNDS;
+    }
+
+    boolean isGateway() {
+        return process.role() == Role.GATEWAY;
+    }
+
+    boolean isLive() {
+        return host.isRunning() && node != null && node.status().live();
+    }
+
+    boolean leads() {
+        return host.isRunning() && node != null && node.status().leader();
+    }
+
+    Collection<Source> sources() {
+        return host.isRunning() && node != null ? node.sources() : List.of();
+    }
+
+    void stop(boolean powerLost, Duration outage) {
+        if (powerLost) {
+            host.cutPower();
+        } else {
+            host.kill();
+        }
+        downUntilNanos = Math.max(downUntilNanos, world.nanos() + outage.toNanos());
+        world.after(outage.toNanos(), this::startIfDue);
+    }
+
+    void destroy() {
+        host.cutPower();
+        downUntilNanos = Long.MAX_VALUE;
+    }
+
+    boolean isDestroyed() {
+        return downUntilNanos == Long.MAX_VALUE;
+    }
+
+    void startIfDue() {
+        if (!host.isRunning() && world.nanos() >= downUntilNanos) {
+            node = host.tryStart(program);
+        }
+    }
+
+    /** A node that finds its files changing under it may stop, and be started again. */
+    void expectDamage() {
+        damaged = true;
+    }
+
+    /** The node must refuse the folder, which the operator then empties. */
+    void expectForeignData() {
+        foreign = true;
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+
+    String describe() {
+        if (!host.isRunning() || node == null) {
+            return name() + " is down";
+        }
+        StringBuilder text =
+                new StringBuilder(name() + (isLive() ? " is live" : " is recovering") + (leads() ? " and leads" : ""));
+        node.status()
+                .services()
+                .forEach(service -> text.append("; %s %d..%d settled %d%s%s"
+                        .formatted(
+                                service.service(),
+                                service.start(),
+                                service.end(),
+                                service.settled(),
+                                service.live() ? "" : ", not live",
+                                service.whole() ? "" : ", not whole")));
+        return text.toString();
+    }
+
+    private void onCrash(RuntimeException cause) {
+        String message = String.valueOf(cause.getMessage());
+        if (cause instanceof ForeignDataException && foreign) {
+            foreign = false;
+            host.disk().wipe();
+        } else if (!DiskFault.caused(cause)
+                && !(damaged && message.endsWith("start the process again") && message.contains("damaged"))
+                && !(mayGiveUp && message.startsWith("broken invariant"))) {
+            throw new Failure(name() + " stopped: " + cause, cause);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package kestrel.simulator;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Keeps a run within what the design survives: one bad copy of a service at a time, until that has caught up. */
+final class Redundancy {
+    private final Cluster cluster;
+    private final Set<Copy> known;
+
+    /** Copies that are bad or new, with the position that each must reach. */
+    private final Map<Copy, Long> weak = new LinkedHashMap<>();
+
+    Redundancy(Cluster cluster) {
+        this.cluster = cluster;
+        known = new HashSet<>(cluster.copies());
+    }
+
+    boolean canSpare(Machine machine) {
+        review();
+        return copiesOn(machine).stream()
+                .noneMatch(own -> weak.keySet().stream()
+                        .anyMatch(other -> other.service().equals(own.service()) && !other.equals(own)));
+    }
+
+    void spoiled(Machine machine) {
+        copiesOn(machine).forEach(this::weaken);
+    }
+
+    /** Holds every copy to the standard of a repaired one. */
+    void suspectAll() {
+        cluster.copies().forEach(this::weaken);
+    }
+
+    List<Copy> weakCopies() {
+        review();
+        return List.copyOf(weak.keySet());
+    }
+
+    private void review() {
+        List<Copy> copies = cluster.copies();
+        copies.stream().filter(copy -> !known.contains(copy)).forEach(this::weaken);
+        known.clear();
+        known.addAll(copies);
+        long clusterId = cluster.blueprint.spec().id();
+        weak.entrySet()
+                .removeIf(entry ->
+                        !known.contains(entry.getKey()) || entry.getKey().isSound(entry.getValue(), clusterId));
+    }
+
+    private List<Copy> copiesOn(Machine machine) {
+        return cluster.copies().stream()
+                .filter(copy -> copy.machine().equals(machine))
+                .toList();
+    }
+
+    private void weaken(Copy copy) {
+        weak.put(copy, cluster.logs.end(copy.service()));
+    }
+}

@@ -1,0 +1,247 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import kestrel.checker.FinalState;
+import kestrel.client.Client;
+import kestrel.log.Cursor;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.StreamSpec;
+import kestrel.pipeline.Upstream;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.simworld.World;
+import kestrel.witness.Closing;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's story: trading through a storm, recovery, cancelling everything, and the final reckoning. */
+public final class Run {
+    /** How long the cluster has, in simulated time, for each step after the storm. */
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    /** The cluster may never be back, so this only gives it time to answer wrongly. */
+    private static final Duration PATIENCE_BEYOND_REPAIR = Duration.ofSeconds(5);
+
+    private static final Duration GLANCE = Duration.ofMillis(50);
+
+    /** What a trace shows: faults and the nodes' notes, and if asked, every request and report. */
+    public record Trace(Consumer<String> lines, boolean withClients) {}
+
+    /** A step that was not reached in time. */
+    private static final class Stuck extends RuntimeException {
+        Stuck(String goal) {
+            super(goal, null, false, false);
+        }
+    }
+
+    private final long seed;
+    private final World world;
+    private final RandomGenerator random;
+    private final Scenario scenario;
+    private final Cluster cluster;
+    private final Redundancy redundancy;
+    private final Evidence evidence;
+    private final Treasurer treasurer;
+    private final List<Trader> traders;
+    private final Storm storm;
+    private boolean funded;
+
+    private Run(long seed, int machines, @Nullable Trace trace) {
+        this.seed = seed;
+        world = new World(seed);
+        random = world.newRandom();
+        scenario = Scenario.draw(random, machines);
+        if (trace != null) {
+            world.traceTo(trace.lines());
+            trace.lines().accept(scenario.toString());
+        }
+        Blueprint blueprint = Blueprint.draw(scenario, random);
+        cluster = new Cluster(world, scenario, blueprint);
+        redundancy = new Redundancy(cluster);
+        evidence = new Evidence(world, blueprint.listing(), trace != null && trace.withClients());
+        treasurer = new Treasurer(world, scenario, blueprint, evidence);
+        traders = IntStream.range(0, scenario.traders())
+                .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, index))
+                .toList();
+        storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
+    }
+
+    /** With zero machines, the seed picks a small number. */
+    public static Result of(long seed, int machines, @Nullable Trace trace) {
+        return new Run(seed, machines, trace).play();
+    }
+
+    private Result play() {
+        try {
+            weatherStorm();
+            recover();
+            if (scenario.losesMachines()) {
+                loseMachines();
+            }
+            proveProgress();
+            cancelEverything();
+            reckon();
+            return result(evidence.isComplete() ? Result.Ending.CHECKED : Result.Ending.CURSOR_EXPIRED, "");
+        } catch (Stuck stuck) {
+            String state = "no progress: waited in vain for " + stuck.getMessage() + cluster.describe() + "\n  "
+                    + traders + "\n  weak copies: " + redundancy.weakCopies();
+            world.note("run", state);
+            return scenario.beyondRepair()
+                    ? result(Result.Ending.STAYED_DOWN, "")
+                    : result(Result.Ending.FAILED, state);
+        } catch (RuntimeException failure) {
+            return result(Result.Ending.FAILED, Result.explain(failure));
+        }
+    }
+
+    private void weatherStorm() {
+        treasurer.openAccounts(() -> {
+            funded = true;
+            traders.forEach(trader -> trader.trade(true));
+        });
+        world.runFor(Dice.millis(random, 50, 1000));
+        storm.start();
+        world.runFor(scenario.storm());
+        storm.stop();
+    }
+
+    private void recover() {
+        await("every process to be live", () -> funded && cluster.isLive());
+        redundancy.suspectAll();
+        await("every copy to be repaired", () -> redundancy.weakCopies().isEmpty());
+    }
+
+    /** A member of each funds group and a twin's machine never return, and then the rest lose power at once. */
+    private void loseMachines() {
+        world.runFor(scenario.time(Setting.REPLACE_TWIN_MS).plusSeconds(2));
+        recover();
+        for (int partition = 0; partition < scenario.partitions(); partition++) {
+            Dice.pick(random, cluster.holders(ServiceNames.funds(partition))).destroy();
+        }
+        List<Copy> twins = cluster.copies().stream()
+                .filter(copy -> !copy.machine().isFunds())
+                .toList();
+        Dice.pick(random, twins).machine().destroy();
+        world.runFor(scenario.time(Setting.MARK_OUT_MS).plusSeconds(1));
+        await(
+                "new twins to take over",
+                () -> redundancy.weakCopies().isEmpty()
+                        && cluster.copies().stream()
+                                .noneMatch(copy -> !copy.machine().isFunds()
+                                        && copy.machine().isDestroyed()));
+        cluster.machines.forEach(machine -> machine.stop(true, Dice.millis(random, 1, 300)));
+        await("the remaining processes to be live", cluster::isLive);
+    }
+
+    private void proveProgress() {
+        long accepted = evidence.accepted();
+        await("new requests to be accepted", () -> evidence.accepted() > accepted + 5);
+        traders.forEach(trader -> trader.trade(false));
+        treasurer.stop();
+    }
+
+    private void cancelEverything() {
+        List<OpenOrder> open = new ArrayList<>();
+        long deadlineNanos = deadlineNanos();
+        do {
+            requireTime(deadlineNanos, "every order to be cancelled");
+            open.forEach(order -> traders.forEach(trader -> trader.cancel(order)));
+            await(
+                    "every request to have a result",
+                    () -> treasurer.isIdle() && traders.stream().allMatch(Trader::isIdle));
+            answer(
+                    "the open orders",
+                    () -> treasurer.ask(client -> {
+                        open.clear();
+                        return client.listOrders(open::add);
+                    }));
+        } while (!open.isEmpty());
+        traders.forEach(trader -> answer("every report", trader::sync));
+        deadlineNanos = deadlineNanos();
+        while (!answer("settlement's progress", () -> treasurer.ask(Client::progress))
+                .settled()) {
+            requireTime(deadlineNanos, "settlement to catch up");
+        }
+    }
+
+    private void reckon() {
+        List<Balance> balances = new ArrayList<>();
+        answer(
+                "the balances",
+                () -> treasurer.ask(client -> {
+                    balances.clear();
+                    return client.listBalances(balances::add);
+                }));
+        FinalState state = evidence.finish();
+        Closing closing = new Closing(state);
+        answer("the listings", () -> treasurer.ask(closing::list));
+        Reckoning reckoning = new Reckoning(closing::ledgerTrade);
+        Upstream ledger = cluster.inspector.open(
+                StreamSpec.prompt(ServiceNames.SETTLEMENT),
+                cluster.wiring().venue().placement().settlement(),
+                Cursor.START);
+        await("the whole ledger", () -> {
+            for (; ledger.hasNext(); ledger.advance()) {
+                reckoning.take(ledger.entry());
+            }
+            return ledger.position() >= cluster.logs.end(ServiceNames.SETTLEMENT);
+        });
+        if (evidence.isComplete()) {
+            Evidence.require(state.verdict());
+        }
+        reckoning.require(balances, treasurer.netDeposits());
+    }
+
+    private <T> T answer(String goal, Supplier<CompletableFuture<T>> question) {
+        long deadlineNanos = deadlineNanos();
+        while (true) {
+            requireTime(deadlineNanos, goal);
+            CompletableFuture<T> answer = question.get();
+            await(goal, answer::isDone);
+            if (!answer.isCompletedExceptionally()) {
+                return answer.join();
+            }
+            world.note("run", "asks again for " + goal + " after " + answer.exceptionNow());
+        }
+    }
+
+    private void await(String goal, BooleanSupplier reached) {
+        long deadlineNanos = deadlineNanos();
+        do {
+            requireTime(deadlineNanos, goal);
+            world.runFor(GLANCE);
+            evidence.requireNoViolationSoFar();
+        } while (!reached.getAsBoolean());
+    }
+
+    private long deadlineNanos() {
+        return world.nanos() + (scenario.beyondRepair() ? PATIENCE_BEYOND_REPAIR : PATIENCE).toNanos();
+    }
+
+    private void requireTime(long deadlineNanos, String goal) {
+        if (world.nanos() > deadlineNanos) {
+            throw new Stuck(goal);
+        }
+    }
+
+    private Result result(Result.Ending ending, String failure) {
+        return new Result(
+                seed,
+                ending,
+                failure,
+                Duration.ofNanos(world.nanos()),
+                evidence.accepted(),
+                evidence.fills(),
+                storm.struck(),
+                world.rarePaths(),
+                world.fingerprint());
+    }
+}

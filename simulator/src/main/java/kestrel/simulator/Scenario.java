@@ -1,0 +1,95 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+
+/**
+ * The shape of one run, drawn from its seed.
+ *
+ * @param beyondRepair whether disks go bad without limit, so that the cluster may rightly stay down
+ * @param losesMachines whether, after the storm, some machines go for good and the rest restart without them
+ */
+record Scenario(
+        int partitions,
+        int matchingProcesses,
+        int shards,
+        int pairs,
+        int traders,
+        int accountsPerTrader,
+        Duration requestGap,
+        Duration storm,
+        Duration faultGap,
+        List<Fault> faults,
+        boolean beyondRepair,
+        boolean losesMachines,
+        Tuning tuning) {
+    static final int GATEWAYS = 2;
+    static final int SETTLEMENT_PROCESSES = 2;
+    private static final int OTHER_PROCESSES = GATEWAYS + SETTLEMENT_PROCESSES + 1;
+    private static final int LEAST_MATCHING_PROCESSES = 2;
+    static final int LEAST_MACHINES = OTHER_PROCESSES + ClusterSpec.MEMBERS + LEAST_MATCHING_PROCESSES;
+
+    /** With zero machines, the seed picks a small number. */
+    static Scenario draw(RandomGenerator random, int machines) {
+        int partitions = Dice.pick(random, List.of(1, 1, 1, 2, 2, 3));
+        int matching = random.nextInt(LEAST_MATCHING_PROCESSES, 4);
+        int shards = random.nextInt(1, 4);
+        if (machines > 0) {
+            partitions = Math.min(partitions, 1 + (machines - LEAST_MACHINES) / ClusterSpec.MEMBERS);
+            matching = machines - OTHER_PROCESSES - ClusterSpec.MEMBERS * partitions;
+            shards = Math.max(shards, matching / 2);
+        }
+        double share = Dice.pick(random, List.of(0.15, 0.4, 1.0));
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(_ -> random.nextDouble() < share)
+                .toList();
+        boolean beyondRepair = random.nextInt(10) == 0;
+        return new Scenario(
+                partitions,
+                matching,
+                shards,
+                shards + random.nextInt(3),
+                random.nextInt(1, 4),
+                random.nextInt(2, 5),
+                Duration.ofMillis(random.nextInt(10, 60)),
+                Duration.ofMillis(random.nextInt(2000, 7000)),
+                Duration.ofMillis(Dice.pick(random, List.of(100, 250, 600))),
+                faults.isEmpty() ? List.of(Fault.POWER_LOSS) : faults,
+                beyondRepair,
+                !beyondRepair && random.nextInt(5) == 0,
+                drawTuning(random));
+    }
+
+    int accounts() {
+        return traders * accountsPerTrader;
+    }
+
+    Duration time(Setting setting) {
+        return Duration.ofNanos(tuning.nanos(setting));
+    }
+
+    /** Everything is tiny, so that segments roll, memory overflows to disk and logs are trimmed all the time. */
+    private static Tuning drawTuning(RandomGenerator random) {
+        return Tuning.DEFAULT
+                .with(Setting.FAILURE_TIMEOUT_MS, random.nextInt(80, 250))
+                .with(Setting.LINK_TIMEOUT_MS, random.nextInt(400, 2000))
+                .with(Setting.MARK_OUT_MS, random.nextInt(200, 1200))
+                .with(Setting.REPLACE_TWIN_MS, random.nextInt(500, 2000))
+                .with(Setting.BATCH_GAP_US, random.nextInt(1000))
+                .with(Setting.FUNDS_SEGMENT_BYTES, 512 << random.nextInt(5))
+                .with(Setting.FUNDS_CACHE_BYTES, 512 << random.nextInt(6))
+                .with(Setting.SEGMENT_BYTES, 512 << random.nextInt(3))
+                .with(Setting.CACHE_BYTES, 512 << random.nextInt(5))
+                .with(Setting.SNAPSHOT_REPLAY_BYTES, 1024 << random.nextInt(5))
+                .with(Setting.SNAPSHOT_PINNED_BYTES, 4096 << random.nextInt(4))
+                .with(Setting.SNAPSHOT_INTERVAL_MS, random.nextInt(200, 1500))
+                .with(Setting.RESUME_GRACE_MS, Dice.pick(random, List.of(400, 1500, 3000, 30_000)))
+                .with(Setting.SCRUB_INTERVAL_MS, random.nextInt(500, 4000))
+                .with(Setting.DISK_RESERVE_BYTES, Dice.pick(random, List.of(0, 1 << 20)));
+    }
+}

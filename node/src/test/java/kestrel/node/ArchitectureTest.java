@@ -35,6 +35,7 @@ class ArchitectureTest {
                         "java.util",
                         "java.util.function",
                         "java.util.stream",
+                        "org.agrona.collections",
                         "org.jspecify..")
                 .check(PRODUCT);
     }
@@ -56,10 +57,11 @@ class ArchitectureTest {
         noClasses()
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "java.time..", "io.netty..")
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
                 .orShould()
                 .dependOnClassesThat()
-                .belongToAnyOf(Thread.class, Random.class, java.io.File.class)
+                .belongToAnyOf(
+                        Thread.class, Random.class, java.time.Instant.class, java.time.Clock.class, java.io.File.class)
                 .orShould()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

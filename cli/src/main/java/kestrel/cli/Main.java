@@ -3,6 +3,7 @@ package kestrel.cli;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import kestrel.client.ClientException;
 import kestrel.cluster.CommandException;
 import picocli.CommandLine;
@@ -27,6 +28,12 @@ public final class Main {
     /** In the order in which help lists them. */
     private static List<Class<?>> commands() {
         List<Class<?>> commands = new ArrayList<>();
+        commands.add(DemoCommand.class);
+        commands.add(UpCommand.class);
+        commands.add(DownCommand.class);
+        commands.add(InitCommand.class);
+        commands.add(NodeCommand.class);
+        commands.add(StatusCommand.class);
         commands.add(TransferCommand.Deposit.class);
         commands.add(TransferCommand.Withdraw.class);
         commands.add(SendCommand.class);
@@ -76,6 +83,9 @@ public final class Main {
     }
 
     private static int failed(Exception e) {
+        if (e instanceof CompletionException && e.getCause() instanceof Exception cause) {
+            return failed(cause);
+        }
         boolean expected =
                 e instanceof CommandException || e instanceof ClientException || e instanceof UncheckedIOException;
         System.err.println("kestrel: " + (e.getMessage() == null ? e : e.getMessage()));

@@ -53,6 +53,12 @@ final class SendCommand implements Runnable {
 
     @Override
     public void run() {
+        Summary summary = send();
+        System.out.print(json ? summary.json() + "\n" : summary.text());
+        checkNoViolations(summary);
+    }
+
+    Summary send() {
         if (connections < 1 || connections > MAX_CONNECTIONS) {
             throw new CommandException("--connections must be from 1 to " + MAX_CONNECTIONS);
         }
@@ -64,9 +70,10 @@ final class SendCommand implements Runnable {
         Credential key = folder.trader();
         Sender.Plan plan = new Sender.Plan(
                 parseSpeed(), connections, Duration.ofSeconds(timeoutSeconds), i -> folder.clientOptions(key, i));
-        Summary summary =
-                send(plan, Clients.with(folder, key, client -> client.markets().listing()));
-        System.out.print(json ? summary.json() + "\n" : summary.text());
+        return send(plan, Clients.with(folder, key, client -> client.markets().listing()));
+    }
+
+    static void checkNoViolations(Summary summary) {
         if (summary.violations > 0) {
             throw new CommandException(summary.violations + " requests got no clear answer, or answers out of order");
         }

@@ -2,9 +2,12 @@ package kestrel.cluster;
 
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Words;
 
@@ -12,22 +15,33 @@ import kestrel.protocol.Words;
  * What {@code cluster.toml} holds: the processes and their settings. The listing, keys and placement are not here,
  * since only the funds log may change them.
  *
+ * @param id stamped on every data file
  * @param test whether generated money and traffic may be sent to the cluster
  */
-public record ClusterFile(boolean test, boolean spin, int shards, Map<String, Long> tuning, List<Member> members) {
+public record ClusterFile(long id, boolean test, boolean spin, int shards, Tuning tuning, List<ProcessSpec> members) {
     public ClusterFile {
-        if (members.stream().map(Member::name).distinct().count() < members.size()) {
-            throw new CommandException("two processes have the same name");
+        for (ProcessSpec member : members) {
+            if (!member.name().matches("[a-z][a-z0-9-]{0,39}")) {
+                throw new CommandException("'" + member.name() + "' is not a process name: use a-z, 0-9 and -");
+            }
+            if ((member.role() == Role.GATEWAY) != (member.clientAddress() != null)) {
+                throw new CommandException(member.name() + ": gateways, and only gateways, have a client_address");
+            }
         }
+        // The spec checks the funds partitions and that names differ.
+        var _ = new ClusterSpec(id, "", members, tuning);
     }
 
     static ClusterFile read(Path file) {
         return TomlFile.read(file, toml -> {
-            toml.only("version", "test", "spin", "shards", "tuning", "process");
-            Map<String, Long> tuning = new LinkedHashMap<>();
+            toml.only("version", "id", "test", "spin", "shards", "tuning", "process");
+            Tuning tuning = Tuning.DEFAULT;
             TomlFile settings = toml.table("tuning");
-            settings.keys().forEach(key -> tuning.put(key, settings.number(key)));
+            for (String key : settings.keys()) {
+                tuning = tuning.with(key, settings.number(key));
+            }
             return new ClusterFile(
+                    HexFormat.fromHexDigitsToLong(toml.text("id")),
                     toml.flag("test"),
                     toml.flag("spin"),
                     toml.count("shards"),
@@ -41,14 +55,15 @@ public record ClusterFile(boolean test, boolean spin, int shards, Map<String, Lo
         StringBuilder toml = new StringBuilder("""
                 # A Kestrel cluster. Every host needs the same copy of this file.
                 version = %s
+                id = "%016x"
                 test = %s
                 spin = %s
                 shards = %s
 
                 [tuning]
-                """.formatted(TomlFile.VERSION, test, spin, shards));
-        tuning.forEach((key, value) -> toml.append(key + " = " + value + "\n"));
-        for (Member member : members) {
+                """.formatted(TomlFile.VERSION, id, test, spin, shards));
+        tuning.overrides().forEach((key, value) -> toml.append(Words.of(key) + " = " + value + "\n"));
+        for (ProcessSpec member : members) {
             toml.append("\n[[process]]\nname = \"" + member.name() + "\"\n");
             toml.append("role = \"" + Words.of(member.role()) + "\"\n");
             if (member.role() == Role.FUNDS) {
@@ -62,17 +77,17 @@ public record ClusterFile(boolean test, boolean spin, int shards, Map<String, Lo
         return toml.toString();
     }
 
-    private static Member readMember(TomlFile toml) {
+    private static ProcessSpec readMember(TomlFile toml) {
         toml.only("name", "role", "partition", "address", "client_address");
         Role role = Arrays.stream(Role.values())
                 .filter(candidate -> Words.of(candidate).equals(toml.text("role")))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("unknown role " + toml.text("role")));
-        return new Member(
+        return new ProcessSpec(
                 toml.text("name"),
                 role,
-                role == Role.FUNDS ? toml.count("partition") : 0,
                 Address.parse(toml.text("address")),
+                role == Role.FUNDS ? toml.count("partition") : 0,
                 toml.has("client_address") ? Address.parse(toml.text("client_address")) : null);
     }
 }

@@ -9,17 +9,22 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
+import kestrel.node.Node;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
 import kestrel.platform.Address;
-import kestrel.protocol.Encoder;
+import kestrel.platform.Platform;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
@@ -30,6 +35,8 @@ public final class ClusterFolder {
     private static final String CLUSTER_FILE = "cluster.toml";
     private static final String CREDENTIALS = "credentials";
     private static final String CREATION_LOCK = "init.lock";
+
+    private static final Duration SILENCE_PER_CROWDING = Duration.ofMillis(300);
 
     private final Path path;
     private final ClusterFile file;
@@ -52,12 +59,12 @@ public final class ClusterFolder {
 
     /** Starts a new history. The cluster file is written last, so a folder that has it is complete. */
     public static ClusterFolder create(Path path, ClusterPlan plan, Listing listing) {
-        if (listing.shards() < 1 || listing.shards() > ClusterPlan.MAX_SHARDS) {
-            throw new CommandException("shards must be from 1 to " + ClusterPlan.MAX_SHARDS);
-        }
-        List<Member> members = plan.members(listing.partitions());
+        ClusterPlan.checkShards(listing.shards());
+        List<ProcessSpec> members = plan.members(listing.partitions());
         ClusterFolder folder = new ClusterFolder(
-                path, new ClusterFile(plan.test, plan.spin, listing.shards(), Map.copyOf(plan.tuning), members));
+                path,
+                new ClusterFile(
+                        new SecureRandom().nextLong(), plan.test, plan.spin, listing.shards(), plan.tuning, members));
         try {
             Files.createDirectories(path);
             try (ProcessLock _ = ProcessLock.acquire(path.resolve(CREATION_LOCK), path.toString())) {
@@ -90,20 +97,39 @@ public final class ClusterFolder {
         return file;
     }
 
-    public List<Member> members() {
+    /** What a process or a tool on this machine needs in order to join the cluster. */
+    public ClusterSpec spec() {
+        return new ClusterSpec(file.id(), credential("cluster").secret(), members(), ThisMachine.tune(file));
+    }
+
+    /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
+    public Node newNode(String name, Platform platform) {
+        return new Node(spec(), name, platform, new FolderDisk(dataDir(name)), new FolderDisk(archiveDir()));
+    }
+
+    /** Where settlement keeps the ledger's sealed segments. */
+    public Path archiveDir() {
+        return path.resolve("archive");
+    }
+
+    public List<ProcessSpec> members() {
         return file.members();
     }
 
-    public List<Member> members(Role role) {
+    public List<String> names() {
+        return members().stream().map(ProcessSpec::name).toList();
+    }
+
+    public List<ProcessSpec> members(Role role) {
         return members().stream().filter(member -> member.role() == role).toList();
     }
 
-    public Member member(String name) {
+    public ProcessSpec member(String name) {
         return members().stream()
                 .filter(member -> member.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new CommandException("there is no process " + name + "; the cluster has "
-                        + members().stream().map(Member::name).collect(Collectors.joining(", "))));
+                .orElseThrow(() -> new CommandException(
+                        "there is no process " + name + "; the cluster has " + String.join(", ", names())));
     }
 
     /** Holds {@code log/} and {@code snapshots/}. A process can rejoin without it. */
@@ -128,7 +154,7 @@ public final class ClusterFolder {
 
     public List<Address> gateways() {
         return members().stream()
-                .map(Member::clientAddress)
+                .map(ProcessSpec::clientAddress)
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -137,7 +163,9 @@ public final class ClusterFolder {
     public ClientOptions clientOptions(Credential key, int index) {
         List<Address> gateways = new ArrayList<>(gateways());
         Collections.rotate(gateways, -index);
-        return new ClientOptions(gateways, key.id(), key.secret());
+        ClientOptions options = new ClientOptions(gateways, key.id(), key.secret());
+        int crowding = ThisMachine.crowding(file);
+        return crowding == 1 ? options : options.silence(SILENCE_PER_CROWDING.multipliedBy(crowding));
     }
 
     /** Claims a process's name and data for this JVM. */
@@ -189,25 +217,26 @@ public final class ClusterFolder {
                     "rw-------");
         }
         Files.createDirectories(path.resolve("jvm"));
-        for (Member member : members()) {
-            Files.writeString(jvmOptionsFile(member.name()), JvmOptions.of(member.role()));
+        for (ProcessSpec member : members()) {
+            Files.createDirectories(dataDir(member.name()));
+            writeDurably(jvmOptionsFile(member.name()), JvmOptions.of(member.role()), "rw-r--r--");
         }
         List<Key> keys =
                 List.of(key(operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT), key(trader(), Key.Access.TRADE, 1));
         Venue venue = new Venue(1, listing, keys, Placer.place(members(), listing.lanes()));
         writeGenesis(venue);
         FolderDisk disk = new FolderDisk(path);
-        disk.syncFolder(CREDENTIALS);
-        disk.syncFolder("");
+        List.of(CREDENTIALS, "jvm", "data", "").forEach(disk::syncFolder);
         writeDurably(path.resolve(CLUSTER_FILE + ".new"), file.toml(), "rw-r--r--");
         Files.move(path.resolve(CLUSTER_FILE + ".new"), path.resolve(CLUSTER_FILE), StandardCopyOption.ATOMIC_MOVE);
         disk.syncFolder("");
     }
 
-    private void writeGenesis(Venue venue) throws IOException {
-        Encoder bytes = new Encoder();
-        venue.write(bytes);
-        Files.write(path.resolve("genesis"), bytes.toArray());
+    private void writeGenesis(Venue venue) {
+        long wallMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        for (ProcessSpec member : members(Role.FUNDS)) {
+            Node.init(spec(), member.name(), new FolderDisk(dataDir(member.name())), venue, wallMicros);
+        }
     }
 
     private static Key key(Credential credential, Key.Access access, long firstAccount) {

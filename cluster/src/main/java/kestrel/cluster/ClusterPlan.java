@@ -9,6 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Words;
 
@@ -19,7 +23,7 @@ public final class ClusterPlan {
     public static final int MAX_PARTITIONS = 64;
 
     private static final String LOOPBACK = "127.0.0.1";
-    private static final int FUNDS_REPLICAS = 3;
+
     private static final int MAX_PORT = 65_535;
     // Below the ports that systems hand out for outgoing connections.
     private static final int FIRST_AUTOMATIC_PORT = 20_000;
@@ -44,20 +48,24 @@ public final class ClusterPlan {
     /** Exceptions to {@link #hosts}, by process name. */
     public final Map<String, String> hostOf = new LinkedHashMap<>();
 
-    /** Settings that differ from the defaults, by name. */
-    public final Map<String, Long> tuning = new LinkedHashMap<>();
+    public Tuning tuning = Tuning.DEFAULT;
 
     public ClusterPlan(Layout layout) {
         matching = layout.matchingProcesses();
     }
 
-    List<Member> members(int partitions) {
+    public static int checkShards(int shards) {
+        require(shards >= 1 && shards <= MAX_SHARDS, "shards must be from 1 to " + MAX_SHARDS);
+        return shards;
+    }
+
+    List<ProcessSpec> members(int partitions) {
         require(partitions >= 1 && partitions <= MAX_PARTITIONS, "partitions must be from 1 to " + MAX_PARTITIONS);
         require(matching >= 2 && matching <= 2 * MAX_SHARDS, "matching processes must be from 2 to " + 2 * MAX_SHARDS);
         require(gateways >= 1 && gateways <= 1000, "gateways must be from 1 to 1000");
         require(spares >= 0 && spares <= 1000, "spares must be from 0 to 1000");
         Map<Role, Integer> counts = new LinkedHashMap<>();
-        counts.put(Role.FUNDS, FUNDS_REPLICAS * partitions);
+        counts.put(Role.FUNDS, ClusterSpec.MEMBERS * partitions);
         counts.put(Role.MATCHING, matching);
         counts.put(Role.SETTLEMENT, 2);
         counts.put(Role.GATEWAY, gateways);
@@ -69,17 +77,17 @@ public final class ClusterPlan {
                 first > 0 && first <= MAX_PORT + 1 - ports,
                 "the base port must be from 1 to " + (MAX_PORT + 1 - ports));
 
-        List<Member> members = new ArrayList<>();
+        List<ProcessSpec> members = new ArrayList<>();
         counts.forEach((role, count) -> {
             for (int i = 0; i < count; i++) {
                 String name = Words.of(role) + "-" + i;
                 String host = hostOf.getOrDefault(name, hosts.get(members.size() % hosts.size()));
                 require(host.matches("[A-Za-z0-9_.:-]+"), "'" + host + "' is not a host name or address");
-                members.add(new Member(
+                members.add(new ProcessSpec(
                         name,
                         role,
-                        role == Role.FUNDS ? i / FUNDS_REPLICAS : 0,
                         new Address(host, first + gateways + members.size()),
+                        role == Role.FUNDS ? i / ClusterSpec.MEMBERS : 0,
                         role == Role.GATEWAY ? new Address(host, first + i) : null));
             }
         });
@@ -87,6 +95,17 @@ public final class ClusterPlan {
             require(members.stream().anyMatch(member -> member.name().equals(name)), "there is no process " + name);
         }
         return members;
+    }
+
+    /** Fails unless this machine can give a cluster the ports that it asks for. */
+    public void checkPortsAreFree(int partitions) {
+        for (ProcessSpec member : members(partitions)) {
+            for (Address address : new Address[] {member.clientAddress(), member.address()}) {
+                if (address != null && !isFree(address.port())) {
+                    throw new CommandException("port " + address.port() + " is in use; choose another base port");
+                }
+            }
+        }
     }
 
     private static int findFreePorts(int count) {

@@ -1,5 +1,7 @@
 package kestrel.cluster;
 
+import kestrel.pipeline.Role;
+
 /** The JVM options that each process starts with. They are written to the cluster's folder, where they can be edited. */
 final class JvmOptions {
     private JvmOptions() {}

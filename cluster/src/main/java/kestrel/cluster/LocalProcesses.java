@@ -36,6 +36,8 @@ public final class LocalProcesses {
     private final ClusterFolder folder;
     private final Map<String, Child> children = new ConcurrentHashMap<>();
 
+    private boolean ended;
+
     public LocalProcesses(ClusterFolder folder) {
         this.folder = folder;
     }
@@ -51,6 +53,9 @@ public final class LocalProcesses {
 
     /** Starts a process unless it is running, and returns at once whether it did. */
     public synchronized boolean start(String name) {
+        if (ended) {
+            throw new CommandException("the cluster has been stopped");
+        }
         if (pid(folder.member(name).name()).isPresent()) {
             return false;
         }
@@ -92,6 +97,17 @@ public final class LocalProcesses {
         } catch (IOException e) {
             throw CommandException.cannot("read", output, e);
         }
+    }
+
+    /** Lets a process that has ended be started again without that counting as a failure. */
+    void forgetExit(String name) {
+        children.computeIfPresent(name, (_, child) -> child.process.isAlive() ? child : null);
+    }
+
+    /** Nothing can be started afterwards, whatever other threads are in the middle of. */
+    synchronized void killAllForGood() {
+        ended = true;
+        kill(folder.names());
     }
 
     /** Sends all of them SIGKILL at once, and waits until they are gone. */

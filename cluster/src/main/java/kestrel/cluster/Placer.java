@@ -3,6 +3,8 @@ package kestrel.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
 import kestrel.protocol.Placement;
 
 /** Chooses where a new cluster's twins run. */
@@ -14,8 +16,8 @@ final class Placer {
      * round, so that two processes share as few lanes as they can, and it is long, so that the first shards, which hold
      * the first pairs listed, share no process.
      */
-    static Placement place(List<Member> members, int lanes) {
-        List<Member> matching = withRole(members, Role.MATCHING);
+    static Placement place(List<ProcessSpec> members, int lanes) {
+        List<ProcessSpec> matching = withRole(members, Role.MATCHING);
         int count = matching.size();
         List<List<String>> twins = new ArrayList<>();
         for (int lane = 0; lane < lanes; lane++) {
@@ -24,14 +26,16 @@ final class Placer {
             twins.add(List.of(
                     matching.get(first).name(), twin(matching, first, skipped).name()));
         }
-        twins.add(withRole(members, Role.SETTLEMENT).stream().map(Member::name).toList());
+        twins.add(withRole(members, Role.SETTLEMENT).stream()
+                .map(ProcessSpec::name)
+                .toList());
         return new Placement(twins);
     }
 
     /** The first process from the stride on that is on another host, if any is. */
-    private static Member twin(List<Member> matching, int first, int skipped) {
+    private static ProcessSpec twin(List<ProcessSpec> matching, int first, int skipped) {
         int others = matching.size() - 1;
-        List<Member> candidates = IntStream.range(0, others)
+        List<ProcessSpec> candidates = IntStream.range(0, others)
                 .mapToObj(i -> matching.get((first + 1 + (skipped + i) % others) % matching.size()))
                 .toList();
         String host = matching.get(first).address().host();
@@ -41,7 +45,7 @@ final class Placer {
                 .orElse(candidates.getFirst());
     }
 
-    private static List<Member> withRole(List<Member> members, Role role) {
+    private static List<ProcessSpec> withRole(List<ProcessSpec> members, Role role) {
         return members.stream().filter(member -> member.role() == role).toList();
     }
 }

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -26,7 +28,9 @@ class ClusterFolderTest {
         ClusterFolder created = create(path);
         ClusterFolder opened = ClusterFolder.open(path);
         assertThat(opened.file()).isEqualTo(created.file());
-        assertThat(opened.members(Role.FUNDS)).extracting(Member::partition).containsExactly(0, 0, 0, 1, 1, 1);
+        assertThat(opened.members(Role.FUNDS))
+                .extracting(ProcessSpec::partition)
+                .containsExactly(0, 0, 0, 1, 1, 1);
         assertThat(opened.operator().secret()).isNotEqualTo(opened.trader().secret());
         assertThat(Files.getPosixFilePermissions(path.resolve("credentials/operator.toml")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import kestrel.pipeline.ProcessSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +41,7 @@ class PlacerTest {
         plan.hosts = List.of("a", "b", "c", "d", "e", "f", "g");
         Map<String, String> hosts = plan.members(1).stream()
                 .collect(Collectors.toMap(
-                        Member::name, member -> member.address().host()));
+                        ProcessSpec::name, member -> member.address().host()));
         assertThat(lanes(plan))
                 .allSatisfy(twins -> assertThat(twins.stream().map(hosts::get)).doesNotHaveDuplicates());
     }

@@ -2,6 +2,9 @@ package kestrel.runtime;
 
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
@@ -76,6 +79,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         netty = new ManualIoEventLoop(
                 Thread.currentThread(), options.transport().handlers());
         network = new SocketNetwork(this, netty, options.transport());
+        sharpenTimers();
     }
 
     /**
@@ -185,6 +189,16 @@ public final class EventLoop implements Platform, AutoCloseable {
             throw error;
         }
         return thrown instanceof RuntimeException exception ? exception : new IllegalStateException(thrown);
+    }
+
+    /** Linux lets a thread's timers fire 50 microseconds late, unless the thread asks for less. */
+    private static void sharpenTimers() {
+        try {
+            Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
+            Files.writeString(Path.of("/proc/" + thread + "/timerslack_ns"), "1000");
+        } catch (IOException _) {
+            // Other systems keep their own precision.
+        }
     }
 
     private void wake() {

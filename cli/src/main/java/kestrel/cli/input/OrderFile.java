@@ -20,9 +20,10 @@ public final class OrderFile {
         MARKET
     }
 
-    private static final Header HEADER = Header.of(
-            "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id",
-            "max_spend");
+    public static final String COLUMNS =
+            "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id";
+
+    private static final Header HEADER = Header.of(COLUMNS, "max_spend");
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
     private static final int ACTION = HEADER.column("action");

@@ -1,0 +1,36 @@
+package kestrel.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ProcessLock;
+import kestrel.pipeline.Role;
+import kestrel.runtime.EventLoop;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** There is no orderly shutdown: every stop takes the path that a crash takes, so that path is always tested. */
+@Command(name = "node", description = "Runs one of a cluster's processes in the foreground.")
+final class NodeCommand implements Runnable {
+    /** Reachable for as long as the JVM lives, since a worker may still be writing after the loop has failed. */
+    private static final List<ProcessLock> HELD = new ArrayList<>();
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Parameters(paramLabel = "NAME", description = "The process, such as funds-0.")
+    String name = "";
+
+    @Override
+    public void run() {
+        ClusterFolder folder = dir.open();
+        Role role = folder.member(name).role();
+        HELD.add(folder.lock(name));
+        // Nothing that a client waits for passes through the other roles.
+        boolean spin = folder.file().spin() && role != Role.SETTLEMENT && role != Role.SPARE;
+        EventLoop loop = new EventLoop(EventLoop.Options.defaults().withSpin(spin));
+        loop.note(name + " starts as pid " + ProcessHandle.current().pid());
+        loop.run(folder.newNode(name, loop));
+    }
+}

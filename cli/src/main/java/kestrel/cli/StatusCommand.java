@@ -1,0 +1,92 @@
+package kestrel.cli;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ProcessState;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.protocol.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(name = "status", description = "Shows the state of every process.")
+final class StatusCommand implements Runnable {
+    private static final String ROW = "%-14s %-11s %-11s %-8s %-21s %s";
+
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Option(names = "--json", description = "Print one line of JSON, with each log's positions too.")
+    boolean json;
+
+    @Override
+    public void run() {
+        try (Cluster cluster = new Cluster(dir.open())) {
+            List<ProcessState> states = cluster.status();
+            System.out.println(json ? json(cluster.folder(), states) : table(states));
+        }
+    }
+
+    static String table(List<ProcessState> states) {
+        return ROW.formatted("NAME", "ROLE", "STATE", "PID", "ADDRESS", "RUNS") + "\n"
+                + states.stream().map(StatusCommand::row).collect(Collectors.joining("\n"));
+    }
+
+    private static String row(ProcessState state) {
+        String shards = state.shards().size() > 4
+                ? state.shards().size() + " shards"
+                : state.shards().stream().map(shard -> "shard-" + shard).collect(Collectors.joining(" "));
+        return ROW.formatted(
+                        state.name(),
+                        Words.of(state.spec().role()),
+                        Words.of(state.health()),
+                        state.pid().isPresent() ? String.valueOf(state.pid().getAsLong()) : "-",
+                        state.spec().address(),
+                        state.isLeader() ? "leader" : shards)
+                .stripTrailing();
+    }
+
+    private static String json(ClusterFolder folder, List<ProcessState> states) {
+        ObjectNode root = JsonNodeFactory.instance.objectNode();
+        ArrayNode processes = root.putArray("processes");
+        for (ProcessState state : states) {
+            ObjectNode process = processes
+                    .addObject()
+                    .put("name", state.name())
+                    .put("role", Words.of(state.spec().role()))
+                    .putNull("pid")
+                    .put("state", Words.of(state.health()))
+                    .put("data_dir", folder.dataDir(state.name()).toString())
+                    .put("leader", state.isLeader())
+                    .put("address", state.spec().address().toString());
+            state.pid().ifPresent(pid -> process.put("pid", pid));
+            state.shards().forEach(process.putArray("shards")::add);
+            if (state.spec().clientAddress() != null) {
+                process.put("client_address", state.spec().clientAddress().toString());
+            }
+            ProcessStatus status = state.status();
+            if (status != null) {
+                ArrayNode services =
+                        process.put("disk_bytes", status.diskBytes()).putArray("services");
+                status.services().forEach(service -> describe(service, services.addObject()));
+            }
+        }
+        return root.toString();
+    }
+
+    private static void describe(ServiceStatus service, ObjectNode into) {
+        into.put("name", service.service())
+                .put("live", service.live())
+                .put("log_start", service.start())
+                .put("log_end", service.end())
+                .put("snapshots", service.snapshots().size())
+                .put("loaded_snapshot_at", service.loadedAt())
+                .put("regenerated_bytes", service.regeneratedBytes());
+    }
+}

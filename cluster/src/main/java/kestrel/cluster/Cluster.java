@@ -1,0 +1,149 @@
+package kestrel.cluster;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import kestrel.node.Inspector;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.protocol.Venue;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handle on a cluster: the state of all its processes, and control of those on this machine. Safe from any thread.
+ * Closing the handle leaves the cluster running.
+ */
+public final class Cluster implements AutoCloseable {
+    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration POLL_PATIENCE = Duration.ofMillis(250);
+    private static final long POLL_GAP_NANOS = 20_000_000;
+    private static final int MAX_NAMES_SHOWN = 6;
+
+    private final ClusterFolder folder;
+    private final LocalProcesses processes;
+    private final LoopThread loop;
+    private final StatusProbe probe;
+
+    public Cluster(ClusterFolder folder) {
+        this.folder = folder;
+        processes = new LocalProcesses(folder);
+        CompletableFuture<StatusProbe> made = new CompletableFuture<>();
+        loop = LoopThread.start("status", EventLoop.Options.defaults().withNotes(_ -> {}), platform -> {
+            made.complete(new StatusProbe(platform, new Inspector(platform, folder.spec())));
+            return made.join();
+        });
+        probe = made.join();
+    }
+
+    public ClusterFolder folder() {
+        return folder;
+    }
+
+    /** For starting, killing and pausing single processes. */
+    public LocalProcesses processes() {
+        return processes;
+    }
+
+    /** Starts this machine's processes that are not running, and returns once all of them are live. */
+    public void up(Duration timeout) {
+        List<String> names = folder.members().stream()
+                .filter(ThisMachine::hosts)
+                .map(ProcessSpec::name)
+                .toList();
+        if (names.isEmpty()) {
+            throw new CommandException("none of the cluster's processes has an address of this machine");
+        }
+        start(names, timeout);
+    }
+
+    /** Starts those that are not running, and returns once all of them are live. Fails at once if one of them ends. */
+    public void start(Collection<String> names, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        names.forEach(processes::forgetExit);
+        Progress progress = new Progress("waiting for", 0);
+        while (true) {
+            // Each time round, since a process that was being killed looks alive for a moment.
+            for (String name : names) {
+                processes.exitCause(name).ifPresent(cause -> {
+                    throw new CommandException(name + " stopped: " + cause);
+                });
+                processes.start(name);
+            }
+            List<String> behind = status(names, POLL_PATIENCE).stream()
+                    .filter(state -> state.health() != ProcessState.Health.LIVE)
+                    .map(ProcessState::name)
+                    .toList();
+            if (behind.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new CommandException("not live after %d s: %s; see %s"
+                        .formatted(timeout.toSeconds(), some(behind), folder.outputFile(behind.getFirst())));
+            }
+            progress.update(some(behind));
+            LockSupport.parkNanos(POLL_GAP_NANOS);
+        }
+    }
+
+    public void down() {
+        processes.stop(folder.names());
+    }
+
+    public List<ProcessState> status() {
+        return status(folder.names(), STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
+    }
+
+    /** Returns as soon as all have answered, and at the latest after {@code patience}. */
+    public List<ProcessState> status(Collection<String> names, Duration patience) {
+        List<ProcessSpec> members = names.stream().map(folder::member).toList();
+        // A process of this machine that holds no lock is down, and is not worth waiting for.
+        List<String> asked = members.stream()
+                .filter(member -> processes.pid(member.name()).isPresent() || !ThisMachine.hosts(member))
+                .map(ProcessSpec::name)
+                .toList();
+        StatusProbe.Answers answers = loop.await(loop.call(() -> probe.ask(asked, patience.toNanos())));
+        return members.stream().map(member -> state(member, answers)).toList();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private ProcessState state(ProcessSpec member, StatusProbe.Answers answers) {
+        OptionalLong pid = processes.pid(member.name());
+        ProcessStatus status = pid.isEmpty() && ThisMachine.hosts(member)
+                ? null
+                : answers.statuses().get(member.name());
+        boolean tellsShards =
+                status != null && (status.live() || !status.shards().isEmpty());
+        return new ProcessState(
+                member,
+                pid,
+                status != null && tellsShards ? status.shards() : placedOn(member, answers.venue()),
+                status);
+    }
+
+    /** With no funds process to ask, the best that is known is where the shards began. */
+    private List<Integer> placedOn(ProcessSpec member, @Nullable Venue venue) {
+        int shards = folder.file().shards();
+        List<List<String>> twins =
+                (venue == null ? Placer.place(folder.members(), shards + 1) : venue.placement()).twins();
+        return IntStream.range(0, shards)
+                .filter(shard -> twins.get(shard).contains(member.name()))
+                .boxed()
+                .toList();
+    }
+
+    private static String some(List<String> names) {
+        String shown = names.stream().limit(MAX_NAMES_SHOWN).collect(Collectors.joining(", "));
+        return names.size() > MAX_NAMES_SHOWN ? shown + " and " + (names.size() - MAX_NAMES_SHOWN) + " more" : shown;
+    }
+}

@@ -1,0 +1,61 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import kestrel.protocol.Listing;
+
+/**
+ * A test cluster in a temporary folder, not yet started. It is killed and deleted on closing, and also if this JVM is
+ * interrupted.
+ */
+public final class ScratchCluster implements AutoCloseable {
+    private final Cluster cluster;
+    private final Thread hook = new Thread(this::destroy);
+    private boolean keep;
+    private boolean destroyed;
+
+    public ScratchCluster(ClusterPlan plan, Listing listing) {
+        Path path;
+        try {
+            path = Files.createTempDirectory("kestrel-");
+        } catch (IOException e) {
+            throw CommandException.cannot("create", "a temporary folder", e);
+        }
+        try {
+            cluster = new Cluster(ClusterFolder.create(path, plan, listing));
+        } catch (RuntimeException e) {
+            ClusterFolder.deleteTree(path);
+            throw e;
+        }
+        Runtime.getRuntime().addShutdownHook(hook);
+    }
+
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    /** Leaves the folder in place, as evidence of a failure. */
+    public synchronized void keepFolder() {
+        keep = true;
+    }
+
+    @Override
+    public void close() {
+        destroy();
+        cluster.close();
+    }
+
+    private synchronized void destroy() {
+        if (destroyed) {
+            return;
+        }
+        destroyed = true;
+        cluster.processes().killAllForGood();
+        if (keep) {
+            Progress.say("the cluster's files are kept in " + cluster.folder().path());
+        } else {
+            ClusterFolder.deleteTree(cluster.folder().path());
+        }
+    }
+}

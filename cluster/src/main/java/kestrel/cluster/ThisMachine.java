@@ -1,0 +1,56 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+
+/** Which of a cluster's processes belong on this machine, and what sharing its cores means for their timeouts. */
+final class ThisMachine {
+    private static final int MAX_CROWDING = 10;
+    private static final Map<String, Boolean> IS_HERE = new ConcurrentHashMap<>();
+
+    private ThisMachine() {}
+
+    static boolean hosts(ProcessSpec member) {
+        return IS_HERE.computeIfAbsent(member.address().host(), ThisMachine::isHere);
+    }
+
+    /** Processes to a core, from 1. Counts those on loopback, since looking up every host would slow each start. */
+    static int crowding(ClusterFile file) {
+        long processes = file.members().stream()
+                .map(member -> member.address().host())
+                .filter(host -> host.startsWith("127.") || host.equals("localhost") || host.equals("::1"))
+                .count();
+        return Math.clamp(processes / Runtime.getRuntime().availableProcessors(), 1, MAX_CROWDING);
+    }
+
+    /** A process that waits for a core looks dead, so timeouts that the cluster file leaves open grow with crowding. */
+    static Tuning tune(ClusterFile file) {
+        Tuning tuning = file.tuning();
+        for (Setting setting : List.of(Setting.FAILURE_TIMEOUT_MS, Setting.LINK_TIMEOUT_MS)) {
+            if (!tuning.overrides().containsKey(setting)) {
+                tuning = tuning.with(setting, tuning.get(setting) * crowding(file));
+            }
+        }
+        return tuning;
+    }
+
+    private static boolean isHere(String host) {
+        try {
+            for (InetAddress address : InetAddress.getAllByName(host)) {
+                if (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -6,6 +6,7 @@ import kestrel.log.Cursor;
 import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Wiring;
+import kestrel.protocol.Stamp;
 import kestrel.state.Leadership;
 
 /** A leader's following of the shard logs and the ledger. What it takes is logged, and only then unpinned. */
@@ -53,18 +54,18 @@ final class Feedback {
     }
 
     /** Gives the machine some of what has arrived. Returns true if more could be given at once. */
-    boolean take() {
+    boolean take(long commitStamp) {
         boolean more = false;
         int shards = streams.length - 1;
         for (int shard = 0; shard < shards; shard++) {
             Upstream results = streams[shard];
             long limit = results.position() + BYTES_PER_TURN;
-            while (results.hasNext() && results.position() < limit) {
+            while (isDue(results, commitStamp) && results.position() < limit) {
                 leadership.onResults(shard, results.stamp(), results.entry());
                 results.advance();
                 unlogged = true;
             }
-            more |= results.hasNext();
+            more |= isDue(results, commitStamp);
             if (results.watermark() > watermarks[shard]) {
                 watermarks[shard] = results.watermark();
                 leadership.onShardProgress(shard, watermarks[shard]);
@@ -72,11 +73,18 @@ final class Feedback {
         }
         Upstream ledger = streams[shards];
         long limit = ledger.position() + BYTES_PER_TURN;
-        while (ledger.hasNext() && ledger.position() < limit && leadership.onLedger(ledger.stamp(), ledger.entry())) {
+        while (isDue(ledger, commitStamp)
+                && ledger.position() < limit
+                && leadership.onLedger(ledger.stamp(), ledger.entry())) {
             ledger.advance();
             unlogged = true;
         }
         return more || ledger.position() >= limit;
+    }
+
+    /** A leader that has been replaced without knowing it must not take the results of its successor's batches. */
+    private boolean isDue(Upstream stream, long commitStamp) {
+        return stream.hasNext() && (stream.stamp() <= commitStamp || Stamp.partition(stream.stamp()) != partition);
     }
 
     void log(BatchWriter batch) {

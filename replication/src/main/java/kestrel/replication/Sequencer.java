@@ -154,7 +154,7 @@ final class Sequencer implements LeaderContext {
 
     /** The rest of a turn, whose effects go in the next batch. */
     long work(long nowNanos) {
-        boolean more = feedback.take();
+        boolean more = feedback.take(log.commitStamp());
         more |= leadership.work(nowNanos);
         feedback.tend(nowNanos, log);
         return more ? nowNanos : Math.min(nowNanos + WORK_NANOS, sealAt());

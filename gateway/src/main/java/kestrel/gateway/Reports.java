@@ -57,8 +57,11 @@ final class Reports implements Agent {
                 new Subscription(wanted.within(key.firstAccount(), key.lastAccount()), cursor, sink);
         all.add(subscription);
         index.add(subscription);
-        for (ShardFeeds shard : shards) {
-            shard.add(subscription);
+        // One that wants no reports has no place in the logs, and so none that could expire.
+        if (!subscription.accounts.isEmpty()) {
+            for (ShardFeeds shard : shards) {
+                shard.add(subscription);
+            }
         }
         return subscription;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
@@ -99,13 +100,15 @@ public final class ClusterPlan {
 
     /** Fails unless this machine can give a cluster the ports that it asks for. */
     public void checkPortsAreFree(int partitions) {
-        for (ProcessSpec member : members(partitions)) {
-            for (Address address : new Address[] {member.clientAddress(), member.address()}) {
-                if (address != null && !isFree(address.port())) {
-                    throw new CommandException("port " + address.port() + " is in use; choose another base port");
-                }
-            }
-        }
+        members(partitions).stream()
+                .flatMap(
+                        member -> Stream.concat(Stream.of(member.address()), Stream.ofNullable(member.clientAddress())))
+                .mapToInt(Address::port)
+                .filter(port -> !isFree(port))
+                .min()
+                .ifPresent(port -> {
+                    throw new CommandException("port " + port + " is in use; choose another base port");
+                });
     }
 
     private static int findFreePorts(int count) {

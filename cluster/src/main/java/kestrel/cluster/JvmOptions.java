@@ -7,6 +7,7 @@ final class JvmOptions {
     private JvmOptions() {}
 
     static String of(Role role) {
+        // Each GiB that the heap may reach costs 4 MiB of tables at once.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
         return """
                 # State lives for ever in large arrays, and little else is allocated. So the heap is reserved at its full
@@ -16,7 +17,7 @@ final class JvmOptions {
                 -XX:InitialRAMPercentage=75
                 -XX:MaxRAMPercentage=75
                 -XX:ErgoHeapSizeLimit=%s
-                -Xmn%s
+                -Xmn16m
                 -XX:PretenureSizeThreshold=64k
                 -XX:TLABSize=64k
                 -XX:-ResizeTLAB
@@ -29,6 +30,6 @@ final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "16g" : "8g", "16m");
+                """.formatted(holdsAccounts ? "16g" : "4g");
     }
 }

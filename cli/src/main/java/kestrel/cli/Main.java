@@ -39,6 +39,8 @@ public final class Main {
         commands.add(SendCommand.class);
         commands.add(BalancesCommand.class);
         commands.add(OrdersCommand.class);
+        commands.add(TradesCommand.class);
+        commands.add(AuditCommand.class);
         commands.add(SimCommand.class);
         return commands;
     }

@@ -11,6 +11,8 @@ import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.PairRegistry;
+import kestrel.state.RecordTable;
+import org.jspecify.annotations.Nullable;
 
 /** One matching shard: turns its slices of the funds log into results. */
 public final class MatchingMachine implements DerivedMachine {
@@ -65,15 +67,25 @@ public final class MatchingMachine implements DerivedMachine {
         return books.size();
     }
 
+    /** Null unless the order is resting. */
+    public @Nullable OpenOrder order(long account, long clientOrderId) {
+        int order = books.find(account, clientOrderId);
+        return order == RecordTable.NONE ? null : describe(order);
+    }
+
     /** In no particular order. */
     public void forEachOrder(Consumer<OpenOrder> action) {
-        books.forEach(order -> action.accept(new OpenOrder(
+        books.forEach(order -> action.accept(describe(order)));
+    }
+
+    private OpenOrder describe(int order) {
+        return new OpenOrder(
                 books.account(order),
                 books.clientOrderId(order),
                 books.pair(order),
                 books.side(order),
                 books.price(order),
                 books.total(order),
-                books.open(order))));
+                books.open(order));
     }
 }

@@ -1,0 +1,28 @@
+package kestrel.audit;
+
+import java.util.List;
+
+/**
+ * The result of an audit, and how much it covered.
+ *
+ * @param violations a sentence for each of the first hundred
+ * @param unreached the processes that should hold a copy and did not answer, so that their files were not checked
+ * @param copies of services, whose files were verified
+ * @param snapshots that were replayed from, or compared with a replay
+ * @param replayedBytes of log that were applied or regenerated, and compared between the copies
+ */
+public record AuditReport(
+        long violationCount,
+        List<String> violations,
+        List<String> unreached,
+        int copies,
+        long snapshots,
+        long replayedBytes,
+        long trades,
+        long transfers,
+        long balances,
+        long openOrders) {
+    public boolean passed() {
+        return violationCount == 0;
+    }
+}

@@ -1,0 +1,68 @@
+package kestrel.audit;
+
+import java.util.List;
+import java.util.Optional;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.log.Cursor;
+import kestrel.pipeline.StreamSpec;
+
+/**
+ * The moment that is audited: everything with a stamp up to one that funds has committed. Trading may go on after it.
+ *
+ * @param survey taken no later than the stamp was chosen
+ */
+record Cut(Evidence evidence, Survey survey, long stamp) {
+    /** At what funds has committed by now, which settlement may not have reached. */
+    static Cut now(Evidence evidence) {
+        Patience patience = new Patience(Patience.RECOVERY);
+        do {
+            Survey survey = evidence.survey();
+            if (survey.committedStamp() > 0) {
+                return new Cut(evidence, survey, survey.committedStamp());
+            }
+        } while (patience.waitMore(""));
+        throw new CommandException("funds has no leader; see kestrel status");
+    }
+
+    /** As {@link #now}, after giving a service that is starting some time to answer. */
+    static Cut served(Evidence evidence, String service) {
+        Patience patience = new Patience(Patience.RECOVERY);
+        Cut cut;
+        do {
+            cut = now(evidence);
+        } while (cut.survey.copies(service).isEmpty() && patience.waitMore(""));
+        return cut;
+    }
+
+    /** Waits until every copy that answers has passed what is committed now, and then cuts afresh. */
+    static Cut settled(Evidence evidence) {
+        long target = now(evidence).stamp;
+        Progress progress = new Progress("waiting for settlement", 0);
+        Patience patience = new Patience(Patience.RECOVERY);
+        while (true) {
+            Cut cut = now(evidence);
+            Optional<String> laggard = cut.survey.laggard(target);
+            if (laggard.isEmpty()) {
+                return cut;
+            }
+            progress.update(laggard.get());
+            if (!patience.waitMore(cut.survey.progressTowards(target))) {
+                throw new CommandException("the cluster does not settle: " + laggard.get());
+            }
+        }
+    }
+
+    List<Survey.Copy> copies(String service) {
+        List<Survey.Copy> copies = survey.copies(service);
+        if (copies.isEmpty()) {
+            throw new CommandException("no process that runs " + service + " answers; see kestrel status");
+        }
+        return copies;
+    }
+
+    /** A service's log from a cursor up to the cut, from any copy. */
+    Entries read(String service, Cursor from) {
+        return evidence.read(copies(service), StreamSpec.WHOLE, from, stamp);
+    }
+}

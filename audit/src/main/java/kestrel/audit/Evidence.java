@@ -1,0 +1,29 @@
+package kestrel.audit;
+
+import java.util.List;
+import java.util.function.Function;
+import kestrel.log.Cursor;
+import kestrel.log.Restored;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+
+/**
+ * All that an audit may ask of a cluster. Calls block, may come from any thread, and throw {@link Violation} or
+ * {@link Overtaken}.
+ */
+interface Evidence {
+    /** Asks every process that can be reached. */
+    Survey survey();
+
+    /** Has a copy check its own files. Describes the damage, and is empty if there is none. */
+    String verify(Survey.Copy copy);
+
+    <M extends StateMachine> Restored<M> load(Survey.Copy copy, long snapshot, Function<Memory, M> factory);
+
+    /**
+     * Reads from whichever of the copies has the entries.
+     *
+     * @param lane the slice of a funds log, or {@code StreamSpec.WHOLE}
+     */
+    Entries read(List<Survey.Copy> copies, int lane, Cursor from, long throughStamp);
+}

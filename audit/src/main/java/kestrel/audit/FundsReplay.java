@@ -1,0 +1,33 @@
+package kestrel.audit;
+
+import java.util.List;
+import kestrel.funds.FundsMachine;
+import kestrel.pipeline.ServiceNames;
+import kestrel.replication.BatchReader;
+import kestrel.replication.FeedbackCursors;
+
+/**
+ * A funds partition, rebuilt at the cut from a snapshot and its own log.
+ *
+ * @param feedback how far it had then taken the shards' logs and the ledger
+ */
+record FundsReplay(int partition, FundsMachine machine, FeedbackCursors feedback) {
+    static FundsReplay run(Cut cut, Replay.Reach reach, Findings findings, int partition) {
+        try (Replay<FundsMachine> replay = new Replay<>(
+                cut,
+                reach,
+                findings,
+                ServiceNames.funds(partition),
+                List.of(),
+                memory -> new FundsMachine(memory, partition))) {
+            FeedbackCursors feedback = new FeedbackCursors(replay.state.header().inputs());
+            BatchReader batch = new BatchReader();
+            while (replay.stored.next()) {
+                long stamp = replay.stored.stamp();
+                replay.before(stamp);
+                replay.state.machine().apply(stamp, batch.read(replay.stored.payload(), feedback));
+            }
+            return new FundsReplay(partition, replay.finish(), feedback);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package kestrel.audit;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.pipeline.ServiceNames;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/**
+ * What had happened by the cut and had not yet been fed back to funds. Adding it to funds' state brings that to the
+ * same position as the shards and settlement. In a quiet cluster there is none.
+ */
+final class InFlight {
+    private static final int AVAILABLE = 0;
+    private static final int LOCKED = 1;
+    private static final int UNSETTLED = 2;
+    private static final int FIELDS = 3;
+
+    private final Cut cut;
+    private final Listing listing;
+    private final Memory memory = new Memory();
+    private final RecordTable changes = memory.newTable(FIELDS);
+    private final RecordTable touchedOrders = memory.newTable(0);
+    private final LedgerTrade trade = new LedgerTrade();
+
+    InFlight(Cut cut, List<FundsReplay> partitions) {
+        this.cut = cut;
+        listing = cut.survey().listing();
+        for (FundsReplay funds : partitions) {
+            for (int shard = 0; shard < listing.shards(); shard++) {
+                readResults(funds, shard);
+            }
+            readLedger(funds);
+        }
+    }
+
+    /** Whether funds had yet to hear of some change to this order. */
+    boolean touches(long account, long clientOrderId) {
+        return touchedOrders.find(account, clientOrderId) != NONE;
+    }
+
+    /**
+     * Funds' balance once the shards' results have reached it, with {@code unsettled} lessened by the trades that
+     * account for it, so that none should remain. Each change is taken only once.
+     */
+    Balance take(Balance balance) {
+        int slot = changes.size() == 0 ? NONE : changes.find(balance.account(), balance.asset());
+        if (slot == NONE) {
+            return balance;
+        }
+        Balance after = new Balance(
+                balance.account(),
+                balance.asset(),
+                Math.addExact(balance.available(), changes.get(slot, AVAILABLE)),
+                Math.addExact(balance.locked(), changes.get(slot, LOCKED)),
+                Math.subtractExact(balance.unsettled(), changes.get(slot, UNSETTLED)));
+        changes.remove(slot);
+        return after;
+    }
+
+    /** The balances that funds did not have yet, as from {@link #take}. */
+    void takeRest(Consumer<Balance> action) {
+        for (int slot = 1; slot < changes.slotLimit(); slot++) {
+            if (changes.inUse(slot)) {
+                action.accept(take(new Balance(changes.keyA(slot), (int) changes.keyB(slot), 0, 0, 0)));
+            }
+        }
+    }
+
+    private void readResults(FundsReplay funds, int shard) {
+        ResultReader results = new ResultReader();
+        try (Entries entries =
+                cut.read(ServiceNames.shard(shard), funds.feedback().cursor(shard))) {
+            while (entries.next()) {
+                results.wrap(entries.payload());
+                while (results.hasNext()) {
+                    readEvent(funds, results);
+                }
+            }
+        }
+    }
+
+    private void readEvent(FundsReplay funds, ResultReader results) {
+        Request request = results.request;
+        switch (results.next()) {
+            case REQUEST -> touch(funds, request.account, request.order());
+            case TRADE -> {
+                Pair pair = listing.pairs().get(request.pair);
+                trade.set(pair, request, results.pairSeq, results.trade);
+                trade.postings((account, asset, units) -> {
+                    add(funds, account, asset, units < 0 ? LOCKED : AVAILABLE, units);
+                });
+                release(funds, request.account, pair.paidAsset(request.side), results.trade.takerReleased);
+                touch(funds, trade.makerAccount, trade.makerOrder);
+            }
+            default -> {
+                int asset = listing.pairs().get(request.pair).paidAsset(results.side);
+                release(funds, results.account, asset, results.released);
+            }
+        }
+    }
+
+    /** Funds shows as unsettled the trades that it had taken from a shard and not yet from the ledger. */
+    private void readLedger(FundsReplay funds) {
+        LedgerReader ledger = new LedgerReader();
+        try (Entries entries =
+                cut.read(ServiceNames.SETTLEMENT, funds.feedback().cursor(listing.shards()))) {
+            while (entries.next()) {
+                ledger.wrap(entries.payload());
+                while (ledger.hasNext()) {
+                    if (ledger.next() == LedgerRecord.TRADE
+                            && entries.stamp() <= funds.machine().appliedStamp(ledger.lane())) {
+                        ledger.postings((account, asset, units) -> add(funds, account, asset, UNSETTLED, units));
+                    }
+                }
+            }
+        }
+    }
+
+    private void touch(FundsReplay funds, long account, long clientOrderId) {
+        if (listing.partitionOf(account) == funds.partition()) {
+            touchedOrders.findOrInsert(account, clientOrderId);
+        }
+    }
+
+    private void release(FundsReplay funds, long account, int asset, long units) {
+        add(funds, account, asset, LOCKED, -units);
+        add(funds, account, asset, AVAILABLE, units);
+    }
+
+    private void add(FundsReplay funds, long account, int asset, int field, long units) {
+        if (units != 0 && listing.partitionOf(account) == funds.partition()) {
+            changes.add(changes.findOrInsert(account, asset), field, units);
+        }
+    }
+}

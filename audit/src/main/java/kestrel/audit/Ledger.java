@@ -1,0 +1,61 @@
+package kestrel.audit;
+
+import kestrel.cluster.CommandException;
+import kestrel.log.Cursor;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ServiceNames;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
+
+/** A running cluster's ledger, archive included, up to what funds had committed when it was opened. */
+public final class Ledger implements AutoCloseable {
+    /** Takes trades, each of which is valid only during the call. */
+    @FunctionalInterface
+    public interface TradeSink {
+        /** The time is when funds accepted the taker's request, in microseconds since the Unix epoch. */
+        void trade(long timeMicros, LedgerTrade trade);
+    }
+
+    private final RemoteCluster cluster;
+    private final Cut cut;
+
+    /** Throws {@link CommandException} if the cluster cannot be reached. */
+    public Ledger(ClusterSpec spec) {
+        cluster = new RemoteCluster(spec);
+        try {
+            cut = Cut.served(cluster, ServiceNames.SETTLEMENT);
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public Listing listing() {
+        return cut.survey().listing();
+    }
+
+    /** In the ledger's order. It waits for settlement as long as that keeps moving. */
+    public void forEachTrade(TradeSink sink) {
+        LedgerReader reader = new LedgerReader();
+        try (Entries entries = cut.read(ServiceNames.SETTLEMENT, Cursor.START)) {
+            while (entries.next()) {
+                reader.wrap(entries.payload());
+                while (reader.lane() != listing().transferLane() && reader.hasNext()) {
+                    if (reader.next() == LedgerRecord.TRADE) {
+                        sink.trade(Stamp.micros(entries.stamp()), reader.trade);
+                    }
+                }
+            }
+        } catch (Violation | Overtaken e) {
+            throw new CommandException("cannot read the ledger: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}

@@ -1,0 +1,140 @@
+package kestrel.audit;
+
+import java.util.HashMap;
+import java.util.Map;
+import kestrel.cluster.Progress;
+import kestrel.log.Cursor;
+import kestrel.pipeline.ServiceNames;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Side;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.PostingSink;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+
+/** Reads the whole ledger, archive included, checks each record against those before it, and adds the postings up. */
+final class LedgerCheck {
+    /** A pair's terms. A batch that changes them may also hold trades under the old ones. */
+    private record Listed(Pair terms, long stamp, Pair before) {}
+
+    private final Findings findings;
+    private final Map<Integer, Listed> pairs = new HashMap<>();
+    private final Memory memory = new Memory();
+    private final LongArray lastTradeSeqs = memory.newArray();
+    private final LongArray outside = memory.newArray();
+    private final LongArray sums = memory.newArray();
+    private final LongArray fingerprints = memory.newArray();
+
+    private LedgerCheck(Findings findings) {
+        this.findings = findings;
+    }
+
+    static LedgerCheck run(Cut cut, Findings findings) {
+        LedgerCheck check = new LedgerCheck(findings);
+        LedgerReader reader = new LedgerReader();
+        Progress progress = new Progress("ledger bytes checked", 0);
+        try (Entries ledger = cut.read(ServiceNames.SETTLEMENT, Cursor.START)) {
+            while (ledger.next()) {
+                check.entry(ledger.stamp(), reader.wrap(ledger.payload()));
+                progress.update(ledger.cursor().position());
+            }
+        }
+        return check;
+    }
+
+    /**
+     * Weighs an account's units so that a wrapping sum of them says who holds what, with no table of accounts. The
+     * weight is odd, so an error in any one balance shows.
+     */
+    static long weigh(long account, long units) {
+        return units * (StateDigest.mix(StateDigest.mix(account + 1)) | 1);
+    }
+
+    long lastTradeSeq(int pair) {
+        return lastTradeSeqs.get(pair);
+    }
+
+    long netDeposits(int asset) {
+        return -outside.get(asset);
+    }
+
+    /** Of all postings, the outside world's included. */
+    long sum(int asset) {
+        return sums.get(asset);
+    }
+
+    /** The sum of {@link #weigh} over the accounts' postings. */
+    long fingerprint(int asset) {
+        return fingerprints.get(asset);
+    }
+
+    private void entry(long stamp, LedgerReader reader) {
+        PostingSink post = this::post;
+        while (reader.hasNext()) {
+            switch (reader.next()) {
+                case TRADE -> trade(stamp, reader.trade);
+                case TRANSFER -> findings.transfers.increment();
+                case PAIR -> {
+                    Listed old = pairs.get(reader.pair().id());
+                    pairs.put(
+                            reader.pair().id(),
+                            new Listed(reader.pair(), stamp, old == null ? reader.pair() : old.terms));
+                }
+            }
+            reader.postings(post);
+        }
+    }
+
+    private void post(long account, int asset, long units) {
+        sums.add(asset, units);
+        if (account == PostingSink.OUTSIDE_WORLD) {
+            outside.add(asset, units);
+        } else {
+            fingerprints.set(asset, fingerprints.get(asset) + weigh(account, units));
+        }
+    }
+
+    private void trade(long stamp, LedgerTrade trade) {
+        findings.trades.increment();
+        Listed listed = pairs.get(trade.pair);
+        if (listed == null) {
+            throw new Violation("it has a trade on pair " + trade.pair + ", which it never listed");
+        }
+        long last = lastTradeSeqs.get(trade.pair);
+        if (trade.tradeSeq != last + 1) {
+            report(listed, trade, "follows trade " + last);
+        }
+        lastTradeSeqs.set(trade.pair, trade.tradeSeq);
+        if (!hasAmountsOf(listed.terms, trade) && !(stamp == listed.stamp && hasAmountsOf(listed.before, trade))) {
+            report(listed, trade, "has other amounts or fees than the pair's terms give");
+        }
+        if (!isWithinItsOrders(trade)) {
+            report(listed, trade, "breaks the terms of its orders");
+        }
+    }
+
+    private static boolean hasAmountsOf(Pair terms, LedgerTrade trade) {
+        long takerGets = terms.received(trade.takerSide, trade.price, trade.quantity);
+        long makerGets = terms.paid(trade.takerSide, trade.price, trade.quantity);
+        return trade.base == terms.base()
+                && trade.quote == terms.quote()
+                && trade.baseUnits == terms.baseUnits(trade.quantity)
+                && trade.quoteUnits == terms.cost(trade.price, trade.quantity)
+                && trade.takerFee == Pair.fee(takerGets, terms.takerFeeBps())
+                && trade.makerFee == Pair.fee(makerGets, terms.makerFeeBps());
+    }
+
+    private static boolean isWithinItsOrders(LedgerTrade trade) {
+        boolean priceAllowed = trade.takerMarket
+                || (trade.takerSide == Side.BUY ? trade.price <= trade.takerLimit : trade.price >= trade.takerLimit);
+        return priceAllowed
+                && trade.quantity > 0
+                && trade.quantity <= Math.min(trade.makerTotal, trade.takerTotal)
+                && trade.makerAccount != trade.takerAccount;
+    }
+
+    private void report(Listed pair, LedgerTrade trade, String problem) {
+        findings.add("ledger: trade " + trade.tradeSeq + " of " + pair.terms.name() + " " + problem);
+    }
+}

@@ -1,0 +1,170 @@
+package kestrel.audit;
+
+import java.util.List;
+import kestrel.matching.MatchingMachine;
+import kestrel.matching.OpenOrder;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.funds.Balance;
+import kestrel.settlement.SettlementMachine;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/** Holds the services' states at the cut, and the ledger, to each other. Amounts in its findings are units. */
+final class Reconciliation {
+    /** Everything as of one cut. */
+    record States(
+            List<FundsReplay> funds, List<MatchingMachine> shards, SettlementMachine settlement, LedgerCheck ledger) {}
+
+    private final Listing listing;
+    private final States states;
+    private final SettlementMachine settlement;
+    private final InFlight inFlight;
+    private final Findings findings;
+
+    // What one side has that the other has not been seen to have. Each should come to zero.
+    private long unmatchedBalances;
+    private long unmatchedOrders;
+
+    Reconciliation(Cut cut, States states, Findings findings) {
+        this.states = states;
+        this.findings = findings;
+        listing = cut.survey().listing();
+        settlement = states.settlement;
+        inFlight = new InFlight(cut, states.funds);
+    }
+
+    void run() {
+        listing.pairs().forEach(this::checkSequences);
+        checkTotals();
+        checkBalances();
+        checkOrders();
+        checkLocks();
+    }
+
+    private void checkSequences(Pair pair) {
+        MatchingMachine shard = states.shards.get(pair.shard());
+        long trades = shard.lastTradeSeq(pair.id());
+        if (trades != states.ledger.lastTradeSeq(pair.id())
+                || trades != settlement.lastTradeSeq(pair.id())
+                || shard.lastPairSeq(pair.id()) != settlement.lastPairSeq(pair.id())) {
+            findings.add("%s: its shard has %d requests and %d trades, settlement %d and %d, and the ledger %d trades"
+                    .formatted(
+                            pair.name(),
+                            shard.lastPairSeq(pair.id()),
+                            trades,
+                            settlement.lastPairSeq(pair.id()),
+                            settlement.lastTradeSeq(pair.id()),
+                            states.ledger.lastTradeSeq(pair.id())));
+        }
+    }
+
+    private void checkTotals() {
+        long[] held = new long[listing.assets().size()];
+        long[] fingerprints = new long[held.length];
+        settlement.forEachBalance((account, asset, free, locked) -> {
+            long total = Math.addExact(free, locked);
+            held[asset] = Math.addExact(held[asset], total);
+            fingerprints[asset] += LedgerCheck.weigh(account, total);
+            unmatchedBalances += total == 0 ? 0 : 1;
+        });
+        for (Asset asset : listing.assets()) {
+            int id = asset.id();
+            long taken = states.funds.stream()
+                    .mapToLong(funds -> funds.machine().netDeposits(id))
+                    .sum();
+            if (held[id] != taken || held[id] != states.ledger.netDeposits(id)) {
+                findings.add("%s: accounts hold %d, but deposits minus withdrawals are %d in funds and %d in the ledger"
+                        .formatted(asset.name(), held[id], taken, states.ledger.netDeposits(id)));
+            }
+            if (states.ledger.sum(id) != 0 || fingerprints[id] != states.ledger.fingerprint(id)) {
+                findings.add(asset.name() + ": the ledger's postings do not add up to the balances of record");
+            }
+        }
+    }
+
+    private void checkBalances() {
+        states.funds.forEach(funds -> funds.machine().forEachBalance(balance -> compare(inFlight.take(balance))));
+        inFlight.takeRest(this::compare);
+        if (unmatchedBalances != 0) {
+            findings.add("settlement has " + unmatchedBalances + " balances that funds does not");
+        }
+    }
+
+    private void compare(Balance balance) {
+        findings.balances.increment();
+        long free = settlement.free(balance.account(), balance.asset());
+        long locked = settlement.locked(balance.account(), balance.asset());
+        unmatchedBalances -= free == 0 && locked == 0 ? 0 : 1;
+        if (free != balance.available() || locked != balance.locked()) {
+            findings.add("%s: funds has %d available and %d locked, but settlement has %d and %d"
+                    .formatted(
+                            name(balance.account(), balance.asset()),
+                            balance.available(),
+                            balance.locked(),
+                            free,
+                            locked));
+        }
+        if (balance.unsettled() != 0) {
+            findings.add("%s: funds shows %d as unsettled that no trade accounts for"
+                    .formatted(name(balance.account(), balance.asset()), balance.unsettled()));
+        }
+    }
+
+    private void checkOrders() {
+        for (MatchingMachine shard : states.shards) {
+            findings.openOrders.add(shard.openOrders());
+            shard.forEachOrder(
+                    order -> unmatchedOrders += inFlight.touches(order.account(), order.clientOrderId()) ? 0 : 1);
+        }
+        states.funds.forEach(funds -> funds.machine().forEachOpenOrder(this::compare));
+        if (unmatchedOrders != 0) {
+            findings.add("the shards have " + unmatchedOrders + " open orders that funds does not");
+        }
+    }
+
+    private void compare(kestrel.protocol.funds.OpenOrder order) {
+        if (inFlight.touches(order.account(), order.clientOrderId())) {
+            return;
+        }
+        int shard = listing.pairs().get(order.pair()).shard();
+        OpenOrder resting = states.shards.get(shard).order(order.account(), order.clientOrderId());
+        unmatchedOrders -= resting == null ? 0 : 1;
+        if (resting == null
+                || resting.pair() != order.pair()
+                || resting.side() != order.side()
+                || resting.price() != order.price()
+                || resting.open() != order.quantity()) {
+            findings.add("funds has %s, but its shard has %s".formatted(order, resting == null ? "none" : resting));
+        }
+    }
+
+    /** Every request up to the cut has been matched, so only resting orders hold locks. */
+    private void checkLocks() {
+        RecordTable unexplained = new Memory().newTable(1);
+        settlement.forEachBalance((account, asset, _, locked) -> {
+            if (locked != 0) {
+                unexplained.set(unexplained.insert(account, asset), 0, locked);
+            }
+        });
+        for (MatchingMachine shard : states.shards) {
+            shard.forEachOrder(order -> {
+                Pair pair = listing.pairs().get(order.pair());
+                int slot = unexplained.findOrInsert(order.account(), pair.paidAsset(order.side()));
+                unexplained.add(slot, 0, -pair.paid(order.side(), order.price(), order.open()));
+            });
+        }
+        for (int slot = 1; slot < unexplained.slotLimit(); slot++) {
+            if (unexplained.get(slot, 0) != 0) {
+                findings.add("%s: its lock differs by %d from what its open orders need"
+                        .formatted(
+                                name(unexplained.keyA(slot), (int) unexplained.keyB(slot)), unexplained.get(slot, 0)));
+            }
+        }
+    }
+
+    private String name(long account, int asset) {
+        return "account " + account + ", " + listing.assets().get(asset).name();
+    }
+}

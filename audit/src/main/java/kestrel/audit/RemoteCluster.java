@@ -1,0 +1,156 @@
+package kestrel.audit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Restored;
+import kestrel.log.SnapshotFile;
+import kestrel.node.Inspector;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.StreamSpec;
+import kestrel.pipeline.Upstream;
+import kestrel.pipeline.Wiring;
+import kestrel.platform.Agent;
+import kestrel.protocol.Venue;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.FolderDisk;
+import kestrel.runtime.LoopThread;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+
+/** A running cluster, reached over the network through an {@link Inspector} on a thread of its own. */
+final class RemoteCluster implements Evidence, AutoCloseable {
+    private static final Duration CONNECT_TIME = Duration.ofSeconds(3);
+    private static final long POLL_NANOS = 100_000_000;
+
+    private final ClusterSpec spec;
+    private final List<String> processes;
+    private final LoopThread loop;
+    // Only the loop's thread uses these two.
+    private final Inspector inspector;
+    private final List<RemoteEntries> hungry = new ArrayList<>();
+
+    /** Returns once every process has been reached, or has had its time to answer. */
+    RemoteCluster(ClusterSpec spec) {
+        this.spec = spec;
+        processes = spec.processes().stream()
+                .filter(process -> process.role() != Role.GATEWAY)
+                .map(ProcessSpec::name)
+                .toList();
+        CompletableFuture<Inspector> made = new CompletableFuture<>();
+        loop = LoopThread.start("audit", EventLoop.Options.defaults().withNotes(_ -> {}), platform -> {
+            Inspector peer = new Inspector(platform, spec);
+            made.complete(peer);
+            return nowNanos -> step(peer, nowNanos);
+        });
+        inspector = made.join();
+        Patience patience = new Patience(CONNECT_TIME);
+        long connected;
+        do {
+            connected = loop.call(
+                    () -> processes.stream().filter(inspector::isConnected).count());
+        } while (connected < processes.size() && patience.waitMore(connected));
+    }
+
+    @Override
+    public Survey survey() {
+        Map<String, CompletableFuture<Optional<ProcessStatus>>> answers = new HashMap<>();
+        for (String process : processes) {
+            answers.put(process, ask(answer -> inspector.status(process, s -> answer.accept(Optional.ofNullable(s)))));
+        }
+        Map<String, ProcessStatus> statuses = new HashMap<>();
+        answers.forEach((process, answer) -> loop.await(answer).ifPresent(status -> statuses.put(process, status)));
+        if (statuses.isEmpty()) {
+            throw new CommandException("no process of the cluster answers; start it with kestrel up");
+        }
+        return new Survey(new Wiring(spec, awaitVenue()), statuses);
+    }
+
+    @Override
+    public String verify(Survey.Copy copy) {
+        String damage = loop.await(
+                ask(answer -> inspector.verify(copy.process(), copy.status().service(), answer)));
+        if (!loop.call(() -> inspector.isConnected(copy.process()))) {
+            throw new Overtaken(copy.process() + " stopped answering");
+        }
+        return damage;
+    }
+
+    @Override
+    public <M extends StateMachine> Restored<M> load(Survey.Copy copy, long snapshot, Function<Memory, M> factory) {
+        Path scratch = newScratchFolder();
+        try {
+            Folder folder = new Folder(new FolderDisk(scratch), "", spec.id());
+            String service = copy.status().service();
+            CompletableFuture<Boolean> fetched =
+                    ask(answer -> inspector.fetchSnapshot(copy.process(), service, snapshot, folder, service, answer));
+            if (!loop.await(fetched)) {
+                throw new Overtaken("snapshot " + snapshot + " of " + copy.name() + " is no longer served");
+            }
+            return SnapshotFile.load(folder, service, factory);
+        } finally {
+            ClusterFolder.deleteTree(scratch);
+        }
+    }
+
+    @Override
+    public Entries read(List<Survey.Copy> copies, int lane, Cursor from, long throughStamp) {
+        String service = copies.getFirst().status().service();
+        List<String> holders = copies.stream().map(Survey.Copy::process).toList();
+        Upstream stream =
+                loop.call(() -> inspector.open(new StreamSpec(service, lane, 0, StreamSpec.TIP_NANOS), holders, from));
+        String name = "the " + service + " log on " + String.join(" or ", holders);
+        return new RemoteEntries(loop, stream, name, throughStamp, hungry::add);
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private long step(Inspector peer, long nowNanos) {
+        hungry.removeIf(RemoteEntries::tryFill);
+        return Math.min(peer.step(nowNanos), hungry.isEmpty() ? Agent.IDLE : nowNanos + POLL_NANOS);
+    }
+
+    private Venue awaitVenue() {
+        Patience patience = new Patience(Patience.RECOVERY);
+        do {
+            Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
+            if (venue.isPresent()) {
+                return venue.get();
+            }
+        } while (patience.waitMore(""));
+        throw new CommandException("no funds process is live; see kestrel status");
+    }
+
+    private <T> CompletableFuture<T> ask(Consumer<Consumer<T>> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        loop.post(() -> question.accept(answer::complete));
+        return answer;
+    }
+
+    private static Path newScratchFolder() {
+        try {
+            return Files.createTempDirectory("kestrel-audit");
+        } catch (IOException e) {
+            throw CommandException.cannot("create", "a temporary folder", e);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package kestrel.audit;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import kestrel.log.Cursor;
+import kestrel.pipeline.Upstream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.runtime.LoopThread;
+
+/** Carries a stream's entries, in bulk, from the loop's thread to a reader that blocks. They take turns at the buffer. */
+final class RemoteEntries implements Entries {
+    private final LoopThread loop;
+    private final Upstream stream;
+    private final String name;
+    private final long throughStamp;
+    private final Consumer<RemoteEntries> onHungry;
+    private final Encoder buffer = new Encoder();
+    private final Decoder unread = new Decoder();
+    private final Decoder payload = new Decoder();
+
+    private CompletableFuture<Boolean> filled = new CompletableFuture<>();
+    private Patience patience = new Patience(Patience.RECOVERY);
+    private long stamp;
+    private long position;
+    private int chain;
+    private int payloadOffset;
+    private int payloadLength;
+
+    /** {@code onHungry} runs on the loop's thread, which must then call {@link #tryFill} until that returns true. */
+    RemoteEntries(LoopThread loop, Upstream stream, String name, long throughStamp, Consumer<RemoteEntries> onHungry) {
+        this.loop = loop;
+        this.stream = stream;
+        this.name = name;
+        this.throughStamp = throughStamp;
+        this.onHungry = onHungry;
+    }
+
+    @Override
+    public boolean next() {
+        if (!unread.hasRemaining() && !refill()) {
+            return false;
+        }
+        stamp = unread.i64();
+        payloadLength = unread.count();
+        payloadOffset = unread.skip(payloadLength);
+        position = unread.i64();
+        chain = unread.i32();
+        return true;
+    }
+
+    @Override
+    public long stamp() {
+        return stamp;
+    }
+
+    @Override
+    public Decoder payload() {
+        return payload.wrap(buffer.array(), payloadOffset, payloadLength);
+    }
+
+    @Override
+    public Cursor cursor() {
+        return new Cursor(position, chain);
+    }
+
+    @Override
+    public void close() {
+        loop.post(stream::close);
+    }
+
+    /** On the loop's thread. Returns true once the reader has its answer. */
+    boolean tryFill() {
+        while (stream.hasNext() && stream.stamp() <= throughStamp) {
+            Decoder entry = stream.entry();
+            buffer.i64(stream.stamp()).varint(entry.remaining()).raw(entry);
+            stream.advance();
+            buffer.i64(stream.position()).i32(stream.chain());
+        }
+        if (stream.isDiverged()) {
+            filled.completeExceptionally(new Violation(name + " has another history before " + place()));
+        } else if (!buffer.isEmpty() || stream.watermark() >= throughStamp) {
+            filled.complete(!buffer.isEmpty());
+        } else if (stream.isUnreadable()) {
+            filled.completeExceptionally(new Violation(name + " cannot be read at " + place()));
+        } else if (stream.isTrimmed()) {
+            filled.completeExceptionally(new Overtaken(name + " was trimmed beyond " + place()));
+        } else if (patience.isOver(List.of(stream.position(), stream.watermark()))) {
+            filled.completeExceptionally(new Overtaken(name + " has stopped at " + place()));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private boolean refill() {
+        buffer.clear();
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        filled = answer;
+        patience = new Patience(Patience.RECOVERY);
+        loop.post(() -> onHungry.accept(this));
+        boolean any = loop.await(answer);
+        unread.wrap(buffer);
+        return any;
+    }
+
+    private String place() {
+        return "position " + stream.position();
+    }
+}

@@ -1,0 +1,140 @@
+package kestrel.audit;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import kestrel.log.Cursor;
+import kestrel.log.Restored;
+import kestrel.log.SnapshotHeader;
+import kestrel.log.Snapshots;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every service's replay shares: the choice of where to start, the stored log from there, and the comparison of
+ * each copy's newest snapshot, the one that it would restart from, with the replayed state as it goes by.
+ */
+final class Replay<M extends StateMachine> implements AutoCloseable {
+    /** How far back a replay starts. */
+    enum Reach {
+        /** At the oldest state that the retained logs lead on from. */
+        OLDEST,
+        /** At the newest snapshot, which trimming is least likely to overtake. */
+        NEWEST
+    }
+
+    private record Saved(Survey.Copy copy, Snapshots.Kept kept) {
+        long stamp() {
+            return kept.header().stamp();
+        }
+
+        String name() {
+            return "snapshot " + kept.number() + " on " + copy.process();
+        }
+    }
+
+    final Restored<M> state;
+    final StoredLog stored;
+
+    private final Cut cut;
+    private final Findings findings;
+    private final Function<Memory, M> factory;
+    /** Oldest first. */
+    private final ArrayDeque<Saved> ahead = new ArrayDeque<>();
+
+    /** {@code upstream} names the logs that the service is derived from, in the order of its snapshots' cursors. */
+    Replay(
+            Cut cut,
+            Reach reach,
+            Findings findings,
+            String service,
+            List<String> upstream,
+            Function<Memory, M> factory) {
+        this.cut = cut;
+        this.findings = findings;
+        this.factory = factory;
+        List<Saved> all = new ArrayList<>();
+        cut.copies(service).forEach(copy -> copy.status().snapshots().forEach(kept -> all.add(new Saved(copy, kept))));
+        all.sort(Comparator.comparingLong(Saved::stamp));
+
+        Saved start = chooseStart(all, reach, service, upstream);
+        if (start == null) {
+            Memory memory = new Memory();
+            state = new Restored<>(factory.apply(memory), memory, SnapshotHeader.empty(upstream.size()));
+        } else {
+            state = load(start);
+        }
+        stored = new StoredLog(cut, service, state.header().output());
+        for (Saved saved : all) {
+            boolean newest = saved.kept.equals(saved.copy.status().snapshots().getLast());
+            if (newest
+                    && !saved.equals(start)
+                    && saved.stamp() >= state.header().stamp()) {
+                ahead.add(saved);
+            }
+        }
+    }
+
+    /** Call it before applying each stamp. It checks the snapshots that were taken before that stamp. */
+    void before(long stamp) {
+        while (!ahead.isEmpty() && ahead.getFirst().stamp() < stamp) {
+            Saved saved = ahead.removeFirst();
+            if (StateDigest.of(load(saved)) != StateDigest.of(state)) {
+                findings.add(saved.copy.status().service() + ": " + saved.name()
+                        + " is not the state that a replay reaches");
+            }
+        }
+    }
+
+    /** Call it once everything up to the cut has been applied. */
+    M finish() {
+        before(cut.stamp() + 1);
+        findings.replayedBytes.add(
+                stored.cursor().position() - state.header().output().position());
+        return state.machine();
+    }
+
+    @Override
+    public void close() {
+        stored.close();
+    }
+
+    /** Null for the empty state at the start of history. */
+    private @Nullable Saved chooseStart(List<Saved> all, Reach reach, String service, List<String> upstream) {
+        List<Saved> usable = all.stream()
+                .filter(saved -> leadsOn(saved.kept.header(), service, upstream))
+                .toList();
+        List<Saved> beforeCut =
+                usable.stream().filter(saved -> saved.stamp() <= cut.stamp()).toList();
+        if (reach == Reach.NEWEST && !beforeCut.isEmpty()) {
+            return beforeCut.getLast();
+        }
+        if (leadsOn(SnapshotHeader.empty(upstream.size()), service, upstream)) {
+            return null;
+        }
+        if (usable.isEmpty()) {
+            throw new Violation("the retained logs lead on from none of its snapshots");
+        }
+        return usable.getFirst();
+    }
+
+    private boolean leadsOn(SnapshotHeader header, String service, List<String> upstream) {
+        return isRetained(service, header.output())
+                && IntStream.range(0, upstream.size())
+                        .allMatch(input ->
+                                isRetained(upstream.get(input), header.inputs().get(input)));
+    }
+
+    private boolean isRetained(String service, Cursor cursor) {
+        return cut.copies(service).stream().anyMatch(copy -> copy.status().start() <= cursor.position());
+    }
+
+    private Restored<M> load(Saved saved) {
+        findings.snapshots.increment();
+        return cut.evidence().load(saved.copy, saved.kept.number(), factory);
+    }
+}

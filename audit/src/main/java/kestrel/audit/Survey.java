@@ -1,0 +1,108 @@
+package kestrel.audit;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.pipeline.Wiring;
+import kestrel.protocol.Listing;
+
+/**
+ * What the processes said of themselves at about one moment.
+ *
+ * @param processes by name, without those that could not be reached
+ */
+record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
+    /** One process's copy of one service. */
+    record Copy(String process, ServiceStatus status) {
+        String name() {
+            return status.service() + " on " + process;
+        }
+    }
+
+    Listing listing() {
+        return wiring.venue().listing();
+    }
+
+    /** The processes that should hold each service. */
+    Map<String, List<String>> holders() {
+        Map<String, List<String>> holders = new LinkedHashMap<>();
+        for (int partition = 0; partition < listing().partitions(); partition++) {
+            holders.put(ServiceNames.funds(partition), wiring.spec().members(partition));
+        }
+        for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
+            holders.put(wiring.service(index), wiring.twins(index));
+        }
+        return holders;
+    }
+
+    /** Those that could be reached. */
+    List<Copy> copies(String service) {
+        List<Copy> copies = new ArrayList<>();
+        for (String process : holders().getOrDefault(service, List.of())) {
+            status(process).flatMap(s -> s.service(service)).ifPresent(s -> copies.add(new Copy(process, s)));
+        }
+        return copies;
+    }
+
+    List<Copy> allCopies() {
+        return holders().keySet().stream()
+                .flatMap(service -> copies(service).stream())
+                .toList();
+    }
+
+    /** The latest stamp that every funds partition has committed, or zero while one has no leader. */
+    long committedStamp() {
+        long stamp = Long.MAX_VALUE;
+        for (int partition = 0; partition < listing().partitions(); partition++) {
+            List<Copy> members = copies(ServiceNames.funds(partition));
+            if (members.stream().noneMatch(this::leads)) {
+                return 0;
+            }
+            long committed = members.stream()
+                    .mapToLong(member -> member.status.watermark())
+                    .max()
+                    .orElse(0);
+            stamp = Math.min(stamp, committed);
+        }
+        return stamp;
+    }
+
+    /** Why some service, or some copy that answers, has not yet reached a stamp with its log whole. */
+    Optional<String> laggard(long stamp) {
+        for (Map.Entry<String, List<String>> service : holders().entrySet()) {
+            List<Copy> copies = copies(service.getKey());
+            if (copies.isEmpty()) {
+                return Optional.of(service.getKey() + " runs on none of " + service.getValue());
+            }
+            for (Copy copy : copies) {
+                if (!copy.status.live() || copy.status.watermark() < stamp) {
+                    return Optional.of(copy.name() + " has not caught up");
+                }
+                if (!copy.status.whole()) {
+                    return Optional.of(copy.name() + " has a log that is damaged or not yet checked");
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Changes while any copy moves towards a stamp. */
+    List<Long> progressTowards(long stamp) {
+        return allCopies().stream()
+                .map(copy -> Math.min(stamp, copy.status.watermark()))
+                .toList();
+    }
+
+    private boolean leads(Copy copy) {
+        return status(copy.process).map(ProcessStatus::leader).orElse(false);
+    }
+
+    private Optional<ProcessStatus> status(String process) {
+        return Optional.ofNullable(processes.get(process));
+    }
+}

@@ -1,0 +1,8 @@
+package kestrel.audit;
+
+/** Something wrong with the cluster, after which a check cannot go on. */
+final class Violation extends RuntimeException {
+    Violation(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,41 @@
+package kestrel.cli;
+
+import java.util.Locale;
+import kestrel.audit.Audit;
+import kestrel.audit.AuditReport;
+import kestrel.cluster.CommandException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "audit",
+        description = "Waits for settlement, then checks the logs, snapshots and ledger against each other.")
+final class AuditCommand implements Runnable {
+    @Mixin
+    DirOption dir = new DirOption();
+
+    @Override
+    public void run() {
+        AuditReport report = Audit.run(dir.open().spec());
+        System.out.printf(
+                Locale.ROOT,
+                "files:  %,d copies of services checked%n"
+                        + "replay: %,d bytes of log and %,d snapshots%n"
+                        + "ledger: %,d trades and %,d transfers%n"
+                        + "state:  %,d balances and %,d open orders%n",
+                report.copies(),
+                report.replayedBytes(),
+                report.snapshots(),
+                report.trades(),
+                report.transfers(),
+                report.balances(),
+                report.openOrders());
+        report.unreached().forEach(process -> System.out.println("not checked: " + process + " does not answer"));
+        report.violations().forEach(violation -> System.out.println("violation: " + violation));
+        if (!report.passed()) {
+            throw new CommandException("the audit failed with " + report.violationCount() + " violations; the first: "
+                    + report.violations().getFirst());
+        }
+        System.out.println("audit passed");
+    }
+}

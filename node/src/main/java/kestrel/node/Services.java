@@ -34,7 +34,7 @@ final class Services implements Agent {
     private final @Nullable Replica replica;
     private final @Nullable Twins twins;
     private final Map<Link, Integer> healthSentOn = new HashMap<>();
-    private Health health = new Health(false, List.of());
+    private Health health = new Health(false, List.of(), List.of());
     private long healthAt;
 
     Services(Mesh mesh, Leaders leaders, Disk disk, Disk archiveDisk) {
@@ -92,7 +92,9 @@ final class Services implements Agent {
                 || disk.freeBytes() < tuning.get(Setting.DISK_RESERVE_BYTES);
         boolean heardOfShortage = replica != null ? replica.isAnyDiskShort(diskShort) : leaders.isShortOfDisk();
         host.setShortOfDisk(diskShort || heardOfShortage);
-        Health now = new Health(diskShort, twins == null ? List.of() : twins.liveIndexes());
+        Health now = twins == null
+                ? new Health(diskShort, List.of(), List.of())
+                : new Health(diskShort, twins.liveIndexes(), twins.wholeIndexes());
         if (!now.equals(health)) {
             health = now;
             healthSentOn.clear();

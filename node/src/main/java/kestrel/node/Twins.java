@@ -50,6 +50,14 @@ final class Twins implements Agent {
                 .toList();
     }
 
+    List<Integer> wholeIndexes() {
+        return byIndex.entrySet().stream()
+                .filter(entry ->
+                        entry.getValue().isLive() && entry.getValue().store().isWhole())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     int liveCount() {
         int count = 0;
         for (DerivedService service : services) {

@@ -8,13 +8,15 @@ import kestrel.protocol.Encoder;
  * What each process tells the funds members about itself.
  *
  * @param liveServices the placement indexes of the derived services that it runs and that have caught up
+ * @param wholeServices those of them whose log has no hole or known damage, so that they could do without their twin
  */
-public record Health(boolean shortOfDisk, List<Integer> liveServices) {
+public record Health(boolean shortOfDisk, List<Integer> liveServices, List<Integer> wholeServices) {
     public void write(Encoder out) {
         out.flag(shortOfDisk).list(liveServices, (index, item) -> item.varint(index));
+        out.list(wholeServices, (index, item) -> item.varint(index));
     }
 
     public static Health read(Decoder in) {
-        return new Health(in.flag(), in.list(Decoder::count));
+        return new Health(in.flag(), in.list(Decoder::count), in.list(Decoder::count));
     }
 }

@@ -334,7 +334,8 @@ public final class Store<M extends StateMachine> {
         return reached >= end ? "" : "the log does not verify at position " + reached;
     }
 
-    private boolean isWhole() {
+    /** Whether the log has been checked from its start, and has no known damage or hole. */
+    public boolean isWhole() {
         return scrubber != null && scrubber.isWhole();
     }
 

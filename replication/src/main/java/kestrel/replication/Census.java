@@ -45,9 +45,9 @@ final class Census {
         return live.get(service);
     }
 
-    boolean isLive(int service, String process) {
+    boolean isWhole(int service, String process) {
         Health health = present.get(process);
-        return health != null && health.liveServices().contains(service);
+        return health != null && health.wholeServices().contains(service);
     }
 
     boolean isPresent(String process) {

@@ -25,9 +25,9 @@ final class TwinReplacement {
         for (int service = 0; service < twins.size(); service++) {
             for (int copy = 0; copy < twins.get(service).size(); copy++) {
                 List<String> holders = twins.get(service);
-                // The new twin starts from a live one's snapshot. Without one, the absent twin's disk is needed.
+                // The new twin copies a whole one. Without one, the absent twin's disk is needed.
                 if (census.absentNanos(holders.get(copy), nowNanos) > patience
-                        && hasLiveTwin(census, service, holders)) {
+                        && hasWholeTwin(census, service, holders)) {
                     twins.set(service, moved(spec, census, twins, holders, copy));
                 }
             }
@@ -37,8 +37,8 @@ final class TwinReplacement {
                 : new Venue(venue.version() + 1, venue.listing(), venue.keys(), new Placement(List.copyOf(twins)));
     }
 
-    private static boolean hasLiveTwin(Census census, int service, List<String> holders) {
-        return holders.stream().anyMatch(holder -> census.isLive(service, holder));
+    private static boolean hasWholeTwin(Census census, int service, List<String> holders) {
+        return holders.stream().anyMatch(holder -> census.isWhole(service, holder));
     }
 
     private static List<String> moved(

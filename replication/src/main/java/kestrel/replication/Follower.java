@@ -61,6 +61,11 @@ final class Follower {
         long leaderStart = message.varint();
         long position = message.varint();
         matched = Math.max(matched, log.commit());
+        int chain = message.i32();
+        // The leader need not send again what this member already holds, and with a damaged disk may not be able to.
+        if (position > matched && log.reaches(position, chain)) {
+            matched = position;
+        }
         if (matched < leaderStart) {
             store.replaceWith(header -> header.output().position() >= leaderStart);
         } else if (position > matched || position < leaderStart) {

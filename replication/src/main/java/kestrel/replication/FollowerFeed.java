@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's sending to one follower. An append holds: term, round, the leader's commit, how far it has synced (zero
- * if the follower does not count), where its term and its log start, the position that comes next, and maybe entries.
+ * if the follower does not count), where its term and its log start, the cursor that comes next, and maybe entries.
  * A follower that finds a gap asks for a resend, which starts a new round.
  */
 final class FollowerFeed {
@@ -131,8 +131,14 @@ final class FollowerFeed {
         }
         if (next >= log.log.start() && nowNanos >= readAt) {
             reading = true;
+            long from = next;
             store.read(new Cursor(next, nextChain), Long.MAX_VALUE, fromDisk, found -> {
                 reading = false;
+                if (!found && from >= log.commit() && from < log.log.end() && log.log.equals(store.log())) {
+                    // No other member can vouch for an uncommitted entry, so it cannot be repaired.
+                    throw new IllegalStateException(
+                            "the end of the funds log has been damaged; start the process again");
+                }
                 readAt = found ? 0 : group.host.platform().nanos() + RETRY_NANOS;
             });
         }
@@ -151,7 +157,8 @@ final class FollowerFeed {
         out.varint(sharedDurable)
                 .varint(termStart)
                 .varint(trimmed ? log.log.start() : 0)
-                .varint(next);
+                .varint(next)
+                .i32(nextChain);
         if (block != null) {
             Invariant.check(block.chainAt(next) == nextChain, "members agree on the committed log");
             block.write(next, block.end(), out);

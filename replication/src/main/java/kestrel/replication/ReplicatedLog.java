@@ -64,6 +64,12 @@ final class ReplicatedLog {
         return at(indexOf(position)).chain;
     }
 
+    /** Whether this cursor is the commit, or the end of an entry after it. */
+    boolean reaches(long position, int chain) {
+        int index = indexOf(position);
+        return index >= 0 && at(index).chain == chain;
+    }
+
     Tail tail() {
         return new Tail(last().epoch, last().end);
     }

@@ -210,6 +210,21 @@ public final class Log {
         return true;
     }
 
+    /**
+     * Whether the last segment starts at or after a position. If the log is idle and would never get there by itself,
+     * this begins a new segment, and blocks.
+     */
+    public boolean sealBefore(long position) {
+        if (segments.starts().last() < position && position <= durable && durable == end) {
+            quiesce();
+            Cursor tail = new Cursor(end, endChain());
+            segments.beginDurably(tail);
+            openSegments.clear();
+            openSegments.add(tail);
+        }
+        return segments.starts().last() >= position;
+    }
+
     /** Gives up on a hole that another copy has already trimmed, by starting at that copy's first cursor. */
     public void skipTo(Cursor newStart, Runnable done) {
         long position = newStart.position();

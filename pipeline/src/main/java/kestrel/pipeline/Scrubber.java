@@ -131,9 +131,7 @@ final class Scrubber {
             retryLater();
         } else if (answer.u8() == CopyServer.TRIMMED) {
             Cursor theirStart = Cursor.read(answer);
-            if (theirStart.position()
-                    <= Math.min(
-                            store.newestSnapshotEnd(), log.segments().starts().last())) {
+            if (theirStart.position() <= store.newestSnapshotEnd() && log.sealBefore(theirStart.position())) {
                 log.skipTo(theirStart, () -> resume(0));
             } else {
                 retryLater();

@@ -41,9 +41,10 @@ final class Spares {
     void recycle(Segments segments, long start) {
         String spare = ready.size() < options.spareSegments() ? folder.numbered(nextNumber++, SUFFIX) : null;
         segments.remove(start, spare);
+        // Otherwise power loss could bring the old name back on the file's new contents, or undo this removal and
+        // keep a later one, which would look like a hole.
+        folder.sync();
         if (spare != null) {
-            // Otherwise power loss could bring the old name back on the file's new contents.
-            folder.sync();
             ready.add(spare);
         }
     }

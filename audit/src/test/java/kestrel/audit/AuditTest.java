@@ -1,0 +1,112 @@
+package kestrel.audit;
+
+import static kestrel.pipeline.ServiceNames.SETTLEMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Layout;
+import kestrel.log.Segments;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditTest {
+    @Test
+    void readsTheArchiveAndFindsDamageInIt(@TempDir Path path) throws IOException {
+        Tuning tuning = Tuning.DEFAULT
+                .with(Setting.SEGMENT_BYTES, 2_048)
+                .with(Setting.CACHE_BYTES, 1_024)
+                .with(Setting.SNAPSHOT_INTERVAL_MS, 100)
+                .with(Setting.RESUME_GRACE_MS, 0);
+        try (TestVenue venue = new TestVenue(path, tuning);
+                RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
+            ClusterSpec spec = venue.folder.spec();
+            for (int round = 0; round < 20; round++) {
+                venue.send(100);
+                venue.drain();
+            }
+            TestVenue.awaitRest(cluster);
+            TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()
+                    .allMatch(copy -> copy.status().start() > 0));
+
+            AuditReport report = Audit.run(spec);
+            assertThat(report.violations()).isEmpty();
+            long[] lastTradeSeqs = new long[2];
+            try (Ledger ledger = new Ledger(spec)) {
+                ledger.forEachTrade((_, trade) -> assertThat(trade.tradeSeq).isEqualTo(++lastTradeSeqs[trade.pair]));
+            }
+            assertThat(lastTradeSeqs[0] + lastTradeSeqs[1]).isGreaterThan(100).isEqualTo(report.trades());
+
+            flipAByteInTheFirstFile(venue.folder.archiveDir());
+            assertThat(Audit.run(spec).violations()).anyMatch(found -> found.matches("ledger: .* cannot be read .*"));
+            try (Ledger ledger = new Ledger(spec)) {
+                assertThatExceptionOfType(CommandException.class).isThrownBy(() -> ledger.forEachTrade((_, _) -> {}));
+            }
+        }
+    }
+
+    @Test
+    void passesWhileTheVenueTradesAndWithATwinDown(@TempDir Path path) {
+        try (TestVenue venue = new TestVenue(path, Tuning.DEFAULT)) {
+            venue.stop("settlement-0");
+            venue.send(200);
+
+            CompletableFuture<AuditReport> audit = CompletableFuture.supplyAsync(() -> Audit.run(venue.folder.spec()));
+            while (!audit.isDone()) {
+                venue.send(20);
+                venue.drain();
+            }
+
+            assertThat(audit.join().violations()).isEmpty();
+            assertThat(audit.join().unreached()).containsExactly("settlement-0");
+            assertThat(audit.join().trades()).isPositive();
+        }
+    }
+
+    @Test
+    void findsADamagedFileOfOneCopy(@TempDir Path path) throws IOException {
+        try (TestVenue venue = new TestVenue(path, Tuning.DEFAULT)) {
+            flipAByteInTheFirstFile(venue.folder.dataDir("funds-2").resolve("log/funds-0"));
+
+            assertThat(Audit.run(venue.folder.spec()).violations())
+                    .anyMatch(found -> found.startsWith("funds-0 on funds-2: the log does not verify"));
+        }
+    }
+
+    @Test
+    void saysSoWhenNothingRuns(@TempDir Path path) {
+        ClusterSpec spec = ClusterFolder.create(path, new ClusterPlan(Layout.SMALL), TestVenue.LISTING)
+                .spec();
+
+        assertThatExceptionOfType(CommandException.class)
+                .isThrownBy(() -> Audit.run(spec))
+                .withMessageContaining("no process of the cluster answers");
+    }
+
+    /** The byte is within the file's first entry. */
+    private static void flipAByteInTheFirstFile(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            Path first = files.filter(file -> file.getFileName().toString().startsWith("0000"))
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow();
+            try (RandomAccessFile file = new RandomAccessFile(first.toFile(), "rw")) {
+                file.seek(Segments.HEADER_BYTES + 5);
+                int old = file.read();
+                file.seek(Segments.HEADER_BYTES + 5);
+                file.write(old ^ 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package kestrel.audit;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import kestrel.log.Cursor;
+import kestrel.log.Restored;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/** A sound cluster, seen through a fault that its checksums would not catch. */
+final class Doctored implements Evidence {
+    record Entry(long stamp, Encoder payload, Cursor cursor) {}
+
+    private final Evidence real;
+    private Predicate<List<Survey.Copy>> doctoredReads = _ -> false;
+    private Consumer<List<Entry>> logFault = _ -> {};
+    private BiConsumer<Survey.Copy, StateMachine> snapshotFault = (_, _) -> {};
+
+    Doctored(Evidence real) {
+        this.real = real;
+    }
+
+    /** Edits what is read from the start of a log, when it is asked of copies that {@code reads} accepts. */
+    Doctored log(String service, Predicate<List<Survey.Copy>> reads, Consumer<List<Entry>> fault) {
+        doctoredReads = copies -> copies.getFirst().status().service().equals(service) && reads.test(copies);
+        logFault = fault;
+        return this;
+    }
+
+    Doctored snapshots(BiConsumer<Survey.Copy, StateMachine> fault) {
+        snapshotFault = fault;
+        return this;
+    }
+
+    @Override
+    public Survey survey() {
+        return real.survey();
+    }
+
+    @Override
+    public String verify(Survey.Copy copy) {
+        return real.verify(copy);
+    }
+
+    @Override
+    public <M extends StateMachine> Restored<M> load(Survey.Copy copy, long snapshot, Function<Memory, M> factory) {
+        Restored<M> state = real.load(copy, snapshot, factory);
+        snapshotFault.accept(copy, state.machine());
+        return state;
+    }
+
+    @Override
+    public Entries read(List<Survey.Copy> copies, int lane, Cursor from, long throughStamp) {
+        Entries entries = real.read(copies, lane, from, throughStamp);
+        if (!from.equals(Cursor.START) || !doctoredReads.test(copies)) {
+            return entries;
+        }
+        List<Entry> all = new ArrayList<>();
+        try (entries) {
+            while (entries.next()) {
+                all.add(new Entry(entries.stamp(), new Encoder().raw(entries.payload()), entries.cursor()));
+            }
+        }
+        logFault.accept(all);
+        return new Listed(all.iterator());
+    }
+
+    private static final class Listed implements Entries {
+        private final Iterator<Entry> rest;
+        private @Nullable Entry current;
+
+        Listed(Iterator<Entry> rest) {
+            this.rest = rest;
+        }
+
+        @Override
+        public boolean next() {
+            current = rest.hasNext() ? rest.next() : null;
+            return current != null;
+        }
+
+        @Override
+        public long stamp() {
+            return Objects.requireNonNull(current).stamp;
+        }
+
+        @Override
+        public Decoder payload() {
+            return new Decoder().wrap(Objects.requireNonNull(current).payload);
+        }
+
+        @Override
+        public Cursor cursor() {
+            return Objects.requireNonNull(current).cursor;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,287 @@
+package kestrel.audit;
+
+import static kestrel.pipeline.ServiceNames.SETTLEMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import kestrel.log.Cursor;
+import kestrel.matching.MatchingMachine;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.SliceWriter;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.LedgerWriter;
+import kestrel.replication.FeedbackCursors;
+import kestrel.settlement.SettlementMachine;
+import kestrel.state.DerivedMachine;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test plants one fault in the evidence from a sound, untrimmed cluster, and expects the audit to name it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class PlantedFaultTest {
+    private static final int SHARDS = TestVenue.LISTING.shards();
+    /** A replay reads each copy apart, and the ledger's own check reads from any. */
+    private static final Predicate<List<Survey.Copy>> EACH_COPY = copies -> copies.size() == 1;
+
+    private TestVenue venue;
+    private RemoteCluster cluster;
+
+    @BeforeAll
+    void trade(@TempDir Path path) {
+        venue = new TestVenue(path, Tuning.DEFAULT.with(Setting.SNAPSHOT_INTERVAL_MS, 100));
+        for (int round = 0; round < 10; round++) {
+            venue.send(100);
+            venue.drain();
+        }
+        cluster = new RemoteCluster(venue.folder.spec());
+        TestVenue.awaitRest(cluster);
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+        venue.close();
+    }
+
+    @Test
+    void withoutAFaultTheAuditPassesFromEitherEnd() {
+        for (Replay.Reach reach : Replay.Reach.values()) {
+            AuditReport report = Audit.run(new Doctored(cluster), reach);
+
+            assertThat(report.violations()).isEmpty();
+            assertThat(report.copies()).isEqualTo(14);
+            assertThat(report.transfers()).isEqualTo(3L * TestVenue.ACCOUNTS);
+            assertThat(List.of(report.trades(), report.openOrders(), report.snapshots()))
+                    .allMatch(count -> count > 5);
+        }
+    }
+
+    @Test
+    void oneCopyOfALogDiffers() {
+        Predicate<List<Survey.Copy>> oneMember =
+                EACH_COPY.and(copies -> copies.getFirst().process().equals("funds-1"));
+
+        assertFinds(
+                new Doctored(cluster)
+                        .log("funds-0", oneMember, log -> log.get(3).payload().u8(0)),
+                "funds-0: the copies on .* differ at position .*");
+    }
+
+    @Test
+    void bothTwinsHoldBytesThatTheirInputDoesNotGive() {
+        assertFinds(
+                new Doctored(cluster)
+                        .log("shard-1", EACH_COPY, log -> log.get(2).payload().u8(0)),
+                "shard-1: a replay regenerates other bytes .*");
+    }
+
+    @Test
+    void aLogEndsWithAnEntryFromNowhere() {
+        assertFinds(
+                new Doctored(cluster).log(SETTLEMENT, EACH_COPY, log -> log.add(log.getLast())),
+                "settlement: the log holds an entry .* that a replay does not regenerate");
+    }
+
+    @Test
+    void aShardsLogLacksAnEntry() {
+        assertFinds(
+                new Doctored(cluster).log("shard-0", EACH_COPY.negate(), log -> log.remove(1)),
+                "settlement: .*(pair_seq|regenerates).*");
+    }
+
+    @Test
+    void aSnapshotHoldsOtherStateThanItsLog() {
+        assertFinds(
+                new Doctored(cluster).snapshots((copy, machine) -> {
+                    if (copy.process().equals("settlement-1")) {
+                        transfer((DerivedMachine) machine, 1, 1);
+                    }
+                }),
+                "settlement: snapshot \\d+ on settlement-1 is not the state that a replay reaches");
+    }
+
+    @Test
+    void theLedgerLacksItsFirstTrades() {
+        assertFinds(ledger(log -> log.remove(firstTrades(log))), "ledger: trade \\d+ of .* follows trade 0");
+    }
+
+    @Test
+    void theLedgerLacksItsLastTrades() {
+        assertFinds(ledger(List::removeLast), ".*-USD: its shard has .* and the ledger \\d+ trades");
+    }
+
+    @Test
+    void theLedgerHasTradesTwice() {
+        assertFinds(ledger(log -> log.add(log.getLast())), "ledger: trade \\d+ of .* follows trade .*");
+    }
+
+    @Test
+    void aTradeHasTheWrongFee() {
+        assertFinds(trades(trade -> trade.takerFee++), "ledger: trade 1 of .* has other amounts or fees .*");
+    }
+
+    @Test
+    void aTradeIsLargerThanItsOrder() {
+        assertFinds(trades(trade -> trade.makerTotal = 0), "ledger: trade 1 of .* breaks the terms of its orders");
+    }
+
+    @Test
+    void aTradeIsPostedToAnotherAccount() {
+        assertFinds(trades(trade -> trade.makerAccount += 100), "USD: the ledger's postings do not add up .*");
+    }
+
+    @Test
+    void settlementHoldsMoneyThatNobodyDeposited() {
+        assertThat(reconcile(states -> transfer(states.settlement(), 999, 1)))
+                .anyMatch(found -> found.startsWith("USD: accounts hold 8000000001, but deposits minus withdrawals"))
+                .contains("settlement has 1 balances that funds does not");
+    }
+
+    @Test
+    void oneUnitDriftsBetweenAccounts() {
+        assertThat(reconcile(states -> {
+                    transfer(states.settlement(), 1, -1);
+                    transfer(states.settlement(), 2, 1);
+                }))
+                .anyMatch(found -> found.startsWith("account 1, USD: funds has"))
+                .anyMatch(found -> found.startsWith("account 2, USD: funds has"))
+                .noneMatch(found -> found.contains("accounts hold"));
+    }
+
+    @Test
+    void aShardHasAnOrderThatNobodyPaidFor() {
+        Request order = new Request().limit(1, 1L << 40, 1, Side.BUY, TimeInForce.GTC, 1, 3);
+        order.locked = 3;
+
+        assertThat(reconcile(states -> apply(states.shards().get(1), 0, slice -> slice.request(order))))
+                .contains(
+                        "the shards have 1 open orders that funds does not",
+                        "account 1, USD: its lock differs by -3 from what its open orders need");
+    }
+
+    @Test
+    void aShardHasLostItsOrders() {
+        assertThat(reconcile(states -> {
+                    MatchingMachine shard = states.shards().getFirst();
+                    shard.forEachOrder(order -> apply(
+                            shard,
+                            0,
+                            slice -> slice.request(
+                                    new Request().cancel(order.account(), 1, order.pair(), order.clientOrderId()))));
+                }))
+                .anyMatch(found -> found.endsWith("but its shard has none"));
+    }
+
+    @Test
+    void fundsShowsAsSettledWhatItHasNotTakenFromTheLedger() {
+        Cut cut = Cut.settled(cluster);
+        Reconciliation.States sound = states(cut);
+        List<FundsReplay> rewound = sound.funds().stream()
+                .map(funds -> {
+                    List<Cursor> withoutLedger = funds.feedback().toList().subList(0, SHARDS);
+                    return new FundsReplay(funds.partition(), funds.machine(), new FeedbackCursors(withoutLedger));
+                })
+                .toList();
+
+        assertThat(violations(
+                        cut, new Reconciliation.States(rewound, sound.shards(), sound.settlement(), sound.ledger())))
+                .isNotEmpty()
+                .allMatch(found -> found.endsWith("as unsettled that no trade accounts for"));
+    }
+
+    @Test
+    void theServicesAgreeAtEveryEarlierStampWithResultsInFlight() {
+        Cut end = Cut.settled(cluster);
+        int cuts = 0;
+        try (Entries ledger = end.read(SETTLEMENT, Cursor.START)) {
+            for (int entry = 0; ledger.next(); entry++) {
+                if (entry % 7 == 6 && cuts++ < 6) {
+                    Cut cut = new Cut(cluster, end.survey(), ledger.stamp());
+                    assertThat(violations(cut, states(cut))).isEmpty();
+                }
+            }
+        }
+        assertThat(cuts).isPositive();
+    }
+
+    private static void assertFinds(Evidence evidence, String pattern) {
+        assertThat(Audit.run(evidence, Replay.Reach.OLDEST).violations()).anyMatch(found -> found.matches(pattern));
+    }
+
+    private Doctored ledger(Consumer<List<Doctored.Entry>> fault) {
+        return new Doctored(cluster).log(SETTLEMENT, EACH_COPY.negate(), fault);
+    }
+
+    /** Changes the trades of the first entry that has any. */
+    private Doctored trades(Consumer<LedgerTrade> fault) {
+        return ledger(log -> {
+            Encoder payload = log.get(firstTrades(log)).payload();
+            LedgerReader reader = new LedgerReader().wrap(Decoder.of(payload.toArray()));
+            LedgerWriter writer = new LedgerWriter().wrap(payload.clear(), reader.lane());
+            while (reader.hasNext()) {
+                reader.next();
+                fault.accept(reader.trade);
+                writer.trade(reader.trade);
+            }
+        });
+    }
+
+    private static int firstTrades(List<Doctored.Entry> log) {
+        return IntStream.range(0, log.size())
+                .filter(i -> new Decoder().wrap(log.get(i).payload()).count() < SHARDS)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<String> reconcile(Consumer<Reconciliation.States> fault) {
+        Cut cut = Cut.settled(cluster);
+        Reconciliation.States states = states(cut);
+        fault.accept(states);
+        return violations(cut, states);
+    }
+
+    private static List<String> violations(Cut cut, Reconciliation.States states) {
+        Findings findings = new Findings();
+        new Reconciliation(cut, states, findings).run();
+        return findings.report(0, List.of()).violations();
+    }
+
+    private static Reconciliation.States states(Cut cut) {
+        Findings findings = new Findings();
+        Replay.Reach reach = Replay.Reach.OLDEST;
+        return new Reconciliation.States(
+                IntStream.range(0, TestVenue.LISTING.partitions())
+                        .mapToObj(partition -> FundsReplay.run(cut, reach, findings, partition))
+                        .toList(),
+                IntStream.range(0, SHARDS)
+                        .mapToObj(shard -> DerivedReplay.run(cut, reach, findings, shard, MatchingMachine::new))
+                        .toList(),
+                DerivedReplay.run(cut, reach, findings, SHARDS + 1, memory -> new SettlementMachine(memory, SHARDS)),
+                LedgerCheck.run(cut, findings));
+    }
+
+    private static void transfer(DerivedMachine settlement, long account, long cents) {
+        apply(settlement, SHARDS, slice -> slice.transfer(new Transfer().set(account, 0, cents)));
+    }
+
+    private static void apply(DerivedMachine machine, int source, Consumer<SliceWriter> script) {
+        Encoder slice = new Encoder();
+        script.accept(new SliceWriter(slice));
+        machine.apply(source, 0, new Decoder().wrap(slice), new Encoder());
+    }
+}

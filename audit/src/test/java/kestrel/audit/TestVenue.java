@@ -1,0 +1,130 @@
+package kestrel.audit;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import kestrel.client.BlockingClient;
+import kestrel.client.TransferBatch;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.Layout;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.Call;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+
+/** A real cluster with two funds partitions, whose processes are threads of this JVM, and a client that trades on it. */
+final class TestVenue implements AutoCloseable {
+    static final int ACCOUNTS = 8;
+    static final Listing LISTING = new Listing(
+            2,
+            2,
+            List.of(new Asset(0, "USD", 2), new Asset(1, "AAA", 2), new Asset(2, "BBB", 2)),
+            List.of(
+                    new Pair(0, "AAA-USD", 1, 0, 100, 7, 10, 25, 1000, 0),
+                    new Pair(1, "BBB-USD", 2, 0, 10, 1, 0, 0, 1000, 1)));
+
+    final ClusterFolder folder;
+
+    private final Map<String, LoopThread> nodes = new HashMap<>();
+    private final BlockingClient client;
+    private final Random random = new Random(1);
+    private final List<Request> orders = new ArrayList<>();
+    private long lastId;
+
+    TestVenue(Path path, Tuning tuning) {
+        ClusterPlan plan = new ClusterPlan(Layout.SMALL);
+        plan.gateways = 1;
+        plan.spares = 0;
+        plan.tuning = tuning.with(Setting.FUNDS_SEGMENT_BYTES, 1 << 20)
+                .with(Setting.FUNDS_CACHE_BYTES, 1 << 20)
+                .with(Setting.FAILURE_TIMEOUT_MS, 1_000);
+        folder = ClusterFolder.create(path, plan, LISTING);
+        EventLoop.Options options = EventLoop.Options.defaults().withNotes(_ -> {});
+        for (String name : folder.names()) {
+            nodes.put(name, LoopThread.start(name, options, loop -> folder.newNode(name, loop)));
+        }
+        client = BlockingClient.connect(folder.clientOptions(folder.operator(), 0), Duration.ofMinutes(1), _ -> {});
+        List<Call.Transfers.Row> deposits = new ArrayList<>();
+        for (int account = 1; account <= ACCOUNTS; account++) {
+            for (Asset asset : LISTING.assets()) {
+                deposits.add(new Call.Transfers.Row(account, asset.id(), 1_000_000_000));
+            }
+        }
+        client.transfer(new TransferBatch("opening", deposits), _ -> {});
+        try (RemoteCluster cluster = new RemoteCluster(folder.spec())) {
+            Cut.settled(cluster);
+        }
+    }
+
+    static void await(BooleanSupplier condition) {
+        Patience patience = new Patience(Duration.ofMinutes(1));
+        while (!condition.getAsBoolean()) {
+            if (!patience.waitMore("")) {
+                throw new AssertionError("the cluster never reached the state that the test needs");
+            }
+        }
+    }
+
+    /** Until every copy's snapshots hold all of its log, after which it takes no more. */
+    static void awaitRest(Evidence cluster) {
+        await(() -> cluster.survey().allCopies().stream().allMatch(TestVenue::hasSavedAllTwice));
+    }
+
+    private static boolean hasSavedAllTwice(Survey.Copy copy) {
+        return copy.status().snapshots().size() == 2
+                && copy.status().snapshots().stream()
+                        .allMatch(kept -> kept.header().output().position()
+                                == copy.status().end());
+    }
+
+    /** Sends orders, cancels and replaces that often cross, without waiting for their results. */
+    void send(int requests) {
+        for (int left = requests; left > 0; left--) {
+            long price = 95L + random.nextInt(10);
+            long lots = 1L + random.nextInt(9);
+            Request request = new Request();
+            int dice = orders.isEmpty() ? 0 : random.nextInt(4);
+            if (dice < 2) {
+                Side side = Side.values()[dice];
+                long account = 1L + random.nextInt(ACCOUNTS);
+                orders.add(request.limit(account, ++lastId, random.nextInt(2), side, TimeInForce.GTC, price, lots));
+            } else {
+                Request old = orders.get(orders.size() - 1 - random.nextInt(Math.min(10, orders.size())));
+                if (dice == 2) {
+                    request.cancel(old.account, ++lastId, old.pair, old.clientOrderId);
+                } else {
+                    request.replace(old.account, ++lastId, old.pair, old.clientOrderId, price, lots);
+                }
+            }
+            client.send(request, lastId);
+        }
+    }
+
+    void drain() {
+        client.drain();
+    }
+
+    void stop(String process) {
+        Objects.requireNonNull(nodes.remove(process)).close();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        nodes.values().forEach(LoopThread::close);
+    }
+}

@@ -45,7 +45,7 @@ public final class Node implements Agent {
             Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
             role = gateway;
             sources = List::of;
-            status = () -> new ProcessStatus(gateway.isLive(), false, 0, List.of());
+            status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of());
         } else {
             Services services = new Services(mesh, leaders, disk, archiveDisk);
             role = services;

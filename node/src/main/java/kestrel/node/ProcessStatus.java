@@ -8,7 +8,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /** What a process says of itself. It is live once all that it runs has caught up. */
-public record ProcessStatus(boolean live, boolean leader, long diskBytes, List<ServiceStatus> services) {
+public record ProcessStatus(boolean live, boolean leader, long diskBytes, long snapshotStallNanos, List<ServiceStatus> services) {
     private static final String SHARD_PREFIX = ServiceNames.shard(0).replace("0", "");
 
     /** The matching shards that it runs. */
@@ -26,10 +26,10 @@ public record ProcessStatus(boolean live, boolean leader, long diskBytes, List<S
     }
 
     void write(Encoder out) {
-        out.flag(live).flag(leader).varint(diskBytes).list(services, ServiceStatus::write);
+        out.flag(live).flag(leader).varint(diskBytes).varint(snapshotStallNanos).list(services, ServiceStatus::write);
     }
 
     static ProcessStatus read(Decoder in) {
-        return new ProcessStatus(in.flag(), in.flag(), in.varint(), in.list(ServiceStatus::read));
+        return new ProcessStatus(in.flag(), in.flag(), in.varint(), in.varint(), in.list(ServiceStatus::read));
     }
 }

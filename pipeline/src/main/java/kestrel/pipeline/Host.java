@@ -35,6 +35,7 @@ public final class Host {
     final SnapshotWriter snapshotWriter;
     private int loads;
     private long scrubAt;
+    private long snapshotStallNanos;
     private boolean shortOfDisk;
 
     public Host(Mesh mesh, Disk disk) {
@@ -103,7 +104,22 @@ public final class Host {
 
     /** The turn's least urgent work. */
     public long snapshot(long nowNanos) {
-        return snapshotWriter.work() ? nowNanos : Agent.IDLE;
+        if (!snapshotWriter.isBusy()) {
+            return Agent.IDLE;
+        }
+        long sinceNanos = platform().nanos();
+        boolean more = snapshotWriter.work();
+        stalledForSnapshot(sinceNanos);
+        return more ? nowNanos : Agent.IDLE;
+    }
+
+    /** The longest that the process's thread has spent at once on starting a snapshot or copying its pages. */
+    public long snapshotStallNanos() {
+        return snapshotStallNanos;
+    }
+
+    void stalledForSnapshot(long sinceNanos) {
+        snapshotStallNanos = Math.max(snapshotStallNanos, platform().nanos() - sinceNanos);
     }
 
     @Nullable

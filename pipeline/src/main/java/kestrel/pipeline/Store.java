@@ -432,12 +432,14 @@ public final class Store<M extends StateMachine> {
         if (state == null) {
             return;
         }
+        long sinceNanos = host.platform().nanos();
         schedule.restart(nowNanos, progress);
         SnapshotHeader header = state.header();
         if (!header.equals(files.fallback()) && !header.equals(SnapshotHeader.empty(owner.inputCount()))) {
             long end = header.output().position();
             job = host.snapshotWriter.start(
                     snapshotFolder, snapshotFolder.file(WRITING), state, () -> pendingEnd = end);
+            host.stalledForSnapshot(sinceNanos);
         }
     }
 

@@ -16,7 +16,7 @@ final class PlanOptions {
     @Option(names = "--layout", paramLabel = "L", description = "small (the default) or venue.")
     Layout layout = Layout.SMALL;
 
-    @Option(names = "--pairs", paramLabel = "FILE", description = "CSV of pairs. Default: four coins against USD.")
+    @Option(names = "--pairs", paramLabel = "FILE", description = "CSV of pairs. Default: 400, such as BTC-USD.")
     @Nullable
     Path pairs;
 
@@ -66,6 +66,8 @@ final class PlanOptions {
     }
 
     Listing listing() {
-        return ListingFiles.read(assets, pairs, partitions, ClusterPlan.checkShards(shards));
+        return assets == null && pairs == null
+                ? ListingFiles.standard(ListingFiles.STANDARD_PAIRS, partitions, ClusterPlan.checkShards(shards))
+                : ListingFiles.read(assets, pairs, partitions, ClusterPlan.checkShards(shards));
     }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the assets and pairs files into a listing. Pairs go to the shards in turn. */
 public final class ListingFiles {
+    public static final int STANDARD_PAIRS = 400;
+
     private static final Header ASSETS = Header.of("asset,decimals");
     private static final Header PAIRS =
             Header.of("pair,base,quote,tick_size,lot_size", "maker_fee_bps", "taker_fee_bps", "market_band_bps");
@@ -22,6 +24,9 @@ public final class ListingFiles {
     private static final String DEFAULT_QUOTE = "USD";
     private static final BigDecimal DEFAULT_TICK = new BigDecimal("0.01");
     private static final BigDecimal DEFAULT_LOT = new BigDecimal("0.0001");
+    private static final List<String> STANDARD_QUOTES = List.of(DEFAULT_QUOTE, "EUR", "GBP", "JPY");
+    private static final int STANDARD_MAKER_BPS = 1;
+    private static final int STANDARD_TAKER_BPS = 4;
 
     private final int shards;
     private final List<Asset> assets = new ArrayList<>();
@@ -40,12 +45,30 @@ public final class ListingFiles {
             CsvInput.read(assetsFile, ASSETS, files::readAsset);
         }
         if (pairsFile == null) {
-            DEFAULT_BASES.forEach(files::addDefaultPair);
+            DEFAULT_BASES.forEach(base -> files.addDefaultPair(base, DEFAULT_QUOTE, 0, 0));
         } else {
             CsvInput.read(pairsFile, PAIRS, files::readPair);
         }
         if (files.pairs.isEmpty()) {
             throw new CommandException(pairsFile + ": lists no pair");
+        }
+        return new Listing(partitions, shards, List.copyOf(files.assets), List.copyOf(files.pairs));
+    }
+
+    /**
+     * The venue at its usual size, with fees: the default coins and made-up ones, against the dollar and then against
+     * three more currencies.
+     */
+    public static Listing standard(int pairs, int partitions, int shards) {
+        if (pairs > MAX_LISTED) {
+            throw new CommandException("at most " + MAX_LISTED + " pairs can be listed");
+        }
+        ListingFiles files = new ListingFiles(shards);
+        int bases = Math.max(DEFAULT_BASES.size(), Math.ceilDiv(pairs, STANDARD_QUOTES.size()));
+        for (int id = 0; id < pairs; id++) {
+            int base = id % bases;
+            String baseName = base < DEFAULT_BASES.size() ? DEFAULT_BASES.get(base) : "COIN" + base;
+            files.addDefaultPair(baseName, STANDARD_QUOTES.get(id / bases), STANDARD_MAKER_BPS, STANDARD_TAKER_BPS);
         }
         return new Listing(partitions, shards, List.copyOf(files.assets), List.copyOf(files.pairs));
     }
@@ -77,13 +100,13 @@ public final class ListingFiles {
     }
 
     /** The grid is made coarser where the assets file gives an asset few decimals. */
-    private void addDefaultPair(String baseName) {
+    private void addDefaultPair(String baseName, String quoteName, int maker, int taker) {
         Asset base = asset(baseName);
-        Asset quote = asset(DEFAULT_QUOTE);
+        Asset quote = asset(quoteName);
         BigDecimal lot = DEFAULT_LOT.max(base.amount(1));
         BigDecimal tickLot = DEFAULT_TICK.multiply(lot).max(quote.amount(1));
         String name = base.name() + "-" + quote.name();
-        addPair(name, base, quote, base.units(lot), quote.units(tickLot), 0, 0, Pair.DEFAULT_MARKET_BAND_BPS);
+        addPair(name, base, quote, base.units(lot), quote.units(tickLot), maker, taker, Pair.DEFAULT_MARKET_BAND_BPS);
     }
 
     private void addPair(

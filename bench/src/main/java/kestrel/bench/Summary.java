@@ -96,6 +96,8 @@ public final class Summary {
         StringBuilder text = new StringBuilder();
         Map<String, Object> fields = counts();
         fields.putAll(figures);
+        // A seed is for copying, so its digits are not grouped.
+        fields.computeIfPresent("seed", (_, seed) -> seed.toString());
         fields.forEach((name, value) -> text.append(row(name.replace('_', ' '), value)));
         text.append('\n').append(row("latency in us", "p50", "p99", "p99.9", "max", "count"));
         latencies.forEach((name, latency) -> {

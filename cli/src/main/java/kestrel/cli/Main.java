@@ -41,6 +41,8 @@ public final class Main {
         commands.add(OrdersCommand.class);
         commands.add(TradesCommand.class);
         commands.add(AuditCommand.class);
+        commands.add(BenchCommand.class);
+        commands.add(ChaosCommand.class);
         commands.add(SimCommand.class);
         return commands;
     }

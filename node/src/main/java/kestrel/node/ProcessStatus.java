@@ -8,7 +8,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /** What a process says of itself. It is live once all that it runs has caught up. */
-public record ProcessStatus(boolean live, boolean leader, long diskBytes, long snapshotStallNanos, List<ServiceStatus> services) {
+public record ProcessStatus(
+        boolean live, boolean leader, long diskBytes, long snapshotStallNanos, List<ServiceStatus> services) {
     private static final String SHARD_PREFIX = ServiceNames.shard(0).replace("0", "");
 
     /** The matching shards that it runs. */

@@ -64,7 +64,8 @@ final class Services implements Agent {
         List<ServiceStatus> services = host.sources().stream()
                 .map(source -> source.store().status(source))
                 .toList();
-        return new ProcessStatus(live, replica != null && replica.leads(), host.diskBytes(), host.snapshotStallNanos(), services);
+        return new ProcessStatus(
+                live, replica != null && replica.leads(), host.diskBytes(), host.snapshotStallNanos(), services);
     }
 
     /** What requests wait for comes first, and is sent before the rest is begun. */

@@ -9,6 +9,9 @@ final class Flight {
     final int index;
     final Request request = new Request();
     long intendedNanos;
+    /** Whether it prepares or clears up, outside the traffic's schedule. */
+    boolean chore;
+
     boolean measured;
     boolean reusesMoney;
     /** Where the result's wait is also counted, for the part of the run that the request belongs to. */

@@ -19,6 +19,8 @@ final class Flights {
     /** One queue for each length of backoff, so that each is in order of time. */
     private final List<ArrayDeque<Flight>> refused = new ArrayList<>();
 
+    private int chores;
+
     Flights() {
         for (int i = 0; i < PREALLOCATED; i++) {
             grow();
@@ -32,15 +34,21 @@ final class Flights {
         return all.size() - free.size();
     }
 
-    boolean full() {
-        return size() == LIMIT;
+    int chores() {
+        return chores;
     }
 
-    Flight begin() {
+    boolean full() {
+        return size() >= LIMIT;
+    }
+
+    Flight begin(boolean chore) {
         if (free.isEmpty()) {
             grow();
         }
         Flight flight = free.removeLast();
+        chores += chore ? 1 : 0;
+        flight.chore = chore;
         flight.measured = false;
         flight.reusesMoney = false;
         flight.phase = null;
@@ -53,6 +61,7 @@ final class Flights {
     }
 
     void end(Flight flight) {
+        chores -= flight.chore ? 1 : 0;
         free.addLast(flight);
     }
 

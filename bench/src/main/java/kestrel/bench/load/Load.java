@@ -71,6 +71,11 @@ public final class Load implements AutoCloseable {
 
     /** Cancels orders, untimed, and waits for the results. */
     public void cancel(List<OpenOrder> orders) {
+        startCancelling(orders);
+        require(drain(), "cancels got no result");
+    }
+
+    public void startCancelling(List<OpenOrder> orders) {
         for (int i = 0; i < lanes.size(); i++) {
             int index = i;
             Iterator<OpenOrder> own = orders.stream()
@@ -88,7 +93,6 @@ public final class Load implements AutoCloseable {
             }));
         }
         nextChoreId += orders.size();
-        require(drain(), "cancels got no result");
     }
 
     public void placeDeepOrders() {

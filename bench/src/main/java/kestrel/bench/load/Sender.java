@@ -76,7 +76,7 @@ final class Sender implements Agent {
 
     /** What is due before this is still sent. */
     void stopAt(long nanos) {
-        stopNanos = nanos;
+        stopNanos = Math.min(stopNanos, nanos);
     }
 
     /** Gives up on messages that are overdue, and returns whether there were any. */
@@ -134,7 +134,7 @@ final class Sender implements Agent {
                 retry(retry, nowNanos);
             } else if (dueNanos <= nowNanos) {
                 generate(dueNanos, nowNanos);
-            } else if (chores != null && flights.size() < MAX_CHORES_IN_FLIGHT) {
+            } else if (chores != null && flights.chores() < MAX_CHORES_IN_FLIGHT) {
                 nextChore(chores);
             } else {
                 return Math.min(retryNanos, dueNanos);
@@ -158,7 +158,7 @@ final class Sender implements Agent {
         if (request.action != Action.REPLACE) {
             cancelled.set(memoryOf(request), request.action == Action.CANCEL);
         }
-        Flight flight = flights.begin();
+        Flight flight = flights.begin(false);
         flight.request.copyFrom(request);
         flight.intendedNanos = dueNanos;
         flight.reusesMoney = message.kind == Message.Kind.REUSE;
@@ -167,7 +167,7 @@ final class Sender implements Agent {
     }
 
     private void nextChore(Predicate<Request> source) {
-        Flight flight = flights.begin();
+        Flight flight = flights.begin(true);
         if (source.test(flight.request)) {
             offerOrBlock(flight);
         } else {

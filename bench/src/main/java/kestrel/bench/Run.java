@@ -1,0 +1,228 @@
+package kestrel.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import kestrel.bench.load.Load;
+import kestrel.bench.load.LoadPlan;
+import kestrel.bench.load.Origin;
+import kestrel.bench.workload.Population;
+import kestrel.bench.workload.TrafficPlan;
+import kestrel.checker.Checker;
+import kestrel.checker.FinalState;
+import kestrel.checker.ParallelChecker;
+import kestrel.checker.Verdict;
+import kestrel.client.Client;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Side;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.witness.Closing;
+import kestrel.witness.Terms;
+
+/** One run of checked traffic on a cluster: {@link #start}, a time of waiting or faults, then {@link #finish}. */
+public final class Run implements AutoCloseable {
+    private static final Duration OVERDUE_GRACE = Duration.ofSeconds(10);
+    private static final Duration SETTLING = Duration.ofMinutes(15);
+    private static final long LEAD_NANOS = 50_000_000;
+    private static final long REPORT_NANOS = 5_000_000_000L;
+
+    private final Target target;
+    private final Settings settings;
+    private final Population population;
+    private final Origin origin;
+    private final Checker checker;
+    private final Load load;
+    private final Summary summary = new Summary();
+    private long measureFromNanos;
+    private long reportedNanos;
+    private long reportedResults;
+
+    public Run(Target target, Settings settings) {
+        this.target = target;
+        this.settings = settings;
+        Listing listing = target.listing();
+        if (settings.pairs > listing.pairs().size()) {
+            throw new CommandException(
+                    "the cluster lists only " + listing.pairs().size() + " pairs");
+        }
+        int pairs = settings.pairs > 0 ? settings.pairs : listing.pairs().size();
+        population = new Population(listing, settings.accounts, pairs);
+        summary.figure("seed", settings.seed);
+        origin = new Origin(listing.pairs().size());
+        var traffic = new TrafficPlan(settings.workload, settings.rate, settings.seed, settings.deepOrders);
+        var plan = new LoadPlan(population, traffic, settings.threadCount(), settings.connectionCount(), settings.spin);
+        load = new Load(plan, target.clientOptions(), origin);
+        checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount());
+    }
+
+    /** Funds the accounts, starts the traffic, and returns when the warm-up is over. */
+    public void start() {
+        load.awaitConnections();
+        load.cancel(openOrders());
+        new Funding(population, checker.newHistory()).fund(load);
+        findOrigin();
+        load.recordInto(checker);
+        if (settings.deepOrders > 0) {
+            Progress.say(String.format(Locale.ROOT, "resting %,d orders on one pair", settings.deepOrders));
+            load.placeDeepOrders();
+        }
+        // What funding left behind would otherwise be collected in the measured time.
+        System.gc();
+        Progress.say(String.format(
+                Locale.ROOT,
+                "sending %,d messages a second, workload %s, seed %d",
+                settings.rate,
+                settings.workload,
+                settings.seed));
+        reportedNanos = System.nanoTime() + LEAD_NANOS;
+        reportedResults = load.results();
+        measureFromNanos = reportedNanos + settings.warmUp.toNanos();
+        load.start(reportedNanos, measureFromNanos, settings.readAfterFills);
+        pass(Duration.ofNanos(measureFromNanos - System.nanoTime()));
+    }
+
+    /** Sends for exactly this long after the warm-up. */
+    public void measure(Duration time) {
+        load.stopAt(measureFromNanos + time.toNanos());
+        pass(Duration.ofNanos(measureFromNanos + time.toNanos() - System.nanoTime()));
+    }
+
+    public Load load() {
+        return load;
+    }
+
+    /** Lets the traffic run, and reports its progress. */
+    public void pass(Duration time) {
+        await(time, () -> false);
+    }
+
+    /** As {@link #pass}, until a condition holds. Returns whether it did. */
+    public boolean await(Duration limit, BooleanSupplier condition) {
+        return Wait.until(limit, () -> {
+            reportProgress();
+            return condition.getAsBoolean();
+        });
+    }
+
+    public void figure(String name, Object value) {
+        summary.figure(name, value);
+    }
+
+    /** Counts a broken promise that the checker cannot see. */
+    public void violation(String what) {
+        summary.violations++;
+        Progress.say("violation: " + what);
+    }
+
+    public List<OpenOrder> openOrders() {
+        List<OpenOrder> orders = new ArrayList<>();
+        load.call(client -> client.listOrders(orders::add));
+        return orders;
+    }
+
+    /** Whether the ledger holds everything that funds has seen of the shards' results. */
+    public boolean isSettled() {
+        return load.call(Client::progress).settled();
+    }
+
+    /** Stops the traffic, and checks its record against the cluster's listings, its ledger and its files. */
+    public Summary finish() {
+        load.stopAt(System.nanoTime());
+        if (!load.finishSchedule(OVERDUE_GRACE)) {
+            Progress.say("the cluster did not keep up: messages that were overdue at the end were not sent");
+            figure("fell_behind", true);
+        }
+        if (!load.drain()) {
+            return abandon(load.inFlight() + " requests still had no result when results stopped coming");
+        }
+        summary.add(load.summary());
+        Progress.say("checking balances, open orders, the ledger and the cluster's files");
+        checkEverything();
+        target.unexpectedExits().forEach(this::violation);
+        return summary;
+    }
+
+    /** Ends a run that has failed, with the figures and the violations found so far. */
+    public Summary abandon(String cause) {
+        violation(cause);
+        load.stopAt(System.nanoTime());
+        load.disconnect();
+        summary.add(load.summary());
+        target.unexpectedExits().forEach(this::violation);
+        judge(checker.finish().historyVerdict());
+        return summary;
+    }
+
+    @Override
+    public void close() {
+        try (load) {
+            checker.close();
+        }
+    }
+
+    /** A cancel of nothing shows each pair's {@code pair_seq}, and the ledger its {@code trade_seq}. */
+    private void findOrigin() {
+        load.cancel(population.listing().pairs().stream()
+                .map(pair -> new OpenOrder(1, 1, pair.id(), Side.BUY, 0, 0))
+                .toList());
+        if (!Wait.until(SETTLING, this::isSettled)) {
+            throw new CommandException("settlement has not caught up with what came before this run");
+        }
+        target.readTrades(origin::include);
+    }
+
+    private void checkEverything() {
+        if (settings.cancelEverything) {
+            load.cancel(openOrders());
+        }
+        if (!Wait.until(SETTLING, this::isSettled)) {
+            violation("settlement did not catch up");
+        }
+        FinalState state = checker.finish();
+        Closing closing = new Closing(state);
+        load.call(closing::list);
+        load.disconnect();
+        target.readTrades(trade -> {
+            if (origin.renumber(trade)) {
+                closing.ledgerTrade(trade);
+            }
+        });
+        judge(state.verdict());
+        if (closing.unsettledRows() > 0) {
+            violation(closing.unsettledRows() + " balances are unsettled although settlement has caught up");
+        }
+        if (settings.cancelEverything && closing.lockedRows() > 0) {
+            violation(closing.lockedRows() + " balances have money locked after every order was cancelled");
+        }
+        target.audit().forEach(problem -> violation("audit: " + problem));
+    }
+
+    private void judge(Verdict verdict) {
+        verdict.examples().forEach(example -> Progress.say("violation: " + example));
+        summary.violations += verdict.violations();
+        figure("checked_requests", verdict.requests());
+        figure("checked_reads", verdict.reads());
+        figure("inconclusive_checks", verdict.inconclusive());
+    }
+
+    private void reportProgress() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - reportedNanos >= REPORT_NANOS) {
+            long results = load.results();
+            Progress.say(String.format(
+                    Locale.ROOT,
+                    "%6.0f s: %,.0f results a second, %,d waiting, %,d refused, %,d violations",
+                    (nowNanos - measureFromNanos) / 1e9,
+                    (results - reportedResults) * 1e9 / (nowNanos - reportedNanos),
+                    load.inFlight(),
+                    load.refusals(),
+                    summary.violations + checker.violationCount()));
+            reportedNanos = nowNanos;
+            reportedResults = results;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package kestrel.bench;
+
+import java.time.Duration;
+import kestrel.bench.workload.Population;
+import kestrel.bench.workload.Workload;
+import kestrel.cluster.CommandException;
+
+/** The choices for one run's traffic. Zero leaves a count to be chosen from the others. */
+public final class Settings {
+    private static final int MANY_CONNECTIONS = 10_000;
+    private static final int MIN_ACCOUNTS_PER_CONNECTION = 2;
+
+    public Workload workload = Workload.DEFAULT;
+    public long rate = 300_000;
+    public long seed;
+    public long accounts = 2_000_000;
+    /** How many of the listed pairs trade; zero for all. */
+    public int pairs;
+
+    public int connections;
+    public int threads;
+    public int checkerThreads;
+    public Duration warmUp = Duration.ofSeconds(10);
+    /** Orders that rest on the busiest pair before the traffic starts. */
+    public long deepOrders;
+    /** Whether the sending threads keep their cores busy. */
+    public boolean spin;
+    /** Whether a sample of fills is followed by a balance read on another gateway. */
+    public boolean readAfterFills;
+    /** Whether the run ends by cancelling every order, and checking that nothing stays locked. */
+    public boolean cancelEverything;
+
+    /** Throws if a choice is out of range, so that no cluster is started in vain. */
+    public void validate() {
+        require(rate >= 1 && rate <= 100_000_000, "--rate must be from 1 to 100000000");
+        require(
+                accounts >= Population.MIN_ACCOUNTS && accounts <= 1_000_000_000,
+                "--accounts must be from " + Population.MIN_ACCOUNTS + " to 1000000000");
+        require(pairs >= 0 && checkerThreads >= 0, "--pairs and --checker-threads cannot be negative");
+        require(threads >= 0 && threads <= Population.MAKERS, "--threads must be from 1 to " + Population.MAKERS);
+        require(
+                connectionCount() >= threadCount() && connectionCount() <= accounts / MIN_ACCOUNTS_PER_CONNECTION,
+                "--connections must be from the number of threads to half the number of accounts");
+        require(!warmUp.isNegative(), "--warmup cannot be negative");
+        require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");
+    }
+
+    /** The counts chosen divide the ten market makers evenly. */
+    int threadCount() {
+        if (threads > 0) {
+            return threads;
+        }
+        int wanted = rate <= 50_000 ? 1 : rate <= 600_000 ? 2 : rate <= 2_500_000 ? 5 : 10;
+        return Math.min(Math.min(wanted, Math.max(1, cores() / 2)), connections > 0 ? connections : wanted);
+    }
+
+    int connectionCount() {
+        int usual = workload == Workload.MANY_CONNECTIONS ? MANY_CONNECTIONS : 2 * threadCount();
+        return connections != 0 ? connections : usual;
+    }
+
+    int checkerThreadCount() {
+        return checkerThreads > 0 ? checkerThreads : Math.clamp(rate / 400_000, 2, Math.max(2, cores() / 4));
+    }
+
+    private static int cores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    private static void require(boolean holds, String problem) {
+        if (!holds) {
+            throw new CommandException(problem);
+        }
+    }
+}

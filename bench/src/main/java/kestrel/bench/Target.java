@@ -1,0 +1,116 @@
+package kestrel.bench;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import kestrel.audit.Audit;
+import kestrel.audit.AuditReport;
+import kestrel.audit.Ledger;
+import kestrel.client.BlockingClient;
+import kestrel.client.ClientException;
+import kestrel.client.ClientOptions;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
+import kestrel.cluster.LocalProcesses;
+import kestrel.cluster.ProcessState;
+import kestrel.node.ProcessStatus;
+import kestrel.protocol.Listing;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.ledger.LedgerTrade;
+
+/** The running test cluster that a run sends to. All but its processes and their output work from any host. */
+public final class Target {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration STATUS_PATIENCE = Duration.ofMillis(250);
+
+    private final Cluster cluster;
+    private final Credential operator;
+    private final Listing listing;
+
+    public Target(Cluster cluster) {
+        this.cluster = cluster;
+        if (!folder().file().test()) {
+            throw new CommandException(folder().path()
+                    + " is not a test cluster, and a run would make up money and cancel every open order");
+        }
+        operator = folder().operator();
+        ClientOptions options = clientOptions().apply(0).accounts(Accounts.none());
+        try (BlockingClient client = BlockingClient.connect(options, CONNECT_TIMEOUT, _ -> {})) {
+            listing = client.markets().listing();
+            client.endSession();
+        } catch (ClientException e) {
+            throw new CommandException("cannot use the cluster in " + folder().path() + ": " + e.getMessage(), e);
+        }
+    }
+
+    public ClusterFolder folder() {
+        return cluster.folder();
+    }
+
+    public LocalProcesses processes() {
+        return cluster.processes();
+    }
+
+    public Listing listing() {
+        return listing;
+    }
+
+    /** Leaves out the processes that do not answer promptly. */
+    public Map<String, ProcessStatus> statuses(Collection<String> names) {
+        Map<String, ProcessStatus> statuses = new HashMap<>();
+        for (ProcessState state : cluster.status(names, STATUS_PATIENCE)) {
+            if (state.status() != null) {
+                statuses.put(state.name(), state.status());
+            }
+        }
+        return statuses;
+    }
+
+    /** The notes that a process of this machine has written. */
+    public String output(String process) {
+        Path file = folder().outputFile(process);
+        try {
+            return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw CommandException.cannot("read", file, e);
+        }
+    }
+
+    /** A sentence for each process that this JVM started, and that ended without this JVM killing it. */
+    public List<String> unexpectedExits() {
+        return folder().names().stream()
+                .flatMap(name -> processes().exitCause(name).map(cause -> name + " stopped: " + cause).stream())
+                .toList();
+    }
+
+    IntFunction<ClientOptions> clientOptions() {
+        return index -> folder().clientOptions(operator, index);
+    }
+
+    void readTrades(Consumer<LedgerTrade> sink) {
+        try (Ledger ledger = new Ledger(folder().spec())) {
+            ledger.forEachTrade((_, trade) -> sink.accept(trade));
+        }
+    }
+
+    /** Returns what the audit found wrong. Processes that are away are not that, since faults may be under way. */
+    List<String> audit() {
+        AuditReport report = Audit.run(folder().spec());
+        List<String> problems = new ArrayList<>(report.violations());
+        if (report.violationCount() > problems.size()) {
+            problems.add("and " + (report.violationCount() - problems.size()) + " more");
+        }
+        return problems;
+    }
+}

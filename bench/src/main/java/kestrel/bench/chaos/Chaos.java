@@ -1,0 +1,94 @@
+package kestrel.bench.chaos;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.bench.Run;
+import kestrel.bench.Settings;
+import kestrel.bench.Summary;
+import kestrel.bench.Target;
+import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Layout;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+import kestrel.protocol.Words;
+
+/** A named scenario: the bench's traffic and checks, with faults. */
+public final class Chaos {
+    static final long NEVER_MILLIS = Duration.ofDays(30).toMillis();
+
+    private final String name;
+    private final Scenario scenario;
+
+    private Chaos(String name, Scenario scenario) {
+        this.name = name;
+        this.scenario = scenario;
+    }
+
+    public static List<String> names() {
+        return List.copyOf(scenarios().keySet());
+    }
+
+    public static Chaos named(String name) {
+        Scenario scenario = scenarios().get(name);
+        if (scenario == null) {
+            throw new CommandException("no scenario is called " + name + "; chaos --list names them");
+        }
+        return new Chaos(name, scenario);
+    }
+
+    /** The layout that the scenario is meant for. */
+    public Layout layout() {
+        return scenario.layout();
+    }
+
+    /** Adapts the traffic and the cluster's plan, except for the cluster settings that the plan already has. */
+    public void arrange(Settings settings, Scale scale, ClusterPlan plan) {
+        settings.readAfterFills = true;
+        settings.cancelEverything = true;
+        Map<Setting, Long> tuning = new HashMap<>(scenario.arrange(settings, scale));
+        tuning.putAll(plan.tuning.overrides());
+        plan.tuning = new Tuning(tuning);
+    }
+
+    public Summary run(Target target, Settings settings, Scale scale) {
+        try (Run run = new Run(target, settings)) {
+            run.figure("scenario", name);
+            run.start();
+            Stage stage = new Stage(run, target, settings.seed);
+            try {
+                stage.awaitHealthy();
+                scenario.play(stage, scale);
+            } catch (CommandException e) {
+                return run.abandon(String.valueOf(e.getMessage()));
+            }
+            return run.finish();
+        }
+    }
+
+    private static Map<String, Scenario> scenarios() {
+        Map<String, Scenario> all = new LinkedHashMap<>();
+        all.put("random", new RandomMix());
+        all.put("snapshot-stall", new SnapshotStall());
+        all.put("replay-storm", new ReplayStorm(ReplayStorm.Variant.ALL));
+        all.put("replay-storm-one-twin", new ReplayStorm(ReplayStorm.Variant.ONE_TWIN));
+        all.put("replay-storm-corrupt", new ReplayStorm(ReplayStorm.Variant.CORRUPT));
+        all.put("settlement-lag", new SettlementLag(SettlementLag.Variant.PLAIN));
+        all.put("settlement-lag-small-budget", new SettlementLag(SettlementLag.Variant.SMALL_BUDGET));
+        all.put("settlement-lag-shard-kills", new SettlementLag(SettlementLag.Variant.SHARD_KILLS));
+        for (Fault fault : Fault.values()) {
+            all.put(word(fault), new InTurn(fault, fault.victims()));
+            for (Victim victim : fault.victims()) {
+                all.put(word(fault) + "-" + word(victim), new InTurn(fault, List.of(victim)));
+            }
+        }
+        return all;
+    }
+
+    private static String word(Enum<?> value) {
+        return Words.of(value).replace('_', '-');
+    }
+}

@@ -1,0 +1,127 @@
+package kestrel.bench.chaos;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import kestrel.bench.Settings;
+import kestrel.bench.load.Load;
+import kestrel.cluster.Layout;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.pipeline.Setting;
+
+/** Matching processes are killed just before the deep shard's snapshot is due, and started together. */
+record ReplayStorm(Variant variant) implements Scenario {
+    private static final int NEARLY_DUE_PERCENT = 90;
+    private static final Duration LONGEST_CYCLE = Duration.ofMinutes(10);
+    /** Below this rate the usual limits would take minutes to reach. */
+    private static final long FULL_SIZE_RATE = 200_000;
+
+    enum Variant {
+        ALL,
+        /** As many as leave every shard one live twin. */
+        ONE_TWIN,
+        /** All, and every newest snapshot is damaged. */
+        CORRUPT
+    }
+
+    @Override
+    public Layout layout() {
+        return Layout.VENUE;
+    }
+
+    @Override
+    public Map<Setting, Long> arrange(Settings settings, Scale scale) {
+        settings.deepOrders = scale.restingOrders();
+        return settings.rate >= FULL_SIZE_RATE
+                ? Map.of()
+                : Map.of(
+                        Setting.SNAPSHOT_REPLAY_BYTES, settings.rate * 20,
+                        Setting.SNAPSHOT_PINNED_BYTES, settings.rate * 60);
+    }
+
+    @Override
+    public void play(Stage stage, Scale scale) {
+        List<String> victims = variant == Variant.ONE_TWIN ? oneTwinOfEach(stage) : stage.processes(Role.MATCHING);
+        stage.run.load().beginPhase("before");
+        int snapshots = variant == Variant.CORRUPT ? 2 : 1;
+        stage.expect(
+                snapshots + " snapshots of every shard",
+                LONGEST_CYCLE,
+                () -> services(stage, victims)
+                        .allMatch(status -> status.snapshots().size() >= snapshots));
+        List<Runnable> damage = new ArrayList<>();
+        List<Runnable> proofs = new ArrayList<>();
+        if (variant == Variant.CORRUPT) {
+            victims.forEach(victim -> services(stage, List.of(victim))
+                    .forEach(status -> damage.add(() -> {
+                        String path = SnapshotDamage.FLIPPED.inflict(stage, victim, status.service());
+                        proofs.add(() -> SnapshotDamage.confirmNoticed(stage, victim, path));
+                    })));
+        }
+        awaitWorstMoment(stage, victims);
+
+        stage.run.load().beginPhase("down");
+        stage.kill(victims);
+        damage.forEach(Runnable::run);
+        stage.run.load().beginPhase("during");
+        long startNanos = System.nanoTime();
+        stage.start(victims);
+        stage.awaitLive(victims, Load.PATIENCE);
+        stage.run.figure("recovery_ms", (System.nanoTime() - startNanos) / 1_000_000);
+
+        stage.run.load().beginPhase("after");
+        proofs.forEach(Runnable::run);
+        long regenerated = services(stage, victims)
+                .mapToLong(ServiceStatus::regeneratedBytes)
+                .sum();
+        if (regenerated == 0) {
+            stage.run.violation("no restarted shard regenerated any of its log");
+        }
+        stage.run.figure("regenerated_bytes", regenerated);
+        stage.run.figure("restarted_processes", (long) victims.size());
+        stage.run.figure("damaged_snapshots", (long) proofs.size());
+        stage.run.figure("resting_orders", scale.restingOrders());
+        stage.awaitHealthy();
+        stage.run.pass(scale.outage());
+    }
+
+    private static void awaitWorstMoment(Stage stage, List<String> victims) {
+        String shard = stage.busiestShard();
+        List<String> twins =
+                stage.holders(shard).stream().filter(victims::contains).toList();
+        stage.expect(
+                "a snapshot of " + shard + " nearly due",
+                LONGEST_CYCLE,
+                () -> services(stage, twins)
+                        .anyMatch(status ->
+                                status.service().equals(shard) && status.snapshotDuePercent() >= NEARLY_DUE_PERCENT));
+    }
+
+    /** Starts with a twin of the deep shard, and adds every process that shares no service with those chosen. */
+    private static List<String> oneTwinOfEach(Stage stage) {
+        List<String> candidates = new ArrayList<>(stage.processes(Role.MATCHING));
+        candidates.addFirst(stage.holders(stage.busiestShard()).getFirst());
+        List<String> chosen = new ArrayList<>();
+        Set<String> losingATwin = new HashSet<>();
+        for (String candidate : candidates) {
+            List<String> held = services(stage, List.of(candidate))
+                    .map(ServiceStatus::service)
+                    .toList();
+            if (Collections.disjoint(held, losingATwin)) {
+                losingATwin.addAll(held);
+                chosen.add(candidate);
+            }
+        }
+        return chosen;
+    }
+
+    private static Stream<ServiceStatus> services(Stage stage, List<String> processes) {
+        return processes.stream().flatMap(process -> stage.answer(process).services().stream());
+    }
+}

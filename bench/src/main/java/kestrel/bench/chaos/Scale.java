@@ -1,0 +1,13 @@
+package kestrel.bench.chaos;
+
+import java.time.Duration;
+
+/**
+ * The sizes of a scenario, apart from its traffic.
+ *
+ * @param time how long {@code random} goes on
+ * @param outage how long a victim stays away, and how long the calm lasts before and after
+ * @param restingOrders the deep book of {@code snapshot-stall} and {@code replay-storm}
+ * @param lagRequests how far {@code settlement-lag} lets settlement fall behind
+ */
+public record Scale(Duration time, Duration outage, long restingOrders, long lagRequests) {}

@@ -1,0 +1,29 @@
+package kestrel.bench.chaos;
+
+import java.time.Duration;
+import java.util.Map;
+import kestrel.bench.Settings;
+import kestrel.cluster.Layout;
+import kestrel.pipeline.Setting;
+
+/** A story of faults, played while traffic runs. */
+interface Scenario {
+    /** The layout unless the user names one. */
+    default Layout layout() {
+        return Layout.SMALL;
+    }
+
+    /** Adapts the traffic to the story, and returns the cluster's settings, which the user's own override. */
+    Map<Setting, Long> arrange(Settings settings, Scale scale);
+
+    void play(Stage stage, Scale scale);
+
+    /** Small segments and frequent snapshots, so that trimming is in play within seconds. */
+    static Map<Setting, Long> churning(Settings settings) {
+        return Map.of(
+                Setting.SNAPSHOT_INTERVAL_MS, Math.max(1000, settings.accounts / 400),
+                Setting.FUNDS_SEGMENT_BYTES, Math.clamp(settings.rate * 25, 64L << 10, 64L << 20),
+                Setting.SEGMENT_BYTES, Math.clamp(settings.rate * 4, 16L << 10, 16L << 20),
+                Setting.RESUME_GRACE_MS, Duration.ofSeconds(15).toMillis());
+    }
+}

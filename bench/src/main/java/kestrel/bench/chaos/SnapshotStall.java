@@ -1,0 +1,76 @@
+package kestrel.bench.chaos;
+
+import java.util.List;
+import java.util.Map;
+import kestrel.bench.Settings;
+import kestrel.cluster.Layout;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Setting;
+
+/** A shard with a deep book matches through repeated snapshots, first beside its twin and then alone. */
+final class SnapshotStall implements Scenario {
+    private static final int SNAPSHOTS = 3;
+
+    @Override
+    public Layout layout() {
+        return Layout.VENUE;
+    }
+
+    @Override
+    public Map<Setting, Long> arrange(Settings settings, Scale scale) {
+        settings.deepOrders = scale.restingOrders();
+        return Map.of(
+                Setting.SNAPSHOT_INTERVAL_MS,
+                Math.max(1000, Math.max(scale.restingOrders(), settings.accounts) / 300),
+                Setting.REPLACE_TWIN_MS,
+                Chaos.NEVER_MILLIS);
+    }
+
+    @Override
+    public void play(Stage stage, Scale scale) {
+        String shard = stage.busiestShard();
+        List<String> twins = stage.holders(shard);
+        stage.run.load().beginPhase("both_twins");
+        twins.forEach(twin -> awaitSnapshots(stage, twin, shard, twin.equals(twins.getFirst()) ? SNAPSHOTS : 1));
+        long stallMicros = stallMicros(stage, twins);
+
+        stage.run.load().beginPhase("one_twin");
+        List<String> dead = List.of(twins.getFirst());
+        stage.kill(dead);
+        awaitSnapshots(stage, twins.getLast(), shard, SNAPSHOTS);
+        stage.run.figure("stall_us", Math.max(stallMicros, stallMicros(stage, List.of(twins.getLast()))));
+        stage.run.figure("funds_stall_us", stallMicros(stage, stage.processes(Role.FUNDS)));
+        stage.run.figure("settlement_stall_us", stallMicros(stage, stage.processes(Role.SETTLEMENT)));
+        stage.run.figure("resting_orders", scale.restingOrders());
+
+        stage.run.load().beginPhase("rejoining");
+        stage.start(dead);
+        stage.awaitHealthy();
+    }
+
+    private static void awaitSnapshots(Stage stage, String process, String shard, int count) {
+        long first = newest(stage, process, shard);
+        for (int i = 1; i <= count; i++) {
+            long wanted = first + i;
+            stage.expect("a snapshot of " + shard + " on " + process, () -> newest(stage, process, shard) >= wanted);
+        }
+    }
+
+    private static long newest(Stage stage, String process, String shard) {
+        return stage.answer(process).service(shard).stream()
+                .flatMap(status -> status.snapshots().stream())
+                .mapToLong(kept -> kept.number())
+                .max()
+                .orElse(0);
+    }
+
+    private static long stallMicros(Stage stage, List<String> processes) {
+        return processes.stream()
+                .map(stage::answer)
+                .mapToLong(ProcessStatus::snapshotStallNanos)
+                .map(nanos -> Math.ceilDiv(nanos, 1000))
+                .max()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,176 @@
+package kestrel.bench.chaos;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import kestrel.bench.Run;
+import kestrel.bench.Target;
+import kestrel.bench.load.Load;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.log.Folder;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.runtime.FolderDisk;
+
+/**
+ * What scenarios act on: a cluster of their own, with traffic running. A step that does not come about, whether a
+ * fault that did not bite or a recovery that did not finish, fails the scenario.
+ */
+final class Stage {
+    final Run run;
+    final Target target;
+    final RandomGenerator random;
+    private final Set<String> lost = new HashSet<>();
+    private long faults;
+
+    Stage(Run run, Target target, long seed) {
+        this.run = run;
+        this.target = target;
+        random = new SplittableRandom(seed);
+    }
+
+    /** The processes that have not been lost for good. */
+    List<String> processes() {
+        return processes(_ -> true);
+    }
+
+    List<String> processes(Role role) {
+        return processes(member -> member.role() == role);
+    }
+
+    List<String> processes(Predicate<ProcessSpec> wanted) {
+        return target.folder().members().stream()
+                .filter(wanted)
+                .map(ProcessSpec::name)
+                .filter(name -> !lost.contains(name))
+                .toList();
+    }
+
+    /** The shard of the busiest pair, which also holds the deep book. */
+    String busiestShard() {
+        return ServiceNames.shard(target.listing().pairs().getFirst().shard());
+    }
+
+    /** The running processes that hold a service. */
+    List<String> holders(String service) {
+        return target.processes().running(processes()).stream()
+                .filter(process -> answer(process).service(service).isPresent())
+                .toList();
+    }
+
+    Optional<ServiceStatus> status(String process, String service) {
+        return Optional.ofNullable(target.statuses(List.of(process)).get(process))
+                .flatMap(status -> status.service(service));
+    }
+
+    /** The status of a process that should be running, which a busy machine may be slow to give. */
+    ProcessStatus answer(String process) {
+        Map<String, ProcessStatus> answers = new HashMap<>();
+        expect("the status of " + process, () -> {
+            answers.putAll(target.statuses(List.of(process)));
+            return !answers.isEmpty();
+        });
+        return answers.values().iterator().next();
+    }
+
+    /** A folder in a process's data, as the {@code log} module sees it. */
+    Folder folder(String process, String path) {
+        return new Folder(
+                new FolderDisk(dataDir(process)), path, target.folder().spec().id());
+    }
+
+    Path dataDir(String process) {
+        return target.folder().dataDir(process);
+    }
+
+    <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    void injected(String what) {
+        Progress.say("fault: " + what);
+        run.figure("faults", ++faults);
+    }
+
+    void kill(Collection<String> names) {
+        requireRunning(names);
+        target.processes().kill(names);
+        injected("killed " + String.join(", ", names));
+    }
+
+    void lose(Collection<String> names) {
+        kill(names);
+        lost.addAll(names);
+    }
+
+    void start(Collection<String> names) {
+        names.forEach(target.processes()::start);
+    }
+
+    void requireRunning(Collection<String> names) {
+        List<String> gone = new ArrayList<>(names);
+        gone.removeAll(target.processes().running(names));
+        if (!gone.isEmpty()) {
+            throw new CommandException(gone + " ended without being killed: " + target.unexpectedExits());
+        }
+    }
+
+    void awaitLive(List<String> names, Duration limit) {
+        expect(names + " live", limit, () -> areLive(names));
+    }
+
+    boolean areLive(List<String> names) {
+        return all(names, ProcessStatus::live);
+    }
+
+    /** Waits until every process is live, every log has been found whole, and traffic flows. */
+    void awaitHealthy() {
+        awaitLive(processes(), Load.PATIENCE);
+        expect(
+                "every log whole",
+                () -> all(processes(), status -> status.services().stream().allMatch(ServiceStatus::whole)));
+        awaitResults();
+    }
+
+    void awaitResults() {
+        long wanted = run.load().results() + 100;
+        expect("results for clients", () -> run.load().results() >= wanted);
+    }
+
+    void expect(String what, BooleanSupplier condition) {
+        expect(what, Load.PATIENCE, condition);
+    }
+
+    void expect(String what, Duration limit, BooleanSupplier condition) {
+        boolean held = run.await(limit, () -> {
+            List<String> exits = target.unexpectedExits();
+            if (!exits.isEmpty()) {
+                throw new CommandException(String.join("; ", exits));
+            }
+            return condition.getAsBoolean();
+        });
+        if (!held) {
+            throw new CommandException("waited " + limit.toSeconds() + " s in vain for: " + what);
+        }
+    }
+
+    private boolean all(List<String> names, Predicate<ProcessStatus> test) {
+        Map<String, ProcessStatus> statuses = target.statuses(names);
+        return statuses.size() == names.size() && statuses.values().stream().allMatch(test);
+    }
+}

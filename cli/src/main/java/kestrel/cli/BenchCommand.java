@@ -1,0 +1,75 @@
+package kestrel.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import kestrel.bench.Bench;
+import kestrel.bench.Settings;
+import kestrel.bench.Target;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Layout;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "bench", description = "Sends generated traffic open loop, checks every answer, and reports.")
+final class BenchCommand implements Runnable {
+    private static final Set<String> FOR_OWN_CLUSTER = Set.of(
+            "--layout", "--partitions", "--shards", "--matching", "--gateways", "--base-port", "--set", "--keep");
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "A running test cluster, on any hosts, that nobody else is using. Its open orders are"
+                    + " cancelled first. Default: start a cluster, and delete it afterwards.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "How long to measure. Default: 60.")
+    double seconds = 60;
+
+    @Option(names = "--resting-orders", paramLabel = "N", description = "A deep book on the busiest pair. Default: 0.")
+    long restingOrders;
+
+    @Option(
+            names = "--chaos-checks",
+            description = "Also read balances after fills on another gateway, and end by cancelling everything.")
+    boolean chaosChecks;
+
+    @Mixin
+    RunOptions options = new RunOptions();
+
+    @Spec
+    @Nullable
+    CommandSpec command;
+
+    @Override
+    public void run() {
+        Duration time = RunOptions.seconds("--seconds", seconds);
+        Settings settings = options.settings();
+        settings.deepOrders = restingOrders;
+        settings.readAfterFills = chaosChecks;
+        settings.cancelEverything = chaosChecks;
+        settings.validate();
+        if (dir == null) {
+            options.report(
+                    options.onOwnCluster(options.plan(Layout.SMALL), target -> Bench.run(target, settings, time)));
+            return;
+        }
+        for (var option :
+                Objects.requireNonNull(command).commandLine().getParseResult().matchedOptions()) {
+            if (FOR_OWN_CLUSTER.contains(option.longestName())) {
+                throw new CommandException(option.longestName() + " is for a new cluster, so it cannot go with --dir");
+            }
+        }
+        try (Cluster cluster = new Cluster(ClusterFolder.open(dir))) {
+            options.report(Bench.run(new Target(cluster), settings, time));
+        }
+    }
+}

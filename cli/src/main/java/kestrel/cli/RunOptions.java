@@ -1,0 +1,160 @@
+package kestrel.cli;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import kestrel.bench.Settings;
+import kestrel.bench.Summary;
+import kestrel.bench.Target;
+import kestrel.bench.workload.Workload;
+import kestrel.cli.input.ListingFiles;
+import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Layout;
+import kestrel.cluster.Progress;
+import kestrel.cluster.ScratchCluster;
+import kestrel.protocol.Listing;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What {@code bench} and {@code chaos} share, as a {@code @Mixin}: the traffic, their own cluster, and the report. */
+final class RunOptions {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final long SEEDS = 1_000_000_000;
+    private static final double MAX_SECONDS = 1e7;
+
+    @Option(names = "--layout", paramLabel = "L", description = "The cluster to start: small or venue.")
+    @Nullable
+    Layout layout;
+
+    @Option(
+            names = "--workload",
+            paramLabel = "W",
+            description = "default, steady, one-pair, one-account, heavy-trading, many-connections, reads, quiet-pair,"
+                    + " sweeps, cancel-waves or last-unit.")
+    String workload = "default";
+
+    @Option(names = "--rate", paramLabel = "R", description = "Mean messages a second. Default: 300000.")
+    long rate = 300_000;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Fixes the traffic and the faults. Default: a new one.")
+    long seed = new SecureRandom().nextLong(SEEDS);
+
+    @Option(names = "--warmup", paramLabel = "S", description = "Seconds of traffic before measuring. Default: 10.")
+    double warmUpSeconds = 10;
+
+    @Option(names = "--accounts", paramLabel = "N", description = "Default: 2000000.")
+    long accounts = 2_000_000;
+
+    @Option(names = "--pairs", paramLabel = "N", description = "Default: 400, or all that the cluster lists.")
+    int pairs;
+
+    @Option(names = "--connections", paramLabel = "N", description = "Default: two for each thread.")
+    int connections;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Sending threads, up to 10. Default: by the rate.")
+    int threads;
+
+    @Option(names = "--checker-threads", paramLabel = "N", description = "Default: by the rate.")
+    int checkerThreads;
+
+    @Option(names = "--spin", description = "Keep a core busy for each process and sending thread.")
+    boolean spin;
+
+    @Option(names = "--partitions", paramLabel = "K", description = "Funds partitions. Default: 1.")
+    int partitions = 1;
+
+    @Option(names = "--shards", paramLabel = "N", description = "Matching shards. Default: 40.")
+    int shards = ClusterPlan.DEFAULT_SHARDS;
+
+    @Option(names = "--matching", paramLabel = "N", description = "Matching processes. Default: the layout's.")
+    @Nullable
+    Integer matching;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
+    int gateways = 2;
+
+    @Option(names = "--base-port", paramLabel = "N", description = "The cluster's first port. Default: a free run.")
+    int basePort;
+
+    @Option(names = "--set", paramLabel = "NAME=N", description = "Changes a cluster setting. May be repeated.")
+    Map<String, Long> tuning = new LinkedHashMap<>();
+
+    @Option(names = "--keep", description = "Keep the cluster's folder if the run fails.")
+    boolean keep;
+
+    @Option(names = "--json", description = "End with the figures as one line of JSON.")
+    boolean json;
+
+    static Duration seconds(String option, double seconds) {
+        if (!(seconds >= 0 && seconds <= MAX_SECONDS)) {
+            throw new CommandException(option + " must be from 0 to " + (long) MAX_SECONDS);
+        }
+        return Duration.ofNanos((long) (seconds * 1e9));
+    }
+
+    Settings settings() {
+        Settings settings = new Settings();
+        try {
+            settings.workload = Workload.parse(workload);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException("--workload: " + e.getMessage(), e);
+        }
+        settings.rate = rate;
+        settings.seed = seed;
+        settings.warmUp = seconds("--warmup", warmUpSeconds);
+        settings.accounts = accounts;
+        settings.pairs = pairs;
+        settings.connections = connections;
+        settings.threads = threads;
+        settings.checkerThreads = checkerThreads;
+        settings.spin = spin;
+        settings.validate();
+        return settings;
+    }
+
+    ClusterPlan plan(Layout otherwise) {
+        PlanOptions options = new PlanOptions();
+        options.layout = layout == null ? otherwise : layout;
+        options.basePort = basePort;
+        options.matching = matching;
+        options.gateways = gateways;
+        options.spin = spin;
+        options.settings = tuning;
+        return options.plan();
+    }
+
+    /** Starts a cluster, and stops and deletes it however the run ends. */
+    Summary onOwnCluster(ClusterPlan plan, Function<Target, Summary> run) {
+        Listing listing = ListingFiles.standard(
+                pairs > 0 ? pairs : ListingFiles.STANDARD_PAIRS, partitions, ClusterPlan.checkShards(shards));
+        plan.checkPortsAreFree(partitions);
+        try (ScratchCluster scratch = new ScratchCluster(plan, listing)) {
+            boolean passed = false;
+            try {
+                Progress.say("starting " + scratch.cluster().folder().members().size() + " processes in "
+                        + scratch.cluster().folder().path());
+                scratch.cluster().up(START_TIMEOUT);
+                Summary summary = run.apply(new Target(scratch.cluster()));
+                passed = summary.violations == 0;
+                return summary;
+            } finally {
+                if (keep && !passed) {
+                    scratch.keepFolder();
+                }
+            }
+        }
+    }
+
+    void report(Summary summary) {
+        System.out.print(summary.text());
+        if (json) {
+            System.out.println(summary.json());
+        }
+        if (summary.violations > 0) {
+            throw new CommandException(summary.violations + " violations; the seed was " + seed);
+        }
+    }
+}

@@ -8,11 +8,15 @@ import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
+import kestrel.cluster.LocalProcesses;
 import kestrel.protocol.client.Accounts;
 
 /** Short sessions for commands that read, or move money. */
 final class Clients {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Long enough for a process that has just been started to show itself. */
+    private static final Duration DOWN_TIMEOUT = Duration.ofSeconds(3);
 
     private Clients() {}
 
@@ -32,9 +36,9 @@ final class Clients {
     }
 
     private static BlockingClient connect(ClusterFolder folder, Credential key) {
+        Duration timeout = new LocalProcesses(folder).isAllDown() ? DOWN_TIMEOUT : CONNECT_TIMEOUT;
         try {
-            return BlockingClient.connect(
-                    folder.clientOptions(key, 0).accounts(Accounts.none()), CONNECT_TIMEOUT, _ -> {});
+            return BlockingClient.connect(folder.clientOptions(key, 0).accounts(Accounts.none()), timeout, _ -> {});
         } catch (ClientException e) {
             String hint = e.code().equals("timed_out") ? "; is it up?" : "";
             throw new CommandException("cannot use the cluster in " + folder.path() + ": " + e.getMessage() + hint, e);

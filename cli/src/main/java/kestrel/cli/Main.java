@@ -1,10 +1,12 @@
 package kestrel.cli;
 
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import kestrel.client.ClientException;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,8 +64,21 @@ public final class Main {
 
     /** Returns the exit code. */
     static int run(String... args) {
+        // A restart is 0.1 s faster without picocli, whose classes are too old for the JDK's start-up cache.
+        if (args.length == 4 && args[0].equals("node") && args[1].equals("--dir") && !args[3].startsWith("-")) {
+            try {
+                NodeCommand.run(ClusterFolder.open(Path.of(args[2])), args[3]);
+                return 0;
+            } catch (RuntimeException e) {
+                return failed(e);
+            }
+        }
+        return parseAndRun(args);
+    }
+
+    private static int parseAndRun(String... args) {
         CommandLine line = new CommandLine(new Main());
-        // Modelling a command is slow enough to show in a node's restart, so only the one asked for is modelled.
+        // Modelling a command is slow, so only the one asked for is modelled.
         List<Class<?>> named = commands().stream()
                 .filter(command -> args.length > 0
                         && command.getAnnotation(Command.class).name().equals(args[0]))

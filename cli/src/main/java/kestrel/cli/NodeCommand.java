@@ -24,7 +24,10 @@ final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterFolder folder = dir.open();
+        run(dir.open(), name);
+    }
+
+    static void run(ClusterFolder folder, String name) {
         Role role = folder.member(name).role();
         HELD.add(folder.lock(name));
         // Nothing that a client waits for passes through the other roles.

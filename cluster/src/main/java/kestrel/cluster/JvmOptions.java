@@ -9,6 +9,8 @@ final class JvmOptions {
     static String of(Role role) {
         // Each GiB that the heap may reach costs 4 MiB of tables at once.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
+        // A pause is as long as what survives it, which the young generation bounds. In a gateway little does.
+        String youngSize = role == Role.GATEWAY ? "16m" : "4m";
         return """
                 # State lives for ever in large arrays, and little else is allocated. So the heap is reserved at its full
                 # size, which costs nothing until it is touched, large arrays go straight to the old generation, and only
@@ -17,7 +19,7 @@ final class JvmOptions {
                 -XX:InitialRAMPercentage=75
                 -XX:MaxRAMPercentage=75
                 -XX:ErgoHeapSizeLimit=%s
-                -Xmn16m
+                -Xmn%s
                 -XX:PretenureSizeThreshold=64k
                 -XX:TLABSize=64k
                 -XX:-ResizeTLAB
@@ -25,11 +27,12 @@ final class JvmOptions {
                 # Loading classes must never cause a full collection.
                 -XX:MetaspaceSize=256m
                 -XX:+DisableExplicitGC
-                -XX:+UseTransparentHugePages
+                # Huge pages speed up random access, but the first touch of one can stall a thread for milliseconds.
+                -XX:%sUseTransparentHugePages
                 -XX:CICompilerCount=2
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "16g" : "4g");
+                """.formatted(holdsAccounts ? "16g" : "4g", youngSize, role == Role.SETTLEMENT ? "+" : "-");
     }
 }

@@ -135,6 +135,11 @@ public final class LocalProcesses {
         signal("CONT", names);
     }
 
+    /** Whether the whole cluster belongs on this machine, and none of it runs. */
+    public boolean isAllDown() {
+        return running(folder.names()).isEmpty() && folder.members().stream().allMatch(ThisMachine::hosts);
+    }
+
     public List<String> running(Collection<String> names) {
         return names.stream().filter(name -> pid(name).isPresent()).toList();
     }

@@ -14,6 +14,8 @@ public final class LoopThread implements AutoCloseable {
     private final EventLoop loop;
     private final CompletableFuture<@Nullable Void> ended;
 
+    private volatile boolean failureTold;
+
     private LoopThread(Thread thread, EventLoop loop, CompletableFuture<@Nullable Void> ended) {
         this.thread = thread;
         this.loop = loop;
@@ -52,8 +54,10 @@ public final class LoopThread implements AutoCloseable {
 
     /** Waits for something that the loop completes. Throws its failure, or the loop's if that ends first. */
     public <T> T await(CompletableFuture<T> result) {
-        var _ = join(CompletableFuture.anyOf(result, ended).thenApply(_ -> true));
+        CompletableFuture.anyOf(result, ended).handle((_, _) -> true).join();
         if (!result.isDone()) {
+            failureTold = true;
+            join(ended);
             throw new IllegalStateException(thread.getName() + " has stopped");
         }
         return join(result);
@@ -64,12 +68,12 @@ public final class LoopThread implements AutoCloseable {
         return ended.minimalCompletionStage();
     }
 
-    /** Stops the loop, waits for it unless called from it, and throws what made it fail, if anything did. */
+    /** Stops the loop, and waits for it unless called from it. Throws what made it fail, unless a wait already has. */
     @Override
     public void close() {
         loop.stop();
         if (!Thread.currentThread().equals(thread)) {
-            join(ended);
+            join(failureTold ? ended.exceptionally(_ -> null) : ended);
         }
     }
 

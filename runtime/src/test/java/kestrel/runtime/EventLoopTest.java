@@ -68,10 +68,18 @@ class EventLoopTest {
     }
 
     @Test
-    void aBackgroundLoopTakesCallsAndReportsItsFailure() {
+    void closingABackgroundLoopReportsAFailureThatNobodyWaitedFor() {
+        LoopThread thread =
+                LoopThread.start("background", EventLoop.Options.defaults(), _ -> _ -> Integer.parseInt("x"));
+        thread.ended().handle((_, _) -> true).toCompletableFuture().join();
+        assertThatThrownBy(thread::close).isInstanceOf(NumberFormatException.class);
+    }
+
+    @Test
+    void aBackgroundLoopTakesCallsAndReportsItsFailureOnce() {
         LoopThread thread = LoopThread.start("background", EventLoop.Options.defaults(), _ -> _ -> Agent.IDLE);
         assertThat(thread.call(() -> Thread.currentThread().getName())).isEqualTo("background");
         assertThatThrownBy(() -> thread.call(() -> Integer.parseInt("x"))).isInstanceOf(NumberFormatException.class);
-        assertThatThrownBy(thread::close).isInstanceOf(NumberFormatException.class);
+        thread.close();
     }
 }

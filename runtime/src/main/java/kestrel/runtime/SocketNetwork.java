@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.NetUtil;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** TCP connections on one event loop. */
 final class SocketNetwork implements Network {
     private static final int READS_PER_TURN = 4;
+    private static final int ACCEPTS_PER_TURN = 256;
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final long ACCEPT_RETRY_MILLIS = 250;
@@ -70,6 +72,11 @@ final class SocketNetwork implements Network {
         Channel server = transport.newServerSocket();
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
         server.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+        // By default Netty takes an accept for a short read, and so stops after one connection a turn.
+        server.config()
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(ACCEPTS_PER_TURN));
         server.pipeline().addLast(new Acceptor(listeners));
         register(server);
         // On the loop's own thread, registering and binding finish at once.

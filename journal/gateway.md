@@ -30,9 +30,27 @@ ring had gone round. Answered requests that still wait for matching are moved to
 ## Noticing a bad gateway
 
 Heartbeats from the gateway every 50 ms would be 200,000 packets a second for 10,000 idle clients. The client pings
-instead, after 50 ms of silence and only while it waits for something, and otherwise twice a second. The gateway pushes
-its impairment when that changes. Treating "no reply from funds" as a lost link would misfire on reads that wait at the
+instead, after 50 ms of silence and only while it waits for something, and otherwise twice a second. Treating "no reply from funds" as a lost link would misfire on reads that wait at the
 barrier, and moving the client would restart that wait, so quiet links are tested with an echo.
+
+## The crowd that never came back
+
+Tests in simulated time resumed 1,000 clients at once, but simulated system calls are free. On a real cluster, with
+10,000 connections at 300,000 requests a second (5% of them spread over all connections), killing one of two gateways
+left most of its 5,000 clients out for as long as the run lasted. Socket statistics and a flight recording showed five
+causes, each feeding the others:
+
+| Cause | Fix |
+|---|---|
+| Netty accepted one connection a turn, about 120 a second under load. Raising its limit did nothing: it takes an accept for a short read. | Turn that guess off. |
+| Clients gave up on a slow logon or ping and dialled again, so the accept queue filled with dead connections. | Keep a slow connection, try others beside it, and move only to one that answers. |
+| The gateway blamed its own long turns on its peers, and told every client of each change, which made a long turn. | Count time in checks, and send the news with a client's next frame. |
+| Thousands of waiting clients pinged every 50 ms. | The gateway sets a pace that keeps pings near 4,000 a second. |
+| Each latecomer started its own pass over the log. | Wait longer before each further catch-up stream. |
+
+After these, one run on the shared 32-core host had all 5,000 back within 2 s and the backlog cleared within 3 s, with
+one `accepted` and one first result for each of 4.3 million requests. The gateway's time then goes mostly to socket
+writes, one for each connection and turn.
 
 ## Finding subscribers
 

@@ -335,7 +335,7 @@ public final class Client implements Agent {
         @Override
         public void onMessage(GatewayMessage message) {
             switch (message) {
-                case GatewayMessage.Status(int _, ReportCursor reached)
+                case GatewayMessage.Status(int _, int _, ReportCursor reached)
                 when reached.shards() == cursor.shards() -> {
                     subscribed = true;
                     for (int shard = 0; shard < cursor.shards(); shard++) {

@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
@@ -17,8 +18,9 @@ import kestrel.protocol.client.GatewayMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one logged-on connection to the best gateway that it can find. It leaves a gateway that closes or falls silent,
- * and while its gateway is impaired it logs on to others in turn, moving only to one that is less so.
+ * Keeps one logged-on connection to the best gateway that it can find. While its gateway is silent or impaired it logs
+ * on to others, and moves only to one that has answered and is better. It does not hang up on a gateway for being slow,
+ * since a crowd that does so keeps that gateway busy with connections which are already dead.
  */
 final class Dialer {
     interface Owner {
@@ -43,6 +45,7 @@ final class Dialer {
     private static final long MIN_RETRY_NANOS = 10 * MILLI;
     private static final long MAX_RETRY_NANOS = 500 * MILLI;
     private static final long MAX_PATIENCE_NANOS = 4000 * MILLI;
+    private static final long HOPELESS_NANOS = 5000 * MILLI;
     private static final long STABLE_NANOS = 1000 * MILLI;
     private static final long NEVER = Agent.IDLE;
 
@@ -55,12 +58,13 @@ final class Dialer {
     private final long heartbeatNanos;
     private final Encoder out = new Encoder(64);
     private final Decoder in = new Decoder();
+    private final List<Line> candidates = new ArrayList<>();
     private @Nullable Line current;
-    private @Nullable Line candidate;
     private int lastDialled = -1;
     private int failures;
     private long dialNanos;
     private long patienceNanos;
+    private long silenceSeenNanos;
     private long venueVersion = -1;
     private long connections;
     private String lastProblem = "no gateway has answered yet";
@@ -109,33 +113,49 @@ final class Dialer {
         if (current != null) {
             current.hangUp();
         }
-        if (candidate != null) {
-            candidate.hangUp();
-        }
+        List.copyOf(candidates).forEach(Line::hangUp);
     }
 
     long step(long nowNanos, boolean waiting) {
         long due = current == null ? NEVER : current.watch(nowNanos, waiting);
-        if (candidate != null && nowNanos >= candidate.logonDeadline()) {
-            candidate.giveUp();
+        while (!candidates.isEmpty() && nowNanos >= candidates.getFirst().startNanos + hopelessNanos()) {
+            candidates.getFirst().onClose("no answer");
         }
-        if (candidate == null && (current == null || (current.impairment > 0 && gateways.size() > 1))) {
-            if (nowNanos < dialNanos) {
-                return Math.min(due, dialNanos);
+        if (current == null || current.trouble() > 0) {
+            if (nowNanos >= dialNanos) {
+                dialNext(nowNanos);
             }
-            do {
-                lastDialled = (lastDialled + 1) % gateways.size();
-            } while (current != null && lastDialled == current.index);
-            candidate = new Line(lastDialled, nowNanos);
+            due = Math.min(due, dialNanos);
         }
-        return candidate == null ? due : Math.min(due, candidate.logonDeadline());
+        return candidates.isEmpty() ? due : Math.min(due, candidates.getFirst().startNanos + hopelessNanos());
+    }
+
+    private long hopelessNanos() {
+        return HOPELESS_NANOS + silenceNanos;
+    }
+
+    /** A logon takes two round trips. If it takes longer, the next gateway is tried beside it. */
+    private void dialNext(long nowNanos) {
+        dialNanos = nowNanos + 2 * silenceNanos;
+        for (int tries = 0; tries < gateways.size(); tries++) {
+            int index = (lastDialled + 1 + tries) % gateways.size();
+            if ((current == null || current.index != index)
+                    && candidates.stream().noneMatch(line -> line.index == index)) {
+                lastDialled = index;
+                candidates.add(new Line(index, nowNanos));
+                return;
+            }
+        }
     }
 
     /** Tries each gateway once without a pause, and then backs off, with jitter to spread a crowd. */
     private void scheduleRetry() {
-        int rounds = ++failures - (current == null ? gateways.size() : 0);
-        long floor = current == null ? MIN_RETRY_NANOS : silenceNanos / 2;
-        long pause = rounds <= 0 ? 0 : Math.min(MAX_RETRY_NANOS, floor << Math.min(rounds - 1, 8));
+        boolean urgent = current == null && candidates.isEmpty();
+        int rounds = ++failures - (urgent ? gateways.size() : 0);
+        long floor = urgent ? MIN_RETRY_NANOS : silenceNanos / 2;
+        long ceiling =
+                current == null || current.silent ? MAX_RETRY_NANOS : Math.max(MAX_RETRY_NANOS, current.paceNanos);
+        long pause = rounds <= 0 ? 0 : Math.min(ceiling, floor << Math.min(rounds - 1, 8));
         dialNanos = platform.nanos() + pause / 2 + platform.random().nextLong(pause / 2 + 1);
     }
 
@@ -144,9 +164,18 @@ final class Dialer {
         final Connection connection;
         final long startNanos;
         int impairment;
+        boolean silent;
+
+        /** The gateway's wish for the time between a client's pings. */
+        long paceNanos;
+
+        /** How long a waiting client stays quiet. It doubles while pings are all that is answered. */
+        private long quietNanos = silenceNanos / 4;
+
         private boolean heard;
         private long heardNanos;
         private long pingNanos;
+        private long impatientNanos = -HOPELESS_NANOS;
         private boolean pingUnanswered;
 
         Line(int index, long nowNanos) {
@@ -160,9 +189,8 @@ final class Dialer {
             return gateways.get(index);
         }
 
-        /** A logon takes two round trips and a listing, and the first also loads the process's network code. */
-        long logonDeadline() {
-            return startNanos + patienceNanos * 2;
+        int trouble() {
+            return silent ? Integer.MAX_VALUE : impairment;
         }
 
         /** Silence is timed from a ping, so that a pause of this process is not blamed on the gateway. */
@@ -171,38 +199,44 @@ final class Dialer {
                 heard = false;
                 heardNanos = nowNanos;
                 pingUnanswered = false;
-                if (nowNanos - startNanos > STABLE_NANOS + patienceNanos) {
+                if (nowNanos - Math.max(startNanos, silenceSeenNanos) > STABLE_NANOS) {
                     patienceNanos = silenceNanos;
                     failures = impairment == 0 ? 0 : failures;
                 }
             }
             if (!pingUnanswered) {
-                long due = Math.min(pingNanos + heartbeatNanos, waiting ? heardNanos + silenceNanos / 4 : NEVER);
+                long idleNanos = Math.max(heartbeatNanos, paceNanos);
+                // Without the pace, a crowd that waits on a busy gateway would keep it busy with pings.
+                long impatientDue = waiting ? Math.max(heardNanos + quietNanos, impatientNanos + paceNanos) : NEVER;
+                long due = Math.min(pingNanos + idleNanos, impatientDue);
                 if (nowNanos < due) {
                     return due;
                 }
                 send(new ClientMessage.Ping());
                 pingNanos = nowNanos;
                 pingUnanswered = true;
+                impatientNanos = nowNanos >= impatientDue ? nowNanos : impatientNanos;
+                quietNanos = waiting ? Math.min(idleNanos, quietNanos * 2) : silenceNanos / 4;
             }
-            long deadline = pingNanos + patienceNanos - silenceNanos / 4;
+            if (!silent && nowNanos >= pingNanos + patienceNanos - silenceNanos / 4) {
+                // Each silence doubles the next wait, so that an overloaded venue is not also stormed with logons.
+                patienceNanos = Math.max(silenceNanos, Math.min(MAX_PATIENCE_NANOS, patienceNanos * 2));
+                silent = true;
+                silenceSeenNanos = nowNanos;
+                dialNanos = nowNanos;
+            }
+            long deadline = pingNanos + (silent ? hopelessNanos() : patienceNanos - silenceNanos / 4);
             if (nowNanos < deadline) {
                 return deadline;
             }
-            giveUp();
-            return NEVER;
-        }
-
-        /** Each silence doubles the next wait, so that an overloaded venue is not also stormed with logons. */
-        void giveUp() {
-            patienceNanos = Math.max(silenceNanos, Math.min(MAX_PATIENCE_NANOS, patienceNanos * 2));
             onClose("no answer");
+            return NEVER;
         }
 
         void hangUp() {
             connection.close();
             current = current == this ? null : current;
-            candidate = candidate == this ? null : candidate;
+            candidates.remove(this);
         }
 
         @Override
@@ -227,6 +261,7 @@ final class Dialer {
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
             heard = true;
+            silent = false;
             owner.wake();
             try {
                 int type = in.wrap(bytes, offset, length).u8();
@@ -235,8 +270,10 @@ final class Dialer {
                 } else if (current != this) {
                     throw new MalformedException("a frame came before the welcome");
                 } else if (type == Frames.FUNDS) {
+                    quietNanos = silenceNanos / 4;
                     owner.onFunds(in.count(), in);
                 } else {
+                    quietNanos = silenceNanos / 4;
                     owner.onReports(in);
                 }
             } catch (MalformedException e) {
@@ -258,6 +295,7 @@ final class Dialer {
                 case GatewayMessage.Status status
                 when current == this -> {
                     setImpairment(status.impairment());
+                    paceNanos = status.paceMillis() * MILLI;
                     owner.onMessage(status);
                 }
                 default -> {
@@ -269,7 +307,7 @@ final class Dialer {
         }
 
         private void onWelcome(GatewayMessage.Welcome welcome) {
-            if (current != this && current != null && current.impairment <= welcome.impairment()) {
+            if (current != this && current != null && current.trouble() <= welcome.impairment()) {
                 onClose("no better than the one in use");
                 return;
             }
@@ -287,7 +325,8 @@ final class Dialer {
                 current.hangUp();
             }
             current = this;
-            candidate = null;
+            candidates.remove(this);
+            List.copyOf(candidates).forEach(Line::hangUp);
             connections++;
             setImpairment(welcome.impairment());
             owner.onConnected();

@@ -35,6 +35,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private @Nullable LoggedOn loggedOn;
     private @Nullable Subscription subscription;
     private @Nullable Encoder frame;
+    private int toldImpairment;
     private long heardSweep;
     private long countedBacklogBytes;
 
@@ -79,6 +80,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     @Override
     public void onFunds(int partition, Decoder message) {
         send(Frames.startFunds(partition, door.out).raw(message));
+        sendNews();
     }
 
     @Override
@@ -116,6 +118,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         Encoder full = Objects.requireNonNull(frame);
         frame = null;
         send(full);
+        sendNews();
         if (full.size() <= MAX_SPARE_FRAME_BYTES) {
             door.spareFrames.push(full);
         }
@@ -143,7 +146,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     void sendStatus() {
         if (loggedOn != null) {
-            send(new GatewayMessage.Status(door.impairment, subscription == null ? NO_CURSOR : subscription.reached()));
+            toldImpairment = door.impairment;
+            ReportCursor cursor = subscription == null ? NO_CURSOR : subscription.reached();
+            send(new GatewayMessage.Status(door.impairment, door.paceMillis(), cursor));
         }
     }
 
@@ -164,6 +169,13 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             close(Closure.TIMED_OUT, "no logon came");
         } else if (door.hasPassed(door.limits.idleTimeout(), heardSweep) && !door.paused.contains(this)) {
             close(Closure.TIMED_OUT, "no ping came");
+        }
+    }
+
+    /** A client that hears nothing else will ping. Telling thousands at once would stall the gateway. */
+    private void sendNews() {
+        if (toldImpairment != door.impairment) {
+            sendStatus();
         }
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Listens for the binary protocol, and does what concerns all its connections. */
 final class BinaryDoor implements Agent {
     private static final long SWEEP_NANOS = 500_000_000;
+    private static final int PINGS_PER_SECOND = 4000;
 
     /** A client whose pings are not being read must still hear that the gateway is alive. */
     private static final long PAUSED_STATUS_NANOS = 40_000_000;
@@ -55,6 +56,11 @@ final class BinaryDoor implements Agent {
         venueVersion = live.venue().version();
     }
 
+    /** Spaces clients' pings so that they cost the same however many clients there are. */
+    int paceMillis() {
+        return connections.size() * 1000 / PINGS_PER_SECOND;
+    }
+
     boolean hasPassed(Duration timeout, long sinceSweep) {
         return (sweeps - sinceSweep - 1) * SWEEP_NANOS >= timeout.toNanos();
     }
@@ -65,9 +71,8 @@ final class BinaryDoor implements Agent {
             venueVersion = services.venue().version();
             List.copyOf(connections).forEach(BinaryConnection::onVenueChanged);
         }
-        if (services != null && services.impairment() != impairment) {
+        if (services != null) {
             impairment = services.impairment();
-            List.copyOf(connections).forEach(BinaryConnection::sendStatus);
         }
         if (nowNanos >= sweepNanos) {
             sweepNanos = nowNanos + SWEEP_NANOS;

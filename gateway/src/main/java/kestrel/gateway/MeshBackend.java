@@ -37,6 +37,9 @@ final class MeshBackend implements Backend {
     private long placedVersion;
     private long checkNanos;
 
+    /** Time counted in checks, so that this process's own long turns are not blamed on its peers. */
+    private long watchedNanos;
+
     MeshBackend(Mesh mesh, Leaders leaders) {
         this.mesh = mesh;
         this.leaders = leaders;
@@ -100,6 +103,7 @@ final class MeshBackend implements Backend {
         }
         if (nowNanos >= checkNanos) {
             checkNanos = nowNanos + CHECK_NANOS;
+            watchedNanos += CHECK_NANOS;
             check(nowNanos);
         }
         return Math.min(checkNanos, upstreams.step(nowNanos));
@@ -114,7 +118,7 @@ final class MeshBackend implements Backend {
         for (int partition = 0; partition < tenures.length; partition++) {
             Link leader = leaders.leader(partition);
             if (leader != null) {
-                pulse(leader).check(nowNanos);
+                pulse(leader).check(watchedNanos);
             }
         }
         for (Stream stream : streams) {
@@ -158,14 +162,14 @@ final class MeshBackend implements Backend {
                 if (link.silentNanos(nowNanos) == 0) {
                     pulse.prove();
                 }
-                pulse.check(nowNanos);
+                pulse.check(watchedNanos);
                 answers |= pulse.isBeating();
             }
             if (upstream.isCaughtUp() || upstream.position() != checkedPosition) {
                 checkedPosition = upstream.position();
-                movedNanos = nowNanos;
+                movedNanos = watchedNanos;
             }
-            reachable = answers && upstream.hasLiveCopy() && nowNanos - movedNanos < STUCK_NANOS;
+            reachable = answers && upstream.hasLiveCopy() && watchedNanos - movedNanos < STUCK_NANOS;
         }
 
         @Override

@@ -15,8 +15,13 @@ final class ShardFeeds {
     /** A subscription shares a feed that is at most this far behind it, unless it has no other way. */
     static final long SHARING_BYTES = 4 << 20;
 
-    private static final long LIVE_BYTES_PER_STEP = 256 << 10;
-    private static final long CATCH_UP_BYTES_PER_STEP = 32 << 10;
+    private static final long LIVE_BYTES_PER_STEP = 512 << 10;
+
+    /** On top of twice what the live feed last took, so that catching up gains ground without making turns long. */
+    private static final long CATCH_UP_BYTES_PER_STEP = 8 << 10;
+
+    /** Times the square of the feeds running, the wait for another. Latecomers then share one pass over the log. */
+    private static final long OPENING_GAP_NANOS = 20_000_000;
 
     /** Gathers a crowd that resumes together, so that it needs few feeds. */
     private static final long PLACING_NANOS = 2_000_000;
@@ -28,7 +33,9 @@ final class ShardFeeds {
     private final List<Feed> catchUps = new ArrayList<>();
     private List<Subscription> waiting = new ArrayList<>();
     private Feed live;
+    private long liveBytes;
     private long placeNanos;
+    private long openedNanos;
 
     ShardFeeds(int shard, Backend backend, EntryRouter router, Set<Subscription> all) {
         this.shard = shard;
@@ -59,13 +66,15 @@ final class ShardFeeds {
         // These go first, so that one which has had the same entries as the live feed is seen to have caught up.
         for (int i = catchUps.size() - 1; i >= 0; i--) {
             Feed feed = catchUps.get(i);
-            more |= pump(feed, CATCH_UP_BYTES_PER_STEP);
+            more |= pump(feed, CATCH_UP_BYTES_PER_STEP + 2 * liveBytes);
             if (isFinished(feed)) {
                 catchUps.remove(i);
                 disband(feed);
             }
         }
+        long livePosition = live.stream.position();
         more |= pump(live, LIVE_BYTES_PER_STEP);
+        liveBytes = Math.clamp(live.stream.position() - livePosition, 0, LIVE_BYTES_PER_STEP);
         if (live.stream.isExpired()) {
             Feed expired = live;
             live = new Feed(shard, backend.openAtEnd(shard));
@@ -74,7 +83,7 @@ final class ShardFeeds {
         boolean placing = !waiting.isEmpty() && live.stream.isOpen();
         if (placing && nowNanos >= placeNanos) {
             placeNanos = nowNanos + PLACING_NANOS;
-            placeWaiting();
+            placeWaiting(nowNanos);
         }
         return more ? nowNanos : placing || !catchUps.isEmpty() ? nowNanos + PLACING_NANOS : Agent.IDLE;
     }
@@ -157,7 +166,7 @@ final class ShardFeeds {
         return true;
     }
 
-    private void placeWaiting() {
+    private void placeWaiting(long nowNanos) {
         List<Subscription> crowd = waiting;
         waiting = new ArrayList<>();
         crowd.sort(Comparator.comparingLong(this::position));
@@ -170,13 +179,13 @@ final class ShardFeeds {
                 if (unset) {
                     subscription.sink.onStarted();
                 }
-            } else if (subscription.sink.isCongested() || !joinCatchUp(subscription)) {
+            } else if (subscription.sink.isCongested() || !joinCatchUp(subscription, nowNanos)) {
                 waiting.add(subscription);
             }
         }
     }
 
-    private boolean joinCatchUp(Subscription subscription) {
+    private boolean joinCatchUp(Subscription subscription, long nowNanos) {
         long position = position(subscription);
         int chain = subscription.cursor.chain(shard);
         Feed nearest = null;
@@ -189,9 +198,11 @@ final class ShardFeeds {
             }
         }
         if (nearest == null || position - nearest.stream.position() > SHARING_BYTES) {
-            if (catchUps.size() == MAX_CATCH_UP_FEEDS) {
+            int running = catchUps.size();
+            if (running == MAX_CATCH_UP_FEEDS || nowNanos - openedNanos < OPENING_GAP_NANOS * running * running) {
                 return false;
             }
+            openedNanos = nowNanos;
             nearest = new Feed(shard, backend.openAt(shard, position, chain));
             catchUps.add(nearest);
         }

@@ -63,6 +63,25 @@ class FailoverTest {
     }
 
     @Test
+    void aSlowGatewayIsKeptWhileNoOtherAnswers() {
+        Rig.User user = rig.connect(Rig.options());
+        rig.gatewayHost(1).kill();
+        rig.gatewayHost(0).pause(Duration.ofSeconds(2));
+        user.send(buy(1, 1, 0));
+        user.finish();
+        assertThat(user.client.reconnects()).isZero();
+    }
+
+    @Test
+    void aLogonThatHangsDoesNotKeepTheClientFromAGatewayThatReturns() {
+        rig.gatewayHost(0).pause(Duration.ofSeconds(30));
+        rig.gatewayHost(1).kill();
+        rig.world.after(1_000_000_000, () -> rig.startGateway(1));
+        assertThat(rig.connect(Rig.options()).client.describe()).contains("gateway-1");
+        assertThat(rig.world.nanos()).isLessThan(2_000_000_000L);
+    }
+
+    @Test
     void anIdleCursorAdvancesPastWhatIsLaterTrimmed() {
         Rig.User user = rig.connect(Rig.options().accounts(Accounts.range(1, 1)));
         Checkpoint old = user.client.checkpoint();

@@ -15,7 +15,7 @@ public sealed interface GatewayMessage {
         return switch (type) {
             case Closing.TYPE -> new Closing(in.code(Closure.values()), in.text());
             case Welcome.TYPE -> new Welcome(in.count(), in.varint(), in.flag() ? Listing.read(in) : null);
-            case Status.TYPE -> new Status(in.count(), ReportCursor.read(in));
+            case Status.TYPE -> new Status(in.count(), in.count(), ReportCursor.read(in));
             case Reattach.TYPE -> new Reattach(in.count());
             case Synced.TYPE -> new Synced(in.varint());
             default -> throw new MalformedException("unknown frame type " + type);
@@ -52,17 +52,18 @@ public sealed interface GatewayMessage {
     }
 
     /**
-     * Answers a ping or a subscription, and comes unasked when the impairment changes or a shard's reports start.
+     * Answers a ping or a subscription, and comes unasked with other frames once the impairment has changed.
      *
      * @param impairment zero if the gateway reaches every funds leader and shard; higher is worse
+     * @param paceMillis the least time that the gateway asks a client to leave between pings
      * @param cursor every report up to here came before this frame; it has no shards without a subscription
      */
-    record Status(int impairment, ReportCursor cursor) implements GatewayMessage {
+    record Status(int impairment, int paceMillis, ReportCursor cursor) implements GatewayMessage {
         static final int TYPE = 4;
 
         @Override
         public void write(Encoder out) {
-            cursor.write(out.u8(TYPE).varint(impairment));
+            cursor.write(out.u8(TYPE).varint(impairment).varint(paceMillis));
         }
     }
 

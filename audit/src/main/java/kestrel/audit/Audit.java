@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -25,13 +24,15 @@ import kestrel.state.Memory;
 
 /** Checks a running cluster's logs, snapshots and ledger against each other and the promises. It only reads. */
 public final class Audit {
-    private static final int ATTEMPTS = 3;
+    private static final int ATTEMPTS = 4;
+    /** Later attempts replay less, so that they are surer to finish. */
+    private static final int THOROUGH_ATTEMPTS = 2;
 
     private final Cut cut;
     private final Replay.Reach reach;
     private final ExecutorService threads;
     private final Findings findings;
-    private final List<CompletableFuture<?>> started = new ArrayList<>();
+    private final List<CompletableFuture<? extends Optional<?>>> started = new ArrayList<>();
 
     private Audit(Cut cut, Replay.Reach reach, ExecutorService threads, Findings findings) {
         this.cut = cut;
@@ -48,6 +49,9 @@ public final class Audit {
     public static AuditReport run(ClusterSpec spec) {
         try (RemoteCluster cluster = new RemoteCluster(spec)) {
             return run(cluster, Replay.Reach.OLDEST);
+        } catch (OutOfMemoryError e) {
+            throw new CommandException(
+                    "the audit holds every service's state, and ran out of memory; run it on a larger machine", e);
         }
     }
 
@@ -58,7 +62,8 @@ public final class Audit {
             try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
                 Cut cut = Cut.settled(evidence);
                 try {
-                    new Audit(cut, attempt == 1 ? firstReach : Replay.Reach.NEWEST, threads, findings).check();
+                    new Audit(cut, attempt <= THOROUGH_ATTEMPTS ? firstReach : Replay.Reach.NEWEST, threads, findings)
+                            .check();
                 } catch (Overtaken e) {
                     // What was found stands: a copy drops a damaged snapshot, so a new try would not see it.
                     if (report(cut, findings).passed()) {
@@ -70,7 +75,7 @@ public final class Audit {
                 if (attempt == ATTEMPTS) {
                     throw new CommandException("the audit could not finish: " + e.getMessage(), e);
                 }
-                Progress.say("audit: " + e.getMessage() + "; starting again from the newest snapshots");
+                Progress.say("audit: " + e.getMessage() + "; starting again");
             }
         }
     }
@@ -152,13 +157,12 @@ public final class Audit {
                     .completeOnTimeout(false, 1, TimeUnit.SECONDS)
                     .join();
         }
-        try {
-            return started.stream().allMatch(check -> check.join() instanceof Optional<?> result && result.isPresent());
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        } finally {
-            started.clear();
+        boolean complete = true;
+        for (CompletableFuture<? extends Optional<?>> check : started) {
+            complete &= Futures.join(check).isPresent();
         }
+        started.clear();
+        return complete;
     }
 
     private static <T> T result(CompletableFuture<Optional<T>> check) {

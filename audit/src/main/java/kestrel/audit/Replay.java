@@ -4,6 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
@@ -37,6 +40,9 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
         }
     }
 
+    /** A snapshot that the replay has yet to reach. */
+    private record Ahead(Saved saved, CompletableFuture<Long> digest) {}
+
     final Restored<M> state;
     final StoredLog stored;
 
@@ -44,7 +50,9 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     private final Findings findings;
     private final Function<Memory, M> factory;
     /** Oldest first. */
-    private final ArrayDeque<Saved> ahead = new ArrayDeque<>();
+    private final ArrayDeque<Ahead> ahead = new ArrayDeque<>();
+    /** Works beside the replay, on one snapshot at a time, since each is as large as the state. */
+    private final ExecutorService digester = Executors.newSingleThreadExecutor();
 
     /** {@code upstream} names the logs that the service is derived from, in the order of its snapshots' cursors. */
     Replay(
@@ -71,19 +79,19 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
         stored = new StoredLog(cut, service, state.header().output());
         for (Saved saved : all) {
             boolean newest = saved.kept.equals(saved.copy.status().snapshots().getLast());
-            if (newest
-                    && !saved.equals(start)
-                    && saved.stamp() >= state.header().stamp()) {
-                ahead.add(saved);
+            boolean passed = saved.stamp() >= state.header().stamp() && saved.stamp() <= cut.stamp();
+            if (newest && passed && !saved.equals(start)) {
+                ahead.add(new Ahead(saved, CompletableFuture.supplyAsync(() -> StateDigest.of(load(saved)), digester)));
             }
         }
     }
 
     /** Call it before applying each stamp. It checks the snapshots that were taken before that stamp. */
     void before(long stamp) {
-        while (!ahead.isEmpty() && ahead.getFirst().stamp() < stamp) {
-            Saved saved = ahead.removeFirst();
-            if (StateDigest.of(load(saved)) != StateDigest.of(state)) {
+        while (!ahead.isEmpty() && ahead.getFirst().saved.stamp() < stamp) {
+            Ahead next = ahead.removeFirst();
+            Saved saved = next.saved;
+            if (StateDigest.of(state) != Futures.join(next.digest)) {
                 findings.add(saved.copy.status().service() + ": " + saved.name()
                         + " is not the state that a replay reaches");
             }
@@ -101,6 +109,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     @Override
     public void close() {
         stored.close();
+        digester.close();
     }
 
     /** Null for the empty state at the start of history. */

@@ -161,6 +161,13 @@
 
   <profiles>
     <profile>
+      <!-- The comparison with other systems. The product needs none of its dependencies. -->
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
+    <profile>
       <id>lint</id>
       <build>
         <plugins>

@@ -79,9 +79,9 @@ final class BadDisks {
         SimDisk disk = swap(machine, outage, "another cluster's disk");
         List<String> services = disk.list("log");
         disk.wipe();
- disk.disarm();
- disk.capacity(Long.MAX_VALUE);
- for (String service : services) {
+        disk.disarm();
+        disk.capacity(Long.MAX_VALUE);
+        for (String service : services) {
             Folder folder = new Folder(
                     disk, Store.logPath(service), cluster.blueprint.spec().id() + 1);
             Log.create(folder, 1, new Encoder().text("another history"));

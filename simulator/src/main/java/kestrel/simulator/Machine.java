@@ -123,7 +123,7 @@ final class Machine {
     private void onCrash(RuntimeException cause) {
         String message = String.valueOf(cause.getMessage());
         if (cause instanceof ForeignDataException && foreign) {
-            
+
             host.disk().wipe();
         } else if (!DiskFault.caused(cause)
                 && !(damaged && message.endsWith("start the process again") && message.contains("damaged"))

@@ -29,6 +29,7 @@ final class Evidence {
     private final Witness witness;
     private boolean complete = true;
     private boolean finished;
+    private int openReads;
     private long accepted;
     private long fills;
 
@@ -77,7 +78,8 @@ final class Evidence {
     /** A read may time out or be cut short by a restart, which the witness records. */
     void read(Client client, long account) {
         if (complete) {
-            var _ = witness.read(client, account);
+            openReads++;
+            var _ = witness.read(client, account).whenComplete((_, _) -> openReads--);
         }
     }
 
@@ -85,6 +87,10 @@ final class Evidence {
     void missedReports() {
         requireNoViolationSoFar();
         complete = false;
+    }
+
+    boolean hasOpenReads() {
+        return openReads > 0;
     }
 
     boolean isComplete() {

@@ -180,6 +180,7 @@ public final class Run {
                     balances.clear();
                     return client.listBalances(balances::add);
                 }));
+        await("every balance read to end", () -> !evidence.hasOpenReads());
         FinalState state = evidence.finish();
         Closing closing = new Closing(state);
         answer("the listings", () -> treasurer.ask(closing::list));

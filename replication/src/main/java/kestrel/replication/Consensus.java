@@ -78,6 +78,9 @@ final class Consensus {
 
     long step(long nowNanos) {
         ReplicatedLog current = log;
+        if (current == null ? store.needsSnapshot() : current.log.end() == 0) {
+            group.setRefilling(true);
+        }
         if (current == null) {
             return Agent.IDLE;
         }
@@ -89,6 +92,7 @@ final class Consensus {
             deadline = recovery.step(nowNanos, current, () -> follower != null);
             if (recovery.isDone(current)) {
                 recovery = null;
+                group.setRefilling(false);
                 // A leader that is there gets a moment to show itself.
                 election.standDown(nowNanos + group.heartbeatNanos());
                 group.note("recovered in term " + group.term() + ", with the log at " + current.log.end());
@@ -112,7 +116,8 @@ final class Consensus {
     private void onAskStanding(Link from) {
         if (log != null || store.needsSnapshot()) {
             Tail tail = log == null ? new Tail(0, 0) : log.tail();
-            new Recovery.Standing(group.term(), tail).write(from.begin(MessageType.STANDING));
+            new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0)
+                    .write(from.begin(MessageType.STANDING));
             from.send();
         }
     }

@@ -24,6 +24,7 @@ final class Group {
     private final List<String> names;
     private long term;
     private int votedFor = NOBODY;
+    private boolean refilling;
 
     record Peer(int index, Link link) {}
 
@@ -43,6 +44,7 @@ final class Group {
         if (saved != null) {
             term = saved.varint();
             votedFor = (int) saved.signed();
+            refilling = saved.hasRemaining() && saved.flag();
         }
     }
 
@@ -52,6 +54,19 @@ final class Group {
 
     int votedFor() {
         return votedFor;
+    }
+
+    /** Whether this member lost its log and has not recovered since. What it has fetched so far vouches for nothing. */
+    boolean isRefilling() {
+        return refilling;
+    }
+
+    /** Blocks until it is durable. */
+    void setRefilling(boolean value) {
+        if (refilling != value) {
+            refilling = value;
+            record(term, votedFor);
+        }
     }
 
     int indexOf(Link link) {
@@ -72,7 +87,9 @@ final class Group {
         term = newTerm;
         votedFor = vote;
         RecordFile.replace(
-                host.folder(""), TERM_FILE, new Encoder().varint(term).signed(votedFor));
+                host.folder(""),
+                TERM_FILE,
+                new Encoder().varint(term).signed(votedFor).flag(refilling));
     }
 
     void note(String message) {

@@ -24,13 +24,14 @@ final class Recovery {
     private static final int TRIMMED = 2;
 
     /** A member's term and log. A member that has lost its log has a tail of zero. */
-    record Standing(long term, Tail tail) {
+    record Standing(long term, Tail tail, boolean refilling) {
         void write(Encoder out) {
             tail.write(out.varint(term));
+            out.flag(refilling);
         }
 
         static Standing read(Decoder in) {
-            return new Standing(in.varint(), Tail.read(in));
+            return new Standing(in.varint(), Tail.read(in), in.flag());
         }
     }
 
@@ -91,7 +92,7 @@ final class Recovery {
                 bestTail = answer.getValue().tail();
             }
         }
-        String obstacle = obstacle(log.tail(), Membership.of(bestTail.epoch()));
+        String obstacle = obstacle(Membership.of(bestTail.epoch()));
         if (obstacle == null) {
             adopt(bestTail);
         } else if (nowNanos >= complainAt) {
@@ -132,8 +133,8 @@ final class Recovery {
         return out;
     }
 
-    private @Nullable String obstacle(Tail own, Membership membership) {
-        int emptyLogs = own.position() == 0 && !membership.isOut(group.self) ? 1 : 0;
+    private @Nullable String obstacle(Membership membership) {
+        int emptyLogs = group.isRefilling() && !membership.isOut(group.self) ? 1 : 0;
         for (Group.Peer peer : group.peers) {
             Standing standing = standings.get(peer.index());
             if (membership.isOut(peer.index())) {
@@ -143,7 +144,7 @@ final class Recovery {
                 return "waiting to hear from " + group.name(peer.index())
                         + ", which may hold commits that this disk lacks";
             }
-            emptyLogs += standing.tail().position() == 0 ? 1 : 0;
+            emptyLogs += standing.refilling() ? 1 : 0;
         }
         return emptyLogs > 1 ? emptyLogs + " members have lost their logs, so acknowledged requests may be gone" : null;
     }

@@ -62,6 +62,7 @@ final class Services implements Agent {
     ProcessStatus status() {
         boolean live = (replica == null || replica.isReady()) && (twins == null || twins.isLive());
         List<ServiceStatus> services = host.sources().stream()
+                .filter(source -> !source.isRetired())
                 .map(source -> source.store().status(source))
                 .toList();
         return new ProcessStatus(

@@ -2,12 +2,15 @@ package kestrel.node;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import kestrel.log.Archive;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Leaders;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.Wiring;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
@@ -22,6 +25,7 @@ final class Twins implements Agent {
     private final Leaders leaders;
     private final Archive archive;
     private final Map<Integer, DerivedService> byIndex = new TreeMap<>();
+    private final Map<Integer, Handover> handovers = new TreeMap<>();
     private DerivedService[] services = {};
     private long version = -1;
 
@@ -29,6 +33,10 @@ final class Twins implements Agent {
         this.host = host;
         this.leaders = leaders;
         this.archive = archive;
+        host.mesh().onCall(MessageType.OFFER_COPY, (question, answer) -> {
+            DerivedService service = byIndex.get(question.count());
+            answer.accept(new Encoder().flag(service != null && service.onOffer(question.text())));
+        });
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
         if (saved != null) {
@@ -40,7 +48,7 @@ final class Twins implements Agent {
     }
 
     boolean isLive() {
-        return version >= 0 && liveIndexes().size() == services.length;
+        return version >= 0 && liveCount() == services.length - handovers.size();
     }
 
     List<Integer> liveIndexes() {
@@ -75,6 +83,9 @@ final class Twins implements Agent {
             RecordFile.replace(host.folder(""), VENUE_FILE, out);
             place(venue);
         }
+        if (!handovers.isEmpty()) {
+            handOver(nowNanos);
+        }
         long deadline = IDLE;
         for (DerivedService service : services) {
             deadline = Math.min(deadline, service.step(nowNanos));
@@ -88,18 +99,34 @@ final class Twins implements Agent {
         for (int index = 0; index <= venue.placement().settlementIndex(); index++) {
             DerivedService running = byIndex.get(index);
             boolean placedHere = wiring.twins(index).contains(host.mesh().self());
-            if (placedHere && running == null) {
-                byIndex.put(index, start(wiring, index));
-            } else if (placedHere && running != null) {
+            if (running != null) {
                 running.rewire(wiring);
-            } else if (running != null) {
-                host.platform()
-                        .note(wiring.service(index) + " has moved to " + wiring.twins(index) + "; deleting it here");
-                byIndex.remove(index);
-                running.delete();
+            } else if (placedHere || hasFiles(wiring.service(index))) {
+                byIndex.put(index, start(wiring, index));
+            }
+            handovers.remove(index);
+            if (!placedHere && byIndex.containsKey(index)) {
+                handovers.put(index, new Handover(host.mesh(), index, wiring.twins(index)));
             }
         }
         services = byIndex.values().toArray(DerivedService[]::new);
+    }
+
+    private boolean hasFiles(String service) {
+        return !host.folder("").disk().list(Store.logPath(service)).isEmpty();
+    }
+
+    private void handOver(long nowNanos) {
+        for (int index : List.copyOf(handovers.keySet())) {
+            if (Objects.requireNonNull(handovers.get(index)).isComplete(nowNanos)) {
+                handovers.remove(index);
+                DerivedService retired = Objects.requireNonNull(byIndex.remove(index));
+                host.platform()
+                        .note(retired.store().service() + " has moved, and its twins are whole; deleting it here");
+                retired.delete();
+                services = byIndex.values().toArray(DerivedService[]::new);
+            }
+        }
     }
 
     private DerivedService start(Wiring wiring, int index) {

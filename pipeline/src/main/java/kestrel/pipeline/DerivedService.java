@@ -2,9 +2,12 @@ package kestrel.pipeline;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -39,7 +42,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     private final int inputCount;
     private final Function<Memory, DerivedMachine> machines;
     private final Store<DerivedMachine> store;
+    private final Set<String> retiredPeers = new LinkedHashSet<>();
     private Wiring wiring;
+    private boolean retired;
     private List<String> consumers;
     private @Nullable Run run;
 
@@ -52,6 +57,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         name = wiring.service(index);
         inputCount = wiring.inputs(index, host.mesh().self()).size();
         consumers = wiring.consumers(index);
+        retired = !wiring.twins(index).contains(host.mesh().self());
         Tuning tuning = host.tuning();
         LogOptions options =
                 new LogOptions((int) tuning.get(Setting.SEGMENT_BYTES), (int) tuning.get(Setting.CACHE_BYTES), 0);
@@ -64,15 +70,37 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     public void rewire(Wiring changed) {
         wiring = changed;
         consumers = wiring.consumers(index);
+        retired = !wiring.twins(index).contains(host.mesh().self());
         if (run != null) {
+            if (retired) {
+                run.fallBehind();
+                run.log.flush();
+            }
             List<Wiring.Input> inputs = wiring.inputs(index, host.mesh().self());
             for (int i = 0; i < inputCount; i++) {
-                run.inputs.get(i).useCopies(inputs.get(i).copies());
+                run.inputs.get(i).useCopies(copiesOf(inputs.get(i)));
             }
         }
     }
 
-    /** For a twin that has been placed elsewhere. */
+    /** Whether the twin has been placed elsewhere. It then takes no input, and only serves its files for repairs. */
+    @Override
+    public boolean isRetired() {
+        return retired;
+    }
+
+    /** Takes a retired twin as one more copy to repair from. Returns true if this twin has no need of it. */
+    public boolean onOffer(String process) {
+        boolean whole = isLive() && store.isWhole();
+        if (whole) {
+            retiredPeers.clear();
+        } else {
+            retiredPeers.add(process);
+        }
+        return whole;
+    }
+
+    /** For a retired twin whose successors are whole. */
     public void delete() {
         host.remove(name);
         store.delete();
@@ -80,7 +108,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     @Override
     public long step(long nowNanos) {
-        long deadline = run == null ? IDLE : run.step(nowNanos);
+        long deadline = run == null || retired ? IDLE : run.step(nowNanos);
         return Math.min(deadline, store.step(nowNanos));
     }
 
@@ -153,7 +181,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     @Override
     public List<String> peers() {
-        return wiring.twins(index).stream()
+        return Stream.concat(wiring.twins(index).stream(), retiredPeers.stream())
+                .distinct()
                 .filter(twin -> !twin.equals(host.mesh().self()))
                 .toList();
     }
@@ -161,6 +190,10 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     @Override
     public List<String> consumers() {
         return consumers;
+    }
+
+    private List<String> copiesOf(Wiring.Input input) {
+        return retired ? List.of() : input.copies();
     }
 
     /** The service from the loading of one snapshot on. */
@@ -198,7 +231,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 inputs.add(host.upstreams()
                         .open(
                                 input.stream(),
-                                input.copies(),
+                                copiesOf(input),
                                 state.header().inputs().get(inputs.size())));
             }
             merge = new Merge(inputs, wiring.firstInput(index));
@@ -249,6 +282,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
         }
 
+        void fallBehind() {
+            live = false;
+            inputsCaughtUp.clear();
+        }
+
         long inputPositions() {
             return inputs.stream().mapToLong(Upstream::position).sum();
         }
@@ -291,8 +329,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             for (int i = 0; i < inputCount; i++) {
                 if (inputs.get(i).isTrimmed()) {
                     int stuck = i;
-                    live = false;
-                    inputsCaughtUp.clear();
+                    fallBehind();
                     store.replaceWith(header -> header.inputs().get(stuck).position()
                             > inputs.get(stuck).position());
                     return;

@@ -36,5 +36,8 @@ public enum MessageType {
     ASK_VOTE,
     VOTE,
     APPEND,
-    APPENDED
+    APPENDED,
+
+    /** From a retired twin: it still has its files. The answer says whether they are no longer needed. */
+    OFFER_COPY
 }

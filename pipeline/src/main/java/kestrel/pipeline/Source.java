@@ -15,6 +15,11 @@ public interface Source {
     /** Whether the service has caught up. */
     boolean isLive();
 
+    /** Whether the service has moved to other processes, and only its files are still here. */
+    default boolean isRetired() {
+        return false;
+    }
+
     /** Whether consumers should use another copy if they can. */
     default boolean isBusy() {
         return false;

@@ -1,0 +1,62 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SeedsTest {
+    private static final int RUNS = 250;
+
+    @Test
+    void aBatchPassesAndReachesEveryRarePath() {
+        Batch batch =
+                Batch.run(1_000_000, RUNS, 0, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
+        assertThat(batch.failures()).isEmpty();
+        assertThat(batch.missedPaths()).isEmpty();
+        assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(RUNS * 8 / 10);
+    }
+
+    /** Each seed found a bug in journal/bugs-simulator.md. */
+    @ParameterizedTest(name = "{1}")
+    @CsvSource({
+        "8, a replaced leader takes later ledger entries",
+        "10, a replaced leader takes results for orders that it lacks",
+        "21, a replaced leader takes results for orders that it lacks",
+        "22, a replaced leader takes answers to requests that it never sent",
+        "2, a client that wants no reports is told that its cursor expired",
+        "129, a twin is replaced while the other is still filling in its log",
+        "854, a leader cannot resend a damaged entry that its followers hold",
+        "34, power loss in the middle of trimming leaves a hole",
+        "2062, power loss in the middle of trimming leaves a hole",
+        "2388, power loss in the middle of trimming leaves a hole",
+        "6422, a half refilled disk passes for a good one",
+        "3959, a replaced twin deletes the only snapshot",
+        "7105, a replaced twin deletes the only good copy of a segment"
+    })
+    void aSeedThatOnceFailedPasses(long seed, String bug) {
+        assertThat(Run.of(seed, 0, null).failure()).as(bug).isEmpty();
+    }
+
+    @Test
+    void aSeedGivesTheSameRunEveryTime() {
+        for (long seed = 1; seed <= 5; seed++) {
+            List<String> first = new ArrayList<>();
+            List<String> second = new ArrayList<>();
+            Result result = Run.of(seed, 0, new Run.Trace(first::add, true));
+            assertThat(Run.of(seed, 0, new Run.Trace(second::add, true))).isEqualTo(result);
+            assertThat(Run.of(seed, 0, null)).isEqualTo(result);
+            assertThat(second).isNotEmpty().isEqualTo(first);
+        }
+    }
+
+    @Test
+    void aLargerClusterPasses() {
+        Result result = Run.of(1, 50, null);
+        assertThat(result.failure()).isEmpty();
+        assertThat(result.fills()).isPositive();
+    }
+}

@@ -52,7 +52,9 @@ final class Spares {
     /** Writes a new one, syncing piece by piece so that a log's own sync never waits behind much of it. */
     void prepare() {
         String spare = folder.numbered(nextNumber++, SUFFIX);
-        long size = Segments.HEADER_BYTES + options.segmentBytes() + (long) options.blockBytes();
+        // Room for the entry that ends a segment, but little beside the segment, since disk budgets don't count it.
+        long slack = Math.min(options.blockBytes(), options.segmentBytes() / 32);
+        long size = Segments.HEADER_BYTES + slack + options.segmentBytes();
         try (DiskFile file = folder.disk().create(spare)) {
             for (long offset = 0; offset < size; offset += ZEROS.length) {
                 file.write(offset, ZEROS, 0, (int) Math.min(ZEROS.length, size - offset));

@@ -1,5 +1,7 @@
 package kestrel.bench;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class Run implements AutoCloseable {
     private final Load load;
     private final Summary summary = new Summary();
     private long measureFromNanos;
+    private long collectedBeforeMillis;
     private long reportedNanos;
     private long reportedResults;
 
@@ -83,6 +86,7 @@ public final class Run implements AutoCloseable {
         measureFromNanos = reportedNanos + settings.warmUp.toNanos();
         load.start(reportedNanos, measureFromNanos, settings.readAfterFills);
         pass(Duration.ofNanos(measureFromNanos - System.nanoTime()));
+        collectedBeforeMillis = collectedMillis();
     }
 
     /** Sends for exactly this long after the warm-up. */
@@ -140,6 +144,7 @@ public final class Run implements AutoCloseable {
             return abandon(load.inFlight() + " requests still had no result when results stopped coming");
         }
         summary.add(load.summary());
+        figure("generator_gc_ms", collectedMillis() - collectedBeforeMillis);
         Progress.say("checking balances, open orders, the ledger and the cluster's files");
         checkEverything();
         target.unexpectedExits().forEach(this::violation);
@@ -207,6 +212,12 @@ public final class Run implements AutoCloseable {
         figure("checked_requests", verdict.requests());
         figure("checked_reads", verdict.reads());
         figure("inconclusive_checks", verdict.inconclusive());
+    }
+
+    private static long collectedMillis() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
     }
 
     private void reportProgress() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import kestrel.bench.Settings;
 import kestrel.bench.chaos.Fault.Episode;
 import kestrel.bench.load.Load;
@@ -21,6 +22,7 @@ final class SettlementLag implements Scenario {
     private static final Duration LONGEST_DRAIN = Duration.ofMinutes(30);
     private static final long DISK_CHECK_NANOS = 500_000_000;
     private static final int CANCELLED_WHEN_FULL = 100;
+    private static final Pattern MATCHING_IS_SHORT = Pattern.compile("matching-[0-9]+ is short of disk");
 
     enum Variant {
         PLAIN,
@@ -119,7 +121,16 @@ final class SettlementLag implements Scenario {
 
     private void fillTheBudget(Stage stage, Scale scale, long refusedBefore) {
         Load load = stage.run.load();
-        watchDisks(stage, "refusals", UNBOUNDED, () -> load.refusals() > refusedBefore);
+        // Only shard logs wait for settlement, so a shortage anywhere else would not be the lag's doing.
+        watchDisks(
+                stage,
+                "a matching process short of disk, and refusals",
+                UNBOUNDED,
+                () -> load.refusals() > refusedBefore
+                        && stage.processes(Role.FUNDS).stream()
+                                .anyMatch(member -> MATCHING_IS_SHORT
+                                        .matcher(stage.target.output(member))
+                                        .find()));
         stage.run.pass(scale.outage());
         List<OpenOrder> open =
                 stage.run.openOrders().stream().limit(CANCELLED_WHEN_FULL).toList();

@@ -272,11 +272,15 @@ public final class Log {
             while (!openSegments.isEmpty() && openSegments.getFirst().position() <= written) {
                 segment = openSegments.removeFirst();
             }
-            openSegments.addFirst(segment);
             Block block = Objects.requireNonNull(cache.find(written));
+            // After a cut at the start of a segment, the block before it goes on into that segment.
+            long to = Math.min(
+                    block.end(),
+                    openSegments.isEmpty() ? end : openSegments.getFirst().position());
+            openSegments.addFirst(segment);
             pieces.add(new SegmentWriter.Piece(
-                    segment, written, block.array(), block.offsetOf(written), (int) (block.end() - written)));
-            written = block.end();
+                    segment, written, block.array(), block.offsetOf(written), (int) (to - written)));
+            written = to;
         }
         return pieces;
     }

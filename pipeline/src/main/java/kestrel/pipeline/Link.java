@@ -25,6 +25,7 @@ public final class Link {
 
     private final Mesh mesh;
     private final @Nullable Address address;
+    private final long serial;
     private final Decoder incoming = new Decoder();
     private final Map<Long, Gate> gates = new HashMap<>();
     private final Map<Long, Consumer<@Nullable Decoder>> calls = new LinkedHashMap<>();
@@ -46,6 +47,7 @@ public final class Link {
         this.mesh = mesh;
         this.peer = peer;
         this.address = address;
+        serial = mesh.nextLinkSerial();
         heardAt = mesh.platform().nanos();
     }
 
@@ -56,6 +58,11 @@ public final class Link {
 
     public boolean isOpen() {
         return open;
+    }
+
+    /** Of two links that this process accepted, the later has the higher serial. */
+    public long serial() {
+        return serial;
     }
 
     /** Rises each time the link opens. */

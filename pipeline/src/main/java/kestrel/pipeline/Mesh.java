@@ -43,6 +43,7 @@ public final class Mesh implements Agent {
     private final Map<MessageType, Handler> handlers = new EnumMap<>(MessageType.class);
     private final List<Consumer<Link>> watchers = new ArrayList<>();
     private final Encoder outgoing = new Encoder(4096);
+    private long linkSerial;
     private long tickAt;
     private long noteAt;
 
@@ -132,6 +133,10 @@ public final class Mesh implements Agent {
     public void close() {
         List.copyOf(links).forEach(Link::close);
         links.clear();
+    }
+
+    long nextLinkSerial() {
+        return ++linkSerial;
     }
 
     Encoder outgoing() {

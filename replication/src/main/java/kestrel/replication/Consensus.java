@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.Objects;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
+import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.Link;
 import kestrel.pipeline.Mesh;
 import kestrel.pipeline.MessageType;
@@ -20,6 +21,9 @@ final class Consensus {
     private final Runnable beforeStepDown;
     private final Election election;
     private final Block scratch = new Block(0);
+    /** For each member, the serial of the link on which it last recovered. Older links are from an earlier life. */
+    private final long[] recoveredOn = new long[ClusterSpec.MEMBERS];
+
     private @Nullable ReplicatedLog log;
     private @Nullable Recovery recovery;
     private @Nullable Follower follower;
@@ -33,10 +37,10 @@ final class Consensus {
         election = new Election(group);
         recovery = new Recovery(group, store, null);
         Mesh mesh = group.host.mesh();
-        mesh.on(MessageType.ASK_STANDING, (from, _) -> onAskStanding(from));
+        mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
         mesh.on(MessageType.STANDING, (from, message) -> {
             if (recovery != null) {
-                recovery.onStanding(group.indexOf(from), Recovery.Standing.read(message));
+                recovery.onStanding(group.indexOf(from), message.varint(), Recovery.Standing.read(message));
             }
         });
         mesh.onCall(
@@ -48,6 +52,9 @@ final class Consensus {
         mesh.onLinkChange(link -> {
             if (follower != null && follower.link.equals(link)) {
                 follower = null;
+            }
+            if (recovery != null && link.isOpen() && group.isPeer(link)) {
+                recovery.askAfresh();
             }
         });
     }
@@ -113,11 +120,14 @@ final class Consensus {
         return recovery != null ? deadline : election.campaign(nowNanos, current.tail());
     }
 
-    private void onAskStanding(Link from) {
+    private void onAskStanding(Link from, Decoder message) {
+        int member = group.indexOf(from);
+        // An append still on its way could commit here on the strength of a sync that the asker's disk has lost.
+        recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
         if (log != null || store.needsSnapshot()) {
             Tail tail = log == null ? new Tail(0, 0) : log.tail();
             new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0)
-                    .write(from.begin(MessageType.STANDING));
+                    .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }
     }
@@ -154,7 +164,9 @@ final class Consensus {
 
     private void onAppend(Link from, Decoder message) {
         long term = message.varint();
-        if (log == null || (recovery != null && !recovery.knowsTerm())) {
+        if (log == null
+                || (recovery != null && !recovery.knowsTerm())
+                || from.serial() < recoveredOn[group.indexOf(from)]) {
             return;
         }
         if (term < group.term()) {

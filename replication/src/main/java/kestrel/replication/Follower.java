@@ -67,7 +67,9 @@ final class Follower {
             matched = position;
         }
         if (matched < leaderStart) {
-            store.replaceWith(header -> header.output().position() >= leaderStart);
+            // If it catches up by other means meanwhile, it keeps its log, on which commits may then rest.
+            store.replaceWith(
+                    header -> log.commit() < leaderStart && header.output().position() >= leaderStart);
         } else if (position > matched || position < leaderStart) {
             wantsResend = true;
         } else if (message.hasRemaining()) {

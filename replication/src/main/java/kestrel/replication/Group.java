@@ -73,6 +73,11 @@ final class Group {
         return names.indexOf(link.peer());
     }
 
+    /** Whether this is a link that this member dialled to another. */
+    boolean isPeer(Link link) {
+        return peers.stream().anyMatch(peer -> peer.link().equals(link));
+    }
+
     String name(int index) {
         return names.get(index);
     }

@@ -41,6 +41,9 @@ final class Recovery {
     /** The log to reach; null until enough members have answered. */
     private @Nullable Tail target;
 
+    /** Answers to questions asked before this time no longer count. */
+    private long askedFrom;
+
     private boolean pulling;
     private long pulledTo;
     private int pulledChain;
@@ -53,6 +56,7 @@ final class Recovery {
         this.group = group;
         this.store = store;
         target = known;
+        askedFrom = group.host.platform().nanos();
         complainAt = group.host.platform().nanos() + COMPLAINT_NANOS;
     }
 
@@ -68,8 +72,20 @@ final class Recovery {
                 && log.log.durable() >= Math.min(target.position(), log.log.end());
     }
 
-    void onStanding(int member, Standing standing) {
-        standings.put(member, standing);
+    void onStanding(int member, long askedAt, Standing standing) {
+        if (askedAt >= askedFrom) {
+            standings.put(member, standing);
+        }
+    }
+
+    /**
+     * For when another member may have restarted. An entry can move from its unsynced tail to the third member, and
+     * commit there with this member's forgotten sync, so an answer from before and one from after could both miss it.
+     */
+    void askAfresh() {
+        standings.clear();
+        askedFrom = group.host.platform().nanos() + 1;
+        askAt = askedFrom;
     }
 
     /** While a leader is feeding this member, the target stays as it is and nothing is pulled. */
@@ -80,7 +96,7 @@ final class Recovery {
         if (nowNanos >= askAt) {
             askAt = nowNanos + group.heartbeatNanos();
             for (Group.Peer peer : group.peers) {
-                peer.link().begin(MessageType.ASK_STANDING);
+                peer.link().begin(MessageType.ASK_STANDING).varint(nowNanos);
                 peer.link().send();
             }
         }

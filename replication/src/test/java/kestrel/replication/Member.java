@@ -1,0 +1,126 @@
+package kestrel.replication;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Restored;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.Store;
+import kestrel.platform.Agent;
+import kestrel.platform.Disk;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/** A member's real consensus and files, with no machine above them. */
+final class Member implements Agent, Store.Owner<Member.Stateless> {
+    private static final String SERVICE = "funds";
+
+    static final class Stateless implements StateMachine {
+        @Override
+        public void save(Encoder out) {}
+
+        @Override
+        public void load(Decoder in) {}
+    }
+
+    final Group group;
+    final Consensus consensus;
+    private final Mesh mesh;
+    private final Store<Stateless> store;
+    private @Nullable ReplicatedLog log;
+    private int entriesWanted;
+
+    Member(Mesh mesh, Disk disk) {
+        this.mesh = mesh;
+        mesh.listen();
+        Host host = new Host(mesh, disk);
+        group = new Group(host, 0);
+        store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
+        consensus = new Consensus(group, store, () -> {});
+    }
+
+    static void init(ClusterSpec spec, Disk disk) {
+        Folder folder = new Folder(disk, Store.logPath(SERVICE), spec.id());
+        Log.create(folder, 1, new BatchWriter(0).finish(Membership.ALL.epoch(1), 0));
+    }
+
+    ReplicatedLog log() {
+        return Objects.requireNonNull(log);
+    }
+
+    /** Appends an entry in its next turn as leader. */
+    void propose() {
+        entriesWanted++;
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        long deadline = consensus.step(nowNanos);
+        Leader leader = consensus.leader();
+        if (leader != null) {
+            if (leader.needsEntry() || entriesWanted > 0) {
+                entriesWanted = Math.max(0, entriesWanted - 1);
+                Encoder batch =
+                        new BatchWriter(0).finish(leader.epoch(), log().log.end() - log().commit());
+                log().append(log().lastStamp() + 1, new Decoder().wrap(batch));
+            }
+            deadline = Math.min(deadline, leader.replicate(nowNanos));
+            log().log.flush();
+        }
+        return LongStream.of(store.step(nowNanos), mesh.step(nowNanos)).reduce(deadline, Math::min);
+    }
+
+    @Override
+    public Stateless newMachine(Memory memory) {
+        return new Stateless();
+    }
+
+    @Override
+    public int inputCount() {
+        return 0;
+    }
+
+    @Override
+    public void onOpened(Log opened, Restored<Stateless> state) {
+        log = new ReplicatedLog(opened, state.header(), _ -> {});
+        consensus.open(log);
+    }
+
+    @Override
+    public void onClosing() {
+        throw new AssertionError("a log that is never trimmed is never replaced");
+    }
+
+    @Override
+    public @Nullable Restored<Stateless> state() {
+        return null;
+    }
+
+    @Override
+    public Store.Progress progress() {
+        return new Store.Progress(0, 0, 0);
+    }
+
+    @Override
+    public long finalPosition() {
+        return log().commit();
+    }
+
+    @Override
+    public List<String> peers() {
+        return List.of();
+    }
+
+    @Override
+    public @Nullable List<String> consumers() {
+        return null;
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import kestrel.log.Cursor;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Tuning;
+import kestrel.platform.Address;
+import kestrel.simworld.Host;
+import kestrel.simworld.World;
+
+/** Three machines of one group, each with a new log. */
+final class Trio {
+    static final List<String> NAMES = List.of("a", "b", "c");
+    static final ClusterSpec SPEC = new ClusterSpec(
+            1,
+            "secret",
+            NAMES.stream()
+                    .map(name -> new ProcessSpec(name, Role.FUNDS, new Address(name, 1), 0, null))
+                    .toList(),
+            Tuning.DEFAULT);
+
+    final World world = new World(1);
+    private final Map<String, Member> members = new TreeMap<>();
+
+    Trio() {
+        NAMES.forEach(name -> Member.init(SPEC, host(name).disk()));
+    }
+
+    Host host(String name) {
+        return world.host(name);
+    }
+
+    Member start(String name) {
+        members.put(
+                name,
+                host(name)
+                        .start(platform -> new Member(
+                                new Mesh(platform, SPEC, name), host(name).disk())));
+        return member(name);
+    }
+
+    Member member(String name) {
+        return Objects.requireNonNull(members.get(name));
+    }
+
+    Optional<String> leader() {
+        return members.keySet().stream()
+                .filter(name -> host(name).isRunning())
+                .filter(name -> member(name).consensus.leader() != null
+                        && member(name).consensus.isCurrent())
+                .findFirst();
+    }
+
+    String awaitLeader() {
+        await(() -> leader().isPresent());
+        return leader().orElseThrow();
+    }
+
+    /** Has the leader commit one more entry. */
+    Cursor commit() {
+        Member leader = member(awaitLeader());
+        long before = leader.log().log.end();
+        leader.propose();
+        await(() -> leader.log().commit() > before);
+        return leader.log().commitCursor();
+    }
+
+    void await(BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, Duration.ofSeconds(20))).isTrue();
+    }
+
+    void runSeconds(long seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+}

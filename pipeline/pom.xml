@@ -14,5 +14,11 @@
       <artifactId>kestrel-log</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-simworld</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

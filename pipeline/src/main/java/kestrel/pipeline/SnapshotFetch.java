@@ -80,6 +80,10 @@ public final class SnapshotFetch {
 
     private boolean isIntact() {
         try {
+            // The service may have been deleted since the last piece was written.
+            if (!folder.disk().exists(path)) {
+                return false;
+            }
             SnapshotFile.verify(folder, path);
             return true;
         } catch (MalformedException _) {

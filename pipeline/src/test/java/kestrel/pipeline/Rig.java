@@ -1,0 +1,74 @@
+package kestrel.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import kestrel.platform.Address;
+import kestrel.platform.Agent;
+import kestrel.simworld.World;
+
+/** A simulated world with room for three processes that hold logs, and for tools that consume them. */
+final class Rig {
+    static final List<String> NAMES = List.of("a", "b", "c");
+    private static final Tuning TINY = Tuning.DEFAULT
+            .with(Setting.SEGMENT_BYTES, 512)
+            .with(Setting.CACHE_BYTES, 512)
+            .with(Setting.SNAPSHOT_REPLAY_BYTES, 1)
+            .with(Setting.SNAPSHOT_INTERVAL_MS, 100);
+
+    final World world;
+
+    Rig(long seed) {
+        world = new World(seed);
+    }
+
+    static ClusterSpec spec(long id, String secret) {
+        List<ProcessSpec> processes = NAMES.stream()
+                .map(name -> new ProcessSpec(name, Role.FUNDS, new Address(name, 1), 0, null))
+                .toList();
+        return new ClusterSpec(id, secret, processes, TINY);
+    }
+
+    static ClusterSpec spec() {
+        return spec(1, "secret");
+    }
+
+    /** Starts a process that holds a copy of a tape, and lets it open its files. */
+    Tape tape(String process, String service) {
+        Tape tape = world.host(process)
+                .start(platform -> new Tape(
+                        new Mesh(platform, spec(), process), world.host(process).disk(), service));
+        await(() -> tape.store().log() != null || tape.store().needsSnapshot());
+        return tape;
+    }
+
+    /** Starts a tool that follows logs and runs {@code consumer} each turn. */
+    Upstreams tool(Runnable consumer) {
+        record Tool(Mesh mesh, Upstreams upstreams, Runnable consumer) implements Agent {
+            @Override
+            public long step(long nowNanos) {
+                consumer.run();
+                return Stream.of(upstreams, mesh)
+                        .mapToLong(agent -> agent.step(nowNanos))
+                        .reduce(IDLE, Math::min);
+            }
+        }
+        return world.host("tool")
+                .start(platform -> {
+                    Mesh mesh = new Mesh(platform, spec(), "tool");
+                    return new Tool(mesh, new Upstreams(mesh), consumer);
+                })
+                .upstreams();
+    }
+
+    void await(BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, Duration.ofSeconds(20))).isTrue();
+    }
+
+    void runMillis(long millis) {
+        world.runFor(Duration.ofMillis(millis));
+    }
+}

@@ -1,0 +1,67 @@
+package kestrel.pipeline;
+
+import static java.util.stream.LongStream.rangeClosed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.log.Cursor;
+import kestrel.platform.RarePath;
+import kestrel.simworld.SimDisk;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StoreTest {
+    private final Rig rig = new Rig(1);
+    private final Tape a = rig.tape("a", "tape");
+    private final Tape b = rig.tape("b", "tape");
+    private final SimDisk disk = rig.world.host("a").disk();
+    private final Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+
+    @BeforeEach
+    void recordAndSnapshotTwice() {
+        a.record(rangeClosed(1, 200));
+        b.record(rangeClosed(1, 200));
+        rig.runMillis(1000);
+        assertThat(a.store().covered().output().position())
+                .isEqualTo(a.visible())
+                .isGreaterThan(4000);
+    }
+
+    @Test
+    void trimsOnlyWhatItsConsumerHasLetGo() {
+        assertThat(a.status().start()).isZero();
+
+        stream.pin(Tape.CONSUMER, 2000);
+        rig.runMillis(500);
+        assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
+    }
+
+    @Test
+    void repairsDamageFromItsTwinAndCoversNothingUntilThen() {
+        rig.world.host("a").kill();
+        String segment = disk.files(Store.logPath("tape")).get(2);
+        byte[] intact = disk.readAll(segment);
+        disk.zero(segment, 30, 300);
+        rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("b"));
+        Tape restarted = rig.tape("a", "tape");
+        rig.runMillis(500);
+        assertThat(restarted.store().covered().output()).isEqualTo(Cursor.START);
+
+        rig.world.network().healAll();
+        rig.await(() -> restarted.store().covered().output().position() == b.visible());
+        assertThat(disk.readAll(segment)).isEqualTo(intact);
+    }
+
+    @Test
+    void takesItsTwinsSnapshotWhenBothOfItsOwnAreDamagedAndItsLogIsTrimmed() {
+        stream.pin(Tape.CONSUMER, 2000);
+        rig.runMillis(500);
+        rig.world.host("a").kill();
+        disk.files(Store.snapshotPath("tape")).forEach(snapshot -> disk.cut(snapshot, 25));
+
+        Tape restarted = rig.tape("a", "tape");
+        rig.await(() -> restarted.visible() == b.visible() && restarted.status().whole());
+        assertThat(rig.world.rarePaths()).containsKey(RarePath.COPIED_FROM_PEER);
+        assertThat(restarted.status().start()).isEqualTo(b.status().start());
+    }
+}

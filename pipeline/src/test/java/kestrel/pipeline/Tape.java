@@ -1,0 +1,141 @@
+package kestrel.pipeline;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.LongStream;
+import kestrel.log.Cursor;
+import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Restored;
+import kestrel.log.SnapshotHeader;
+import kestrel.platform.Agent;
+import kestrel.platform.Disk;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.Memory;
+import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/** A process with the least service that a {@link Store} can hold: it logs the stamps that a test gives it. */
+final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
+    static final String CONSUMER = "consumer";
+
+    static final class Stateless implements StateMachine {
+        @Override
+        public void save(Encoder out) {}
+
+        @Override
+        public void load(Decoder in) {}
+    }
+
+    private final Mesh mesh;
+    private final Host host;
+    private final Store<Stateless> store;
+    private final ArrayDeque<Long> unwritten = new ArrayDeque<>();
+    private @Nullable Log log;
+    private long lastStamp;
+    private long watermark;
+
+    Tape(Mesh mesh, Disk disk, String service) {
+        this.mesh = mesh;
+        mesh.listen();
+        host = new Host(mesh, disk);
+        store = new Store<>(host, service, new LogOptions(512, 512, 0), 0, null, this);
+        host.add(service, this);
+    }
+
+    void record(LongStream stamps) {
+        stamps.forEach(unwritten::add);
+    }
+
+    void promise(long stamp) {
+        watermark = stamp;
+    }
+
+    ServiceStatus status() {
+        return store.status(this);
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        while (log != null && !unwritten.isEmpty()) {
+            lastStamp = unwritten.remove();
+            log.append(lastStamp, new Decoder().wrap(new Encoder().i64(-lastStamp)));
+        }
+        if (log != null) {
+            log.flush();
+        }
+        return LongStream.of(store.step(nowNanos), host.serve(nowNanos), host.snapshot(nowNanos), mesh.step(nowNanos))
+                .reduce(IDLE, Math::min);
+    }
+
+    @Override
+    public Store<Stateless> store() {
+        return store;
+    }
+
+    @Override
+    public long visible() {
+        return log == null ? 0 : log.end();
+    }
+
+    @Override
+    public long watermark() {
+        return Math.max(lastStamp, unwritten.isEmpty() ? watermark : 0);
+    }
+
+    @Override
+    public boolean isLive() {
+        return log != null;
+    }
+
+    @Override
+    public Stateless newMachine(Memory memory) {
+        return new Stateless();
+    }
+
+    @Override
+    public int inputCount() {
+        return 0;
+    }
+
+    @Override
+    public void onOpened(Log opened, Restored<Stateless> state) {
+        log = opened;
+        lastStamp = state.header().stamp();
+    }
+
+    @Override
+    public void onClosing() {
+        log = null;
+    }
+
+    @Override
+    public @Nullable Restored<Stateless> state() {
+        if (log == null) {
+            return null;
+        }
+        SnapshotHeader header = new SnapshotHeader(new Cursor(log.end(), log.endChain()), lastStamp, List.of(), 0);
+        return new Restored<>(new Stateless(), new Memory(), header);
+    }
+
+    @Override
+    public Store.Progress progress() {
+        return new Store.Progress(visible(), 0, 0);
+    }
+
+    @Override
+    public long finalPosition() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public List<String> peers() {
+        return List.of(mesh.self().equals("a") ? "b" : "a");
+    }
+
+    @Override
+    public List<String> consumers() {
+        return List.of(CONSUMER);
+    }
+}

@@ -1,0 +1,124 @@
+package kestrel.pipeline;
+
+import static java.util.stream.LongStream.rangeClosed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import kestrel.log.Cursor;
+import kestrel.platform.RarePath;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+class UpstreamTest {
+    @Test
+    void goesOnFromTheOtherCopyWhenOneIsKilled() {
+        Twins twins = new Twins(1);
+        twins.recordAndTake(100);
+        twins.rig.world.host("a").kill();
+
+        twins.recordAndTake(200);
+    }
+
+    @Test
+    void leavesAPausedCopyLongBeforeItsLinkTimesOut() {
+        Twins twins = new Twins(1);
+        twins.recordAndTake(100);
+        // Time to settle on the preferred copy, whichever answered first.
+        twins.rig.runMillis(1000);
+        twins.rig.world.host("a").pause(Duration.ofSeconds(10));
+        twins.record(200);
+        twins.rig.runMillis(300);
+
+        assertThat(twins.taken).hasSize(200);
+        assertThat(twins.rig.world.rarePaths()).containsKey(RarePath.STREAM_SWITCHED);
+    }
+
+    @Test
+    void stopsWhenAStandbyHasAnotherHistory() {
+        Twins twins = new Twins(1);
+        twins.a.record(rangeClosed(1, 5));
+        twins.b.record(rangeClosed(2, 6));
+        twins.rig.await(twins.stream::isDiverged);
+
+        assertThatThrownBy(twins.stream::requireOneHistory).hasMessageContaining("data has been lost or changed");
+    }
+
+    @Test
+    void saysSoWhenEveryCopyHasTrimmedItsPosition() {
+        Twins twins = new Twins(1);
+        twins.recordAndTake(100);
+        twins.stream.pin(Tape.CONSUMER, twins.stream.position());
+        twins.rig.await(() -> twins.a.status().start() > 0 && twins.b.status().start() > 0);
+
+        Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+        twins.rig.await(late::isTrimmed);
+        assertThat(late.hasNext()).isFalse();
+    }
+
+    @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
+    void givesEveryEntryOnceAndInOrderThroughAnyFaults(@ForAll long seed) {
+        Twins twins = new Twins(seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        var world = twins.rig.world;
+        for (int round = 0; round < 30; round++) {
+            twins.record(twins.recorded + random.nextInt(40));
+            var copy = world.host(random.nextBoolean() ? "a" : "b");
+            switch (random.nextInt(5)) {
+                case 0 -> copy.pause(Duration.ofMillis(random.nextInt(400)));
+                case 1 -> world.network().cut(copy, world.host("tool"));
+                case 2 -> world.network().reset(copy, 1);
+                case 3 -> world.network().stall(copy, 1, Duration.ofMillis(random.nextInt(400)));
+                default -> world.network().healAll();
+            }
+            twins.rig.runMillis(random.nextInt(150));
+        }
+        world.network().healAll();
+
+        twins.recordAndTake(twins.recorded + 1);
+        assertThat(twins.stream.isDiverged()).isFalse();
+    }
+
+    private static final class Twins {
+        final Rig rig;
+        final Tape a;
+        final Tape b;
+        final Upstreams upstreams;
+        final Upstream stream;
+        final List<Long> taken = new ArrayList<>();
+        long recorded;
+
+        Twins(long seed) {
+            rig = new Rig(seed);
+            a = rig.tape("a", "tape");
+            b = rig.tape("b", "tape");
+            upstreams = rig.tool(this::take);
+            stream = upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+        }
+
+        void record(long upTo) {
+            a.record(rangeClosed(recorded + 1, upTo));
+            b.record(rangeClosed(recorded + 1, upTo));
+            recorded = upTo;
+        }
+
+        void recordAndTake(long upTo) {
+            record(upTo);
+            rig.await(() -> taken.size() >= upTo);
+            assertThat(taken).isEqualTo(rangeClosed(1, upTo).boxed().toList());
+        }
+
+        private void take() {
+            for (; stream.hasNext(); stream.advance()) {
+                assertThat(stream.entry().i64()).isEqualTo(-stream.stamp());
+                taken.add(stream.stamp());
+            }
+            assertThat(stream.watermark()).isLessThanOrEqualTo(taken.isEmpty() ? 0 : taken.getLast());
+        }
+    }
+}

@@ -41,8 +41,13 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         payload.varint();
         int count = payload.count();
         directory.wrap(payload.array(), payload.offset(), payload.remaining());
+        int previous = -1;
         for (int left = count; left > 0; left--) {
-            payload.count();
+            int lane = payload.count();
+            if (lane <= previous) {
+                throw new MalformedException("a batch's lanes are out of order");
+            }
+            previous = lane;
             payload.count();
         }
         for (int lane = 0; lane < slices.size(); lane++) {

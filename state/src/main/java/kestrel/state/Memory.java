@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
 
 /**
  * The bulk of one state machine's state. A machine creates its arrays and tables in its constructor, always in the
@@ -58,6 +59,9 @@ public final class Memory {
     }
 
     public void loadPage(int array, int page, LongBuffer words) {
+        if (array < 0 || array >= arrays.size() || page < 0) {
+            throw new MalformedException("the machine has no page " + page + " of array " + array);
+        }
         arrays.get(array).loadPage(page, words);
     }
 }

@@ -72,6 +72,9 @@ public final class Block {
     /** Takes the rest of a message, and checks every entry in it. */
     public Block read(Decoder in) {
         start = in.varint();
+        if (start < 0 || start > Long.MAX_VALUE - in.remaining()) {
+            throw new MalformedException("a block's position is out of range");
+        }
         if (in.remaining() < CHAIN_BYTES) {
             throw new MalformedException("a block has no chain");
         }

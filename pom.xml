@@ -32,6 +32,7 @@
     <module>checker</module>
     <module>witness</module>
     <module>simulator</module>
+    <module>fuzz</module>
     <module>bench</module>
     <module>cli</module>
   </modules>

@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.ClusterSpec;
@@ -19,6 +20,7 @@ final class Consensus {
     private final Group group;
     private final Store<?> store;
     private final Runnable beforeStepDown;
+    private final BooleanSupplier couldServe;
     private final Election election;
     private final Block scratch = new Block(0);
     /** For each member, the serial of the link on which it last recovered. Older links are from an earlier life. */
@@ -29,8 +31,12 @@ final class Consensus {
     private @Nullable Follower follower;
     private @Nullable Leader leader;
 
-    /** {@code beforeStepDown} runs while the member still leads, and may append its last entry. */
-    Consensus(Group group, Store<?> store, Runnable beforeStepDown) {
+    /**
+     * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
+     * election only while {@code couldServe}; it votes either way.
+     */
+    Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe) {
+        this.couldServe = couldServe;
         this.group = group;
         this.store = store;
         this.beforeStepDown = beforeStepDown;
@@ -117,7 +123,7 @@ final class Consensus {
             follower.step(nowNanos, recovery == null);
             return follower.heardAt() + group.timeoutNanos;
         }
-        return recovery != null ? deadline : election.campaign(nowNanos, current.tail());
+        return recovery != null || !couldServe.getAsBoolean() ? deadline : election.campaign(nowNanos, current.tail());
     }
 
     private void onAskStanding(Link from, Decoder message) {

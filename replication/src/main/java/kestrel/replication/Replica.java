@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private static final int SPARE_SEGMENTS = 4;
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
+    private static final long SERVES_WITHIN_BYTES = 4 << 20;
 
     private final Group group;
     private final Leaders leaders;
@@ -60,7 +61,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 (int) tuning.get(Setting.FUNDS_CACHE_BYTES),
                 SPARE_SEGMENTS);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, null, this);
-        consensus = new Consensus(group, store, this::stopSequencing);
+        consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
         host.add(store.service(), this);
         host.mesh().on(MessageType.DESK, (from, message) -> {
             if (sequencer != null) {
@@ -276,6 +277,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         leading.configure(next);
         // So that the state's position includes it, for publishVenue.
         leading.sealNow();
+    }
+
+    /** A member that is still replaying would hold the lead for seconds without answering anyone. */
+    private boolean couldServe() {
+        return state != null && visible() - state.position() < SERVES_WITHIN_BYTES;
     }
 
     private void onTruncated(long position) {

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** TCP connections on one event loop. */
 final class SocketNetwork implements Network {
-    private static final int READS_PER_TURN = 4;
+    /** One read is some 5,000 requests. With more, a leader that meets a backlog is silent long enough to be replaced. */
+    private static final int READS_PER_TURN = 1;
+
     private static final int ACCEPTS_PER_TURN = 256;
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;

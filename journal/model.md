@@ -20,6 +20,7 @@ time. A log is a byte with one bit for each entry, which makes prefixes and comp
 | A leader syncs an entry, sends it, and loses its disk. It recovers from the two others, who lack the entry. The delayed append then arrives, and the follower commits it, though it is the only holder. The next leader overwrites it | Reading the code, then the model (`KEEP_OLD_CONNECTIONS`) | A member ignores appends on connections accepted before the one on which it was asked for its standing. Fencing by term would not do, as the follower may never have seen that term |
 | A follower reports a sync and loses its disk. It hears from the other follower, which then syncs the entry, so the leader commits without its own sync, and restarts without the entry. The member hears from it, and recovers without the commit, which now has one copy | Reading the code, then the model (`KEEP_OLD_ANSWERS`) | Recovery drops its answers and asks again whenever a link to a member opens. Making every commit wait for the leader's sync would also close it, but puts a slow leader's disk in every acknowledgement |
 | A log is cut exactly at a segment's start while earlier entries are unwritten. The entries after the cut went into the previous file and were reported durable; a restart found the cut ones instead | `LogPowerLossTest`, on its first run | A write ends at the next segment's start |
+| An uncommitted entry with one copy was damaged on disk under a running member. The other two restarted, and waited for ever to pull it | Simulator seed 500027, while checking the fixes above | That member stops, and its next start cuts the log |
 | A follower that caught up from another leader while it fetched a snapshot still deleted its log | Reading the code | It gives up the fetch. No test reaches this |
 | Deleting a service just as its snapshot fetch ended stopped the process | Reading the code | A missing file fails the fetch. No test reaches this |
 | Funds and a shard read different slices from a batch whose lanes are out of order | Fuzzing | Such a batch is malformed |
@@ -34,3 +35,6 @@ The last three need a true checksum over wrong contents, so only a faulty writer
   them, syncs without error and vouches for them. Until the machine has restarted, that disk counts as the one bad disk.
 - Twins whose segments end at different positions can archive the same start at the same moment, and the shorter file can
   replace the longer. The missing part then has one copy, on that twin, until it archives its next segment.
+- Repair takes only entries that the other member knows to be committed, and recovery pulls from the end of what it knows to be
+  committed. If the best log is damaged just between two members' known commits while both others recover, they may wait
+  until that member is restarted. This comes from reading the code; no run has shown it.

@@ -134,11 +134,12 @@ final class Recovery {
             answer.accept(out.u8(TRIMMED).varint(log.log.start()));
         } else if (cached == null) {
             Block block = new Block(0);
-            store.read(
-                    from,
-                    Long.MAX_VALUE,
-                    block,
-                    found -> answer.accept(found ? withBlock(out, block, from) : out.clear()));
+            store.read(from, Long.MAX_VALUE, block, found -> {
+                if (!found && log.log.equals(store.log())) {
+                    log.requireReadableEnd(from);
+                }
+                answer.accept(found ? withBlock(out, block, from) : out.clear());
+            });
         } else {
             answer.accept(cached.isBoundary(from.position()) ? withBlock(out, cached, from) : out.clear());
         }

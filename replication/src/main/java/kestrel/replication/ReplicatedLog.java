@@ -70,6 +70,18 @@ final class ReplicatedLog {
         return index >= 0 && at(index).chain == chain;
     }
 
+    /**
+     * For a read that failed. No other member repairs entries after the commit, and the others would wait for them for
+     * ever, so damage there stops the process. Its next start cuts the log.
+     */
+    void requireReadableEnd(Cursor from) {
+        if (from.position() < log.end()
+                && reaches(from.position(), from.chain())
+                && log.readNow(from.position(), from.chain()) == null) {
+            throw new IllegalStateException("the end of the funds log has been damaged; start the process again");
+        }
+    }
+
     Tail tail() {
         return new Tail(last().epoch, last().end);
     }

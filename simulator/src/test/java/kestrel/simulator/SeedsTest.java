@@ -23,6 +23,7 @@ class SeedsTest {
     /** Each seed found a bug in journal/bugs-simulator.md. */
     @ParameterizedTest(name = "{1}")
     @CsvSource({
+        "500027, the only copy of an uncommitted entry is damaged and the others wait for it",
         "8, a replaced leader takes later ledger entries",
         "10, a replaced leader takes results for orders that it lacks",
         "21, a replaced leader takes results for orders that it lacks",

@@ -131,18 +131,12 @@ final class FollowerFeed {
         }
         if (next >= log.log.start() && nowNanos >= readAt) {
             reading = true;
-            long from = next;
             Cursor wanted = new Cursor(next, nextChain);
             store.read(wanted, Long.MAX_VALUE, fromDisk, found -> {
                 if (!found && log.log.equals(store.log())) {
                     log.requireReadableEnd(wanted);
                 }
                 reading = false;
-                if (!found && from >= log.commit() && from < log.log.end() && log.log.equals(store.log())) {
-                    // No other member can vouch for an uncommitted entry, so it cannot be repaired.
-                    throw new IllegalStateException(
-                            "the end of the funds log has been damaged; start the process again");
-                }
                 readAt = found ? 0 : group.host.platform().nanos() + RETRY_NANOS;
             });
         }

@@ -47,9 +47,12 @@ final class SegmentWriter {
             close();
             fileStart = segment.position();
             fileIsNew = !segments.starts().contains(fileStart);
-            file = fileIsNew
-                    ? segments.begin(segment, spares.take())
-                    : segments.folder().disk().open(segments.path(fileStart));
+            if (fileIsNew) {
+                try (DiskFile begun = segments.begin(segment, spares.take())) {
+                    begun.sync();
+                }
+            }
+            file = segments.folder().disk().openForAppends(segments.path(fileStart));
         }
         return file;
     }

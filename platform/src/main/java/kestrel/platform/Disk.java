@@ -11,6 +11,13 @@ public interface Disk {
     /** Opens a file that exists. */
     DiskFile open(String path);
 
+    /**
+     * Opens a file that exists, for one thread that syncs after every write. A write may zero up to 4 KiB after it.
+     */
+    default DiskFile openForAppends(String path) {
+        return open(path);
+    }
+
     /** Creates a file, or empties one. Missing folders above it are created durably. */
     DiskFile create(String path);
 

@@ -37,6 +37,11 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
+    public DiskFile openForAppends(String path) {
+        return Boolean.getBoolean("x.buffered") ? open(path) : DirectFile.over(resolve(path), open(path));
+    }
+
+    @Override
     public DiskFile create(String path) {
         Path file = resolve(path);
         try {

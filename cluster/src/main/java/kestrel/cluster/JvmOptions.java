@@ -9,8 +9,8 @@ final class JvmOptions {
     static String of(Role role) {
         // Each GiB that the heap may reach costs 4 MiB of tables at once.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
-        // A pause is as long as what survives it, which the young generation bounds. In a gateway little does.
-        String youngSize = role == Role.GATEWAY ? "16m" : "4m";
+        // A pause costs about a millisecond even when nothing survives it, so pauses should be rare.
+        String youngSize = role == Role.FUNDS ? "64m" : "24m";
         return """
                 # State lives for ever in large arrays, and little else is allocated. So the heap is reserved at its full
                 # size, which costs nothing until it is touched, large arrays go straight to the old generation, and only

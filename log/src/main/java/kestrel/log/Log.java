@@ -38,6 +38,7 @@ public final class Log {
     private long durable;
     private boolean writing;
     private boolean preparing;
+    private long preparedAt;
     /** Raised when the end moves back, so that a write in flight is not taken for the new entries. */
     private int generation;
 
@@ -54,6 +55,7 @@ public final class Log {
         end = tail.position();
         written = end;
         durable = end;
+        preparedAt = end;
         openSegments.add(new Cursor(segments.starts().last(), 0));
     }
 
@@ -152,9 +154,13 @@ public final class Log {
                 durable = target;
             }
         });
-        if (!preparing && spares.needsOne() && end - openSegments.getLast().position() > options.segmentBytes() / 64) {
+        if (!preparing
+                && spares.needsOne()
+                && end - preparedAt >= Math.min(Spares.PIECE_BYTES, options.segmentBytes()) * 2 / 3) {
             preparing = true;
-            upkeepWorker.submit(spares::prepare, () -> preparing = false);
+            preparedAt = end;
+            long used = end - openSegments.getLast().position();
+            upkeepWorker.submit(() -> spares.prepare(used), () -> preparing = false);
         }
     }
 

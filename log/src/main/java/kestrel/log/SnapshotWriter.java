@@ -21,7 +21,7 @@ public final class SnapshotWriter {
     private static final int PAGES_PER_TURN = 240;
     private static final int MAX_QUEUED_GROUPS = 16;
     /** A log's sync can wait behind this much, so it is small. */
-    private static final int SYNC_BYTES = 256 * 1024;
+    private static final int SYNC_BYTES = 64 * 1024;
 
     private final Worker worker;
     private final ArrayDeque<Group> unused = new ArrayDeque<>();

@@ -7,13 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Pre-written files that wait to become segments. One thread adds them and another takes them. */
 final class Spares {
+    static final int PIECE_BYTES = 64 * 1024;
     private static final String SUFFIX = ".spare";
-    private static final byte[] ZEROS = new byte[256 * 1024];
+    private static final byte[] ZEROS = new byte[PIECE_BYTES];
 
     private final Folder folder;
     private final LogOptions options;
     private final Queue<String> ready = new ConcurrentLinkedQueue<>();
     private long nextNumber;
+    private String preparing = "";
+    private long preparedBytes;
 
     Spares(Folder folder, LogOptions options) {
         this.folder = folder;
@@ -49,18 +52,30 @@ final class Spares {
         }
     }
 
-    /** Writes a new one, syncing piece by piece so that a log's own sync never waits behind much of it. */
-    void prepare() {
-        String spare = folder.numbered(nextNumber++, SUFFIX);
+    /**
+     * Writes more of a new one, keeping ahead of a segment that holds {@code segmentUsed} bytes. Spreading the work
+     * like this means that a log's own sync never waits behind much of it.
+     */
+    void prepare(long segmentUsed) {
+        if (preparedBytes == 0) {
+            preparing = folder.numbered(nextNumber++, SUFFIX);
+            folder.disk().create(preparing).close();
+        }
         // Room for the entry that ends a segment, but little beside the segment, since disk budgets don't count it.
         long slack = Math.min(options.blockBytes(), options.segmentBytes() / 32);
         long size = Segments.HEADER_BYTES + slack + options.segmentBytes();
-        try (DiskFile file = folder.disk().create(spare)) {
-            for (long offset = 0; offset < size; offset += ZEROS.length) {
-                file.write(offset, ZEROS, 0, (int) Math.min(ZEROS.length, size - offset));
+        long wanted = Math.min(size, segmentUsed * 3 / 2);
+        try (DiskFile file = folder.disk().openForAppends(preparing)) {
+            do {
+                int length = (int) Math.min(ZEROS.length, size - preparedBytes);
+                file.write(preparedBytes, ZEROS, 0, length);
                 file.sync();
-            }
+                preparedBytes += length;
+            } while (preparedBytes < wanted);
         }
-        ready.add(spare);
+        if (preparedBytes == size) {
+            preparedBytes = 0;
+            ready.add(preparing);
+        }
     }
 }

@@ -21,7 +21,7 @@ public enum Setting {
     /** For the logs of shards and settlement. */
     SEGMENT_BYTES(16 << 20, 512),
     CACHE_BYTES(2 << 20, 512),
-    /** Input that a restart may have to replay. For a large state it is a third of the state's size. */
+    /** Input that a restart may have to replay. For a large state it is an eighth of the state's size. */
     SNAPSHOT_REPLAY_BYTES(64 << 20, 1),
     /** Upstream log that may pass between snapshots. For a large state it is the state's size. */
     SNAPSHOT_PINNED_BYTES(192 << 20, 1),

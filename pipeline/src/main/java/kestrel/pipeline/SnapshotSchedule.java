@@ -7,10 +7,22 @@ package kestrel.pipeline;
 final class SnapshotSchedule {
     private static final long SHORT_OF_DISK_NANOS = 500_000_000;
 
+    /** Under a flood, snapshots take at most a seventh of the time, until this many times the usual replay is owed. */
+    private static final int REST_FACTOR = 6;
+
+    private static final double MOST_OWED = 8;
+    /** A lull, as after a large deposit, is a cheap time to snapshot. */
+    private static final long QUIET_NANOS = 1_000_000_000;
+
+    private static final double OWED_WHEN_QUIET = 0.25;
+
     private final Host host;
     private long replayBase;
     private long pinnedBase;
     private long takenAt;
+    private long restUntil;
+    private long lastReplayBytes;
+    private long changedAt;
     private double scale = 1;
 
     SnapshotSchedule(Host host) {
@@ -29,7 +41,7 @@ final class SnapshotSchedule {
         Tuning tuning = host.tuning();
         // Tiny limits are for tests, which want snapshots whatever the state's size.
         long state = tuning.overrides().containsKey(Setting.SNAPSHOT_REPLAY_BYTES) ? 0 : progress.stateBytes();
-        double replay = Math.max(tuning.get(Setting.SNAPSHOT_REPLAY_BYTES), state / 3);
+        double replay = Math.max(tuning.get(Setting.SNAPSHOT_REPLAY_BYTES), state / 8);
         // Upstream keeps two rounds of log, which must not fill its budget even when nothing lags.
         long affordable = tuning.get(Setting.DISK_BUDGET_BYTES) / 8;
         double pinned = Math.min(Math.max(tuning.get(Setting.SNAPSHOT_PINNED_BYTES), state), affordable);
@@ -37,9 +49,21 @@ final class SnapshotSchedule {
                 / scale;
     }
 
-    boolean isOverdue(long nowNanos) {
+    /** A snapshot that began at the last {@link #restart} is complete. */
+    void finished(long nowNanos) {
+        restUntil = nowNanos + REST_FACTOR * (nowNanos - takenAt);
+    }
+
+    boolean isDue(long nowNanos, Store.Progress progress) {
+        if (progress.replayBytes() != lastReplayBytes) {
+            lastReplayBytes = progress.replayBytes();
+            changedAt = nowNanos;
+        }
         long interval = host.tuning().nanos(Setting.SNAPSHOT_INTERVAL_MS);
-        return nowNanos - takenAt
-                >= scale * (host.isShortOfDisk() ? Math.min(interval, SHORT_OF_DISK_NANOS) : interval);
+        if (nowNanos - takenAt >= scale * (host.isShortOfDisk() ? Math.min(interval, SHORT_OF_DISK_NANOS) : interval)) {
+            return true;
+        }
+        double limit = nowNanos < restUntil ? MOST_OWED : nowNanos - changedAt >= QUIET_NANOS ? OWED_WHEN_QUIET : 1;
+        return owed(progress) >= limit;
     }
 }

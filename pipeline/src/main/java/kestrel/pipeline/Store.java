@@ -428,7 +428,7 @@ public final class Store<M extends StateMachine> {
             return;
         }
         Progress progress = owner.progress();
-        Restored<M> state = schedule.owed(progress) >= 1 || schedule.isOverdue(nowNanos) ? owner.state() : null;
+        Restored<M> state = schedule.isDue(nowNanos, progress) ? owner.state() : null;
         if (state == null) {
             return;
         }
@@ -451,6 +451,7 @@ public final class Store<M extends StateMachine> {
         job = null;
         pendingEnd = -1;
         adding = true;
+        schedule.finished(host.platform().nanos());
         host.snapshotWorker.submit(() -> files.add(snapshotFolder.file(WRITING)), () -> {
             adding = false;
             tellNotes();

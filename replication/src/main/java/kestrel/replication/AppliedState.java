@@ -11,7 +11,6 @@ import kestrel.state.ReplicatedMachine;
 
 /** A member's machine, and the place in the log that it has reached. */
 final class AppliedState {
-    private static final int BYTES_PER_TURN = 32 * 1024;
 
     final ReplicatedMachine machine;
     final Memory memory;
@@ -39,9 +38,9 @@ final class AppliedState {
         return stamp;
     }
 
-    /** Applies some of the entries before {@code limit}. Returns false if the next one cannot be read. */
-    boolean apply(Log log, long limit) {
-        long end = Math.min(limit, position + BYTES_PER_TURN);
+    /** Applies about {@code bytes} of the entries before {@code limit}. Returns false if the next one cannot be read. */
+    boolean apply(Log log, long limit, int bytes) {
+        long end = Math.min(limit, position + bytes);
         while (position < end) {
             Block block = log.readNow(position, chain);
             if (block == null) {

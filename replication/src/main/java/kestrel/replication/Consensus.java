@@ -33,14 +33,15 @@ final class Consensus {
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
-     * election only while {@code couldServe}; it votes either way.
+     * election only while {@code couldServe}; it votes either way. Unless it is {@code ready} to serve at once, it lets
+     * another member go first.
      */
-    Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe) {
+    Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe, BooleanSupplier ready) {
         this.couldServe = couldServe;
         this.group = group;
         this.store = store;
         this.beforeStepDown = beforeStepDown;
-        election = new Election(group);
+        election = new Election(group, ready);
         recovery = new Recovery(group, store, null);
         Mesh mesh = group.host.mesh();
         mesh.on(MessageType.ASK_STANDING, this::onAskStanding);

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import java.util.function.BooleanSupplier;
 import kestrel.pipeline.Link;
 import kestrel.pipeline.MessageType;
 import kestrel.platform.Agent;
@@ -11,11 +12,15 @@ import kestrel.protocol.Decoder;
  */
 final class Election {
     private final Group group;
+    private final BooleanSupplier ready;
+    private boolean hasWaited;
     private long campaignAt;
     private boolean preVoting;
     private long candidateIn = -1;
 
-    Election(Group group) {
+    /** A member that is not {@code ready}, since its state lags its log, lets the other go first. */
+    Election(Group group, BooleanSupplier ready) {
+        this.ready = ready;
         this.group = group;
     }
 
@@ -23,6 +28,10 @@ final class Election {
     long campaign(long nowNanos, Tail own) {
         if (!Membership.of(own.epoch()).counts(group.self)) {
             return Agent.IDLE;
+        }
+        if (!ready.getAsBoolean() && !hasWaited) {
+            hasWaited = true;
+            campaignAt = Math.max(campaignAt, nowNanos + group.timeoutNanos);
         }
         if (nowNanos >= campaignAt) {
             long pause = group.heartbeatNanos() / 2;
@@ -37,6 +46,7 @@ final class Election {
     void standDown(long untilNanos) {
         preVoting = false;
         candidateIn = -1;
+        hasWaited = false;
         campaignAt = untilNanos;
     }
 
@@ -47,6 +57,7 @@ final class Election {
         if (ask.pre()) {
             boolean yields = ask.tail().isAfter(own)
                     || candidate < group.self
+                    || !ready.getAsBoolean()
                     || !Membership.of(own.epoch()).counts(group.self);
             granted = !hasLeader && ask.term() > group.term() && !own.isAfter(ask.tail()) && yields;
         } else {

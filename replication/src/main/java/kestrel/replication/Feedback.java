@@ -11,7 +11,7 @@ import kestrel.state.Leadership;
 
 /** A leader's following of the shard logs and the ledger. What it takes is logged, and only then unpinned. */
 final class Feedback {
-    private static final int BYTES_PER_TURN = 16 * 1024;
+
     private static final long TICK_NANOS = 50_000_000;
 
     private final Leadership leadership;
@@ -20,6 +20,8 @@ final class Feedback {
     private final int partition;
     private final Upstream[] streams;
     private final long[] watermarks;
+    private final int ledger;
+    private int nextSource;
     private boolean unlogged;
     private long tickAt;
     /** The cursors as of a position in the funds log, which become the pins when it commits. */
@@ -35,6 +37,7 @@ final class Feedback {
         List<Wiring.Input> inputs = wiring.feedback(partition);
         streams = new Upstream[inputs.size()];
         watermarks = new long[inputs.size()];
+        ledger = inputs.size() - 1;
         Arrays.setAll(
                 streams,
                 i -> group.host
@@ -56,30 +59,44 @@ final class Feedback {
     /** Gives the machine some of what has arrived. Returns true if more could be given at once. */
     boolean take(long commitStamp) {
         boolean more = false;
-        int shards = streams.length - 1;
-        for (int shard = 0; shard < shards; shard++) {
-            Upstream results = streams[shard];
-            long limit = results.position() + BYTES_PER_TURN;
-            while (isDue(results, commitStamp) && results.position() < limit) {
-                leadership.onResults(shard, results.stamp(), results.entry());
-                results.advance();
-                unlogged = true;
+        long allowance = Backlog.SMALL_BYTES;
+        int first = nextSource;
+        for (int i = 0; i < streams.length; i++) {
+            int source = (first + i) % streams.length;
+            Upstream stream = streams[source];
+            if (isDue(stream, commitStamp)) {
+                if (allowance > 0 || Backlog.isOverdue(stream.stamp(), commitStamp)) {
+                    long from = stream.position();
+                    more |= take(source, from + Backlog.bytesThisTurn(stream.stamp(), commitStamp), commitStamp);
+                    allowance -= stream.position() - from;
+                    nextSource = source + 1;
+                } else {
+                    more = true;
+                }
             }
-            more |= isDue(results, commitStamp);
-            if (results.watermark() > watermarks[shard]) {
-                watermarks[shard] = results.watermark();
-                leadership.onShardProgress(shard, watermarks[shard]);
+            if (source != ledger && stream.watermark() > watermarks[source]) {
+                watermarks[source] = stream.watermark();
+                leadership.onShardProgress(source, watermarks[source]);
             }
         }
-        Upstream ledger = streams[shards];
-        long limit = ledger.position() + BYTES_PER_TURN;
-        while (isDue(ledger, commitStamp)
-                && ledger.position() < limit
-                && leadership.onLedger(ledger.stamp(), ledger.entry())) {
-            ledger.advance();
+        return more;
+    }
+
+    private boolean take(int source, long limit, long commitStamp) {
+        Upstream stream = streams[source];
+        while (isDue(stream, commitStamp)) {
+            if (stream.position() >= limit) {
+                return true;
+            }
+            if (source != ledger) {
+                leadership.onResults(source, stream.stamp(), stream.entry());
+            } else if (!leadership.onLedger(stream.stamp(), stream.entry())) {
+                return false;
+            }
+            stream.advance();
             unlogged = true;
         }
-        return more || ledger.position() >= limit;
+        return false;
     }
 
     /** A leader that has been replaced without knowing it must not take the results of its successor's batches. */

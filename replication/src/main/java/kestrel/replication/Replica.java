@@ -61,7 +61,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 (int) tuning.get(Setting.FUNDS_CACHE_BYTES),
                 SPARE_SEGMENTS);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, null, this);
-        consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
+        consensus = new Consensus(group, store, this::stopSequencing, this::couldServe, this::isStateCurrent);
         host.add(store.service(), this);
         host.mesh().on(MessageType.DESK, (from, message) -> {
             if (sequencer != null) {
@@ -86,7 +86,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
     public boolean isReady() {
-        return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
+        return isLive() && isStateCurrent();
     }
 
     /** Whether any process that this member hears from, itself included, is short of disk. */
@@ -222,6 +222,10 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         return consumers;
     }
 
+    private boolean isStateCurrent() {
+        return state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
+    }
+
     private long applyEntries(long nowNanos) {
         if (log == null || state == null) {
             return Agent.IDLE;
@@ -229,7 +233,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         // A new leader's entries will all commit, unless it is replaced first.
         boolean leading = consensus.leader() != null;
         long limit = leading ? log.log.end() : log.commit();
-        if (!state.apply(log.log, limit)) {
+        if (!state.apply(log.log, limit, Backlog.bytesThisTurn(state.stamp(), log.lastStamp()))) {
             if (state.position() < log.log.start()) {
                 long stuckAt = log.log.start();
                 store.replaceWith(header -> header.output().position() >= stuckAt);

@@ -34,14 +34,20 @@ final class DirectFile implements DiskFile {
         this.buffered = buffered;
     }
 
-    /** Returns {@code buffered} itself where the file system has no direct I/O in blocks of this size. */
+    /** Whether direct writes of this class's blocks would be aligned on the file's device. */
+    static boolean fits(Path path) {
+        try {
+            return BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0;
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
+    }
+
+    /** Returns {@code buffered} itself where the file system has no direct I/O. */
     static DiskFile over(Path path, DiskFile buffered) {
         try {
-            if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() != 0) {
-                return buffered;
-            }
-            FileChannel channel = FileChannel.open(
-                    path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC, direct());
+
+            FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC, direct());
             return new DirectFile(path, channel, buffered);
         } catch (IOException | ReflectiveOperationException | UnsupportedOperationException _) {
             return buffered;
@@ -50,7 +56,9 @@ final class DirectFile implements DiskFile {
 
     /** The JDK exports this option from jdk.unsupported, but naming it draws a warning that cannot be suppressed. */
     private static OpenOption direct() throws ReflectiveOperationException {
-        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
     }
 
     @Override

@@ -17,10 +17,12 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
+import org.jspecify.annotations.Nullable;
 
 /** A disk that is a folder of the file system. The folder is created with the first file. */
 public final class FolderDisk implements Disk {
     private final Path root;
+    private volatile @Nullable Boolean directWritesFit;
 
     public FolderDisk(Path root) {
         this.root = root.toAbsolutePath().normalize();
@@ -38,7 +40,13 @@ public final class FolderDisk implements Disk {
 
     @Override
     public DiskFile openForAppends(String path) {
-        return Boolean.getBoolean("x.buffered") ? open(path) : DirectFile.over(resolve(path), open(path));
+        DiskFile buffered = open(path);
+        Boolean fits = directWritesFit;
+        if (fits == null) {
+            fits = DirectFile.fits(resolve(path));
+            directWritesFit = fits;
+        }
+        return fits ? DirectFile.over(resolve(path), buffered) : buffered;
     }
 
     @Override

@@ -20,7 +20,7 @@ final class Consensus {
     private final Group group;
     private final Store<?> store;
     private final Runnable beforeStepDown;
-    private final BooleanSupplier couldServe;
+
     private final Election election;
     private final Block scratch = new Block(0);
     /** For each member, the serial of the link on which it last recovered. Older links are from an earlier life. */
@@ -33,15 +33,13 @@ final class Consensus {
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
-     * election only while {@code couldServe}; it votes either way. Unless it is {@code ready} to serve at once, it lets
-     * another member go first.
+     * election only while {@code couldServe}; it votes either way.
      */
-    Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe, BooleanSupplier ready) {
-        this.couldServe = couldServe;
+    Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe) {
         this.group = group;
         this.store = store;
         this.beforeStepDown = beforeStepDown;
-        election = new Election(group, ready);
+        election = new Election(group, couldServe);
         recovery = new Recovery(group, store, null);
         Mesh mesh = group.host.mesh();
         mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
@@ -124,7 +122,7 @@ final class Consensus {
             follower.step(nowNanos, recovery == null);
             return follower.heardAt() + group.timeoutNanos;
         }
-        return recovery != null || !couldServe.getAsBoolean() ? deadline : election.campaign(nowNanos, current.tail());
+        return recovery != null ? deadline : election.campaign(nowNanos, current.tail());
     }
 
     private void onAskStanding(Link from, Decoder message) {

@@ -12,26 +12,20 @@ import kestrel.protocol.Decoder;
  */
 final class Election {
     private final Group group;
-    private final BooleanSupplier ready;
-    private boolean hasWaited;
+    private final BooleanSupplier couldServe;
     private long campaignAt;
     private boolean preVoting;
     private long candidateIn = -1;
 
-    /** A member that is not {@code ready}, since its state lags its log, lets the other go first. */
-    Election(Group group, BooleanSupplier ready) {
-        this.ready = ready;
+    Election(Group group, BooleanSupplier couldServe) {
+        this.couldServe = couldServe;
         this.group = group;
     }
 
     /** For a member that has no leader. */
     long campaign(long nowNanos, Tail own) {
-        if (!Membership.of(own.epoch()).counts(group.self)) {
+        if (!mayStand(own)) {
             return Agent.IDLE;
-        }
-        if (!ready.getAsBoolean() && !hasWaited) {
-            hasWaited = true;
-            campaignAt = Math.max(campaignAt, nowNanos + group.timeoutNanos);
         }
         if (nowNanos >= campaignAt) {
             long pause = group.heartbeatNanos() / 2;
@@ -46,7 +40,7 @@ final class Election {
     void standDown(long untilNanos) {
         preVoting = false;
         candidateIn = -1;
-        hasWaited = false;
+
         campaignAt = untilNanos;
     }
 
@@ -55,10 +49,7 @@ final class Election {
         int candidate = group.indexOf(from);
         boolean granted;
         if (ask.pre()) {
-            boolean yields = ask.tail().isAfter(own)
-                    || candidate < group.self
-                    || !ready.getAsBoolean()
-                    || !Membership.of(own.epoch()).counts(group.self);
+            boolean yields = ask.tail().isAfter(own) || candidate < group.self || !mayStand(own);
             granted = !hasLeader && ask.term() > group.term() && !own.isAfter(ask.tail()) && yields;
         } else {
             boolean free =
@@ -99,6 +90,10 @@ final class Election {
         static Ask read(Decoder in) {
             return new Ask(in.flag(), in.varint(), Tail.read(in));
         }
+    }
+
+    private boolean mayStand(Tail own) {
+        return Membership.of(own.epoch()).counts(group.self) && couldServe.getAsBoolean();
     }
 
     private void ask(boolean pre, long term, Tail own) {

@@ -61,7 +61,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 (int) tuning.get(Setting.FUNDS_CACHE_BYTES),
                 SPARE_SEGMENTS);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, null, this);
-        consensus = new Consensus(group, store, this::stopSequencing, this::couldServe, this::isStateCurrent);
+        consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
         host.add(store.service(), this);
         host.mesh().on(MessageType.DESK, (from, message) -> {
             if (sequencer != null) {
@@ -86,7 +86,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
     public boolean isReady() {
-        return isLive() && isStateCurrent();
+        return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }
 
     /** Whether any process that this member hears from, itself included, is short of disk. */
@@ -220,10 +220,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers();
         }
         return consumers;
-    }
-
-    private boolean isStateCurrent() {
-        return state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }
 
     private long applyEntries(long nowNanos) {

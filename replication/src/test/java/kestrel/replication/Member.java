@@ -44,7 +44,7 @@ final class Member implements Agent, Store.Owner<Member.Stateless> {
         Host host = new Host(mesh, disk);
         group = new Group(host, 0);
         store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
-        consensus = new Consensus(group, store, () -> {}, () -> true, () -> true);
+        consensus = new Consensus(group, store, () -> {}, () -> true);
     }
 
     static void init(ClusterSpec spec, Disk disk) {

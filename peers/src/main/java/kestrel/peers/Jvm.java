@@ -16,6 +16,7 @@ public final class Jvm {
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages",
             "-XX:-UsePerfData",
+            "-XX:MetaspaceSize=256m",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",

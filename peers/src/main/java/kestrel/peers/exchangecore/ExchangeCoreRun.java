@@ -21,7 +21,6 @@ import java.util.concurrent.locks.LockSupport;
 import kestrel.bench.Summary;
 import kestrel.bench.workload.Population;
 import kestrel.peers.Jvm;
-import kestrel.peers.Meter;
 import kestrel.peers.Schedule;
 import kestrel.peers.Trial;
 import kestrel.peers.Tuning;
@@ -72,21 +71,14 @@ public final class ExchangeCoreRun {
         System.gc();
         Orders orders = new Orders(api, population.listing());
         Schedule schedule = new Schedule(trial);
-        Meter meter = schedule.newMeter();
-        results.measureWith(meter);
+        results.expect(schedule);
         for (long now = System.nanoTime(); !schedule.isOver(now); now = System.nanoTime()) {
-            while (schedule.isDue(now)) {
-                long dueNanos = schedule.dueNanos();
-                orders.submit(schedule.take(), dueNanos);
-            }
-            if (!trial.spin()) {
+            if (orders.submitDue(schedule, now) == 0 && !trial.spin()) {
                 LockSupport.parkNanos(PARK_NANOS);
             }
         }
         awaitResults();
-        Summary summary = meter.finish(schedule.isExhausted());
-        results.addTo(summary);
-        return summary;
+        return results.finish(schedule.isExhausted());
     }
 
     private void listPairs() {

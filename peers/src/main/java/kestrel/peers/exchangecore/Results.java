@@ -4,20 +4,25 @@ import exchange.core2.core.common.MatcherEventType;
 import exchange.core2.core.common.MatcherTradeEvent;
 import exchange.core2.core.common.cmd.CommandResultCode;
 import exchange.core2.core.common.cmd.OrderCommand;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import kestrel.bench.Summary;
 import kestrel.peers.Meter;
+import kestrel.peers.Schedule;
 import org.jspecify.annotations.Nullable;
 
 /** Runs on exchange-core's last stage, which sees a command once it is matched and its journal write is synced. */
 final class Results implements ObjLongConsumer<OrderCommand> {
-    private volatile @Nullable Meter meter;
+    private volatile @Nullable Schedule schedule;
+    /** Made on this thread, so that it shares no cache line with the sender's objects. */
+    private @Nullable Meter meter;
+
     private long trades;
     private long failures;
 
-    /** Until this call, commands set the venue up and are not timed. */
-    void measureWith(Meter newMeter) {
-        meter = newMeter;
+    /** Call it before the first order. */
+    void expect(Schedule orders) {
+        schedule = orders;
     }
 
     @Override
@@ -30,16 +35,22 @@ final class Results implements ObjLongConsumer<OrderCommand> {
     }
 
     /** Call it once a later command has completed, which makes this thread's counts visible. */
-    void addTo(Summary summary) {
+    Summary finish(boolean everythingSent) {
+        Summary summary = meter().finish(everythingSent);
         summary.violations += failures;
         summary.figure("trades_with_warm_up", trades);
+        return summary;
+    }
+
+    private Meter meter() {
+        if (meter == null) {
+            meter = Objects.requireNonNull(schedule).newMeter();
+        }
+        return meter;
     }
 
     private void order(OrderCommand command) {
-        Meter current = meter;
-        if (current != null) {
-            current.answered(command.timestamp, System.nanoTime());
-        }
+        meter().answered(command.timestamp, System.nanoTime());
         for (MatcherTradeEvent event = command.matcherEvent; event != null; event = event.nextEvent) {
             trades += event.eventType == MatcherEventType.TRADE ? 1 : 0;
         }

@@ -49,6 +49,7 @@ final class TestVenue implements AutoCloseable {
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
         plan.gateways = 1;
         plan.spares = 0;
+        plan.tls = true;
         plan.tuning = tuning.with(Setting.FUNDS_SEGMENT_BYTES, 1 << 20)
                 .with(Setting.FUNDS_CACHE_BYTES, 1 << 20)
                 .with(Setting.FAILURE_TIMEOUT_MS, 1_000);

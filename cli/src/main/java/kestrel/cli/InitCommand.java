@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Map;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
 import kestrel.pipeline.ProcessSpec;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,8 +28,8 @@ final class InitCommand implements Runnable {
     @Option(
             names = "--hosts",
             split = ",",
-            paramLabel = "HOST",
-            description = "Processes go to these in turn, and listen on them. Default: loopback.")
+            paramLabel = "HOST[/ZONE]",
+            description = "Processes are spread over these, with copies in different zones. Default: loopback.")
     List<String> hosts = new ArrayList<>();
 
     @Option(names = "--host", paramLabel = "NAME=HOST", description = "Puts one process on a host. May be repeated.")
@@ -35,20 +38,44 @@ final class InitCommand implements Runnable {
     @Option(names = "--test", description = "Allow bench and chaos to send made-up money and orders to this cluster.")
     boolean test;
 
+    @Option(
+            names = "--tls",
+            negatable = true,
+            description = "Encrypt every connection. Default: unless all is on loopback.")
+    @Nullable
+    Boolean tls;
+
     @Override
     public void run() {
         ClusterPlan plan = options.plan();
         plan.test = test;
-        plan.hostOf.putAll(hostOf);
+        plan.tls = tls;
+        hostOf.forEach((name, host) -> plan.hostOf.put(name, withoutZone(host, plan)));
         if (!hosts.isEmpty()) {
-            plan.hosts = hosts;
+            plan.hosts = hosts.stream().map(host -> withoutZone(host, plan)).toList();
         }
         if (plan.basePort == 0 && !(hosts.isEmpty() && hostOf.isEmpty())) {
             plan.basePort = BASE_PORT_FOR_HOSTS;
         }
-        for (ProcessSpec member :
-                ClusterFolder.create(dir.path, plan, options.listing()).members()) {
+        ClusterFolder folder = ClusterFolder.create(dir.path, plan, options.listing());
+        for (ProcessSpec member : folder.members()) {
             System.out.println(member.name() + " " + member.address());
         }
+        if (folder.hosts().size() > 1) {
+            folder.weakSpots().forEach(spot -> Progress.say("warning: " + spot));
+        }
+    }
+
+    private static String withoutZone(String text, ClusterPlan plan) {
+        int slash = text.indexOf('/');
+        if (slash < 0) {
+            return text;
+        }
+        String host = text.substring(0, slash);
+        String zone = text.substring(slash + 1);
+        if (!plan.zoneOf.computeIfAbsent(host, _ -> zone).equals(zone)) {
+            throw new CommandException(host + " is given two zones");
+        }
+        return host;
     }
 }

@@ -3,8 +3,12 @@ package kestrel.client;
 import java.time.Duration;
 import java.util.List;
 import kestrel.platform.Address;
+import kestrel.platform.Network;
+import kestrel.platform.Platform;
+import kestrel.platform.Tls;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.runtime.Pem;
 import org.jspecify.annotations.Nullable;
 
 /** How a client connects. A client reads its options once, when it is made. */
@@ -24,6 +28,9 @@ public final class ClientOptions {
     @Nullable
     Checkpoint checkpoint;
 
+    private @Nullable String authority;
+    private boolean plaintext;
+
     /** The client tries the gateways in order, so rotate the list to spread many clients. */
     public ClientOptions(List<Address> gateways, String keyId, String secret) {
         require(!gateways.isEmpty(), "a client needs a gateway's address");
@@ -31,6 +38,23 @@ public final class ClientOptions {
         this.gateways = List.copyOf(gateways);
         this.keyId = keyId;
         this.secret = secret;
+    }
+
+    /**
+     * Uses TLS, and trusts only these certificates, given as PEM. Without this, a gateway off loopback needs a
+     * certificate that the JDK trusts, and one on loopback is reached without TLS.
+     */
+    public ClientOptions trust(String authorityPem) {
+        var _ = Pem.certificates(authorityPem);
+        authority = authorityPem;
+        plaintext = false;
+        return this;
+    }
+
+    /** Never uses TLS, so that the secret and all traffic cross the network in the clear. */
+    public ClientOptions plaintext() {
+        plaintext = true;
+        return this;
     }
 
     /** Whose reports to get; by default all the key's accounts. Requests are answered whatever this is. */
@@ -71,6 +95,11 @@ public final class ClientOptions {
     public ClientOptions resume(Checkpoint saved) {
         checkpoint = saved;
         return this;
+    }
+
+    Network network(Platform platform) {
+        boolean clear = plaintext || (authority == null && gateways.stream().allMatch(Address::isLoopback));
+        return clear ? platform.network() : platform.network().secured(new Tls(authority, null));
     }
 
     private static void require(boolean holds, String problem) {

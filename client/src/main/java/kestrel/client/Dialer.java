@@ -5,6 +5,7 @@ import java.util.List;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
+import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -50,6 +51,7 @@ final class Dialer {
     private static final long NEVER = Agent.IDLE;
 
     private final Platform platform;
+    private final Network network;
     private final Owner owner;
     private final List<Address> gateways;
     private final String keyId;
@@ -72,6 +74,7 @@ final class Dialer {
 
     Dialer(Platform platform, ClientOptions options, Owner owner) {
         this.platform = platform;
+        network = options.network(platform);
         this.owner = owner;
         gateways = options.gateways;
         keyId = options.keyId;
@@ -182,7 +185,7 @@ final class Dialer {
             this.index = index;
             startNanos = nowNanos;
             pingNanos = nowNanos;
-            connection = platform.network().connect(address(), this);
+            connection = network.connect(address(), this);
         }
 
         Address address() {

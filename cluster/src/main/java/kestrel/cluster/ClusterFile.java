@@ -17,8 +17,10 @@ import kestrel.protocol.Words;
  *
  * @param id stamped on every data file
  * @param test whether generated money and traffic may be sent to the cluster
+ * @param tls whether every connection is encrypted
  */
-public record ClusterFile(long id, boolean test, boolean spin, int shards, Tuning tuning, List<ProcessSpec> members) {
+public record ClusterFile(
+        long id, boolean test, boolean spin, boolean tls, int shards, Tuning tuning, List<ProcessSpec> members) {
     public ClusterFile {
         for (ProcessSpec member : members) {
             if (!member.name().matches("[a-z][a-z0-9-]{0,39}")) {
@@ -34,20 +36,30 @@ public record ClusterFile(long id, boolean test, boolean spin, int shards, Tunin
 
     static ClusterFile read(Path file) {
         return TomlFile.read(file, toml -> {
-            toml.only("version", "id", "test", "spin", "shards", "tuning", "process");
+            toml.only("version", "id", "test", "spin", "tls", "shards", "tuning", "process");
             Tuning tuning = Tuning.DEFAULT;
             TomlFile settings = toml.table("tuning");
             for (String key : settings.keys()) {
                 tuning = tuning.with(key, settings.number(key));
             }
+            List<ProcessSpec> members =
+                    toml.tables("process").stream().map(ClusterFile::readMember).toList();
             return new ClusterFile(
                     HexFormat.fromHexDigitsToLong(toml.text("id")),
                     toml.flag("test"),
                     toml.flag("spin"),
+                    toml.has("tls") ? toml.flag("tls") : leavesLoopback(members),
                     toml.count("shards"),
                     tuning,
-                    toml.tables("process").stream().map(ClusterFile::readMember).toList());
+                    members);
         });
+    }
+
+    static boolean leavesLoopback(List<ProcessSpec> members) {
+        return members.stream()
+                .anyMatch(member -> !member.address().isLoopback()
+                        || (member.clientAddress() != null
+                                && !member.clientAddress().isLoopback()));
     }
 
     /** Every value has been checked to need no escaping. */
@@ -58,10 +70,11 @@ public record ClusterFile(long id, boolean test, boolean spin, int shards, Tunin
                 id = "%016x"
                 test = %s
                 spin = %s
+                tls = %s
                 shards = %s
 
                 [tuning]
-                """.formatted(TomlFile.VERSION, id, test, spin, shards));
+                """.formatted(TomlFile.VERSION, id, test, spin, tls, shards));
         tuning.overrides().forEach((key, value) -> toml.append(Words.of(key) + " = " + value + "\n"));
         for (ProcessSpec member : members) {
             toml.append("\n[[process]]\nname = \"" + member.name() + "\"\n");
@@ -70,6 +83,9 @@ public record ClusterFile(long id, boolean test, boolean spin, int shards, Tunin
                 toml.append("partition = " + member.partition() + "\n");
             }
             toml.append("address = \"" + member.address() + "\"\n");
+            if (!member.zone().equals(member.address().host())) {
+                toml.append("zone = \"" + member.zone() + "\"\n");
+            }
             if (member.clientAddress() != null) {
                 toml.append("client_address = \"" + member.clientAddress() + "\"\n");
             }
@@ -78,16 +94,18 @@ public record ClusterFile(long id, boolean test, boolean spin, int shards, Tunin
     }
 
     private static ProcessSpec readMember(TomlFile toml) {
-        toml.only("name", "role", "partition", "address", "client_address");
+        toml.only("name", "role", "partition", "address", "zone", "client_address");
         Role role = Arrays.stream(Role.values())
                 .filter(candidate -> Words.of(candidate).equals(toml.text("role")))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("unknown role " + toml.text("role")));
+        Address address = Address.parse(toml.text("address"));
         return new ProcessSpec(
                 toml.text("name"),
                 role,
-                Address.parse(toml.text("address")),
+                address,
                 role == Role.FUNDS ? toml.count("partition") : 0,
-                toml.has("client_address") ? Address.parse(toml.text("client_address")) : null);
+                toml.has("client_address") ? Address.parse(toml.text("client_address")) : null,
+                toml.has("zone") ? toml.text("zone") : address.host());
     }
 }

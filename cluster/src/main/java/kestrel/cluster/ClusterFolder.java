@@ -25,10 +25,12 @@ import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.platform.Address;
 import kestrel.platform.Platform;
+import kestrel.platform.Tls;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 import kestrel.runtime.FolderDisk;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster's folder: its cluster file, its credentials, and the data and output of the processes on this host. */
 public final class ClusterFolder {
@@ -64,7 +66,13 @@ public final class ClusterFolder {
         ClusterFolder folder = new ClusterFolder(
                 path,
                 new ClusterFile(
-                        new SecureRandom().nextLong(), plan.test, plan.spin, listing.shards(), plan.tuning, members));
+                        new SecureRandom().nextLong(),
+                        plan.test,
+                        plan.spin,
+                        plan.usesTls(members),
+                        listing.shards(),
+                        plan.tuning,
+                        members));
         try {
             Files.createDirectories(path);
             try (ProcessLock _ = ProcessLock.acquire(path.resolve(CREATION_LOCK), path.toString())) {
@@ -97,14 +105,42 @@ public final class ClusterFolder {
         return file;
     }
 
-    /** What a process or a tool on this machine needs in order to join the cluster. */
+    /** What a tool on this machine needs in order to join the cluster. */
     public ClusterSpec spec() {
-        return new ClusterSpec(file.id(), credential("cluster").secret(), members(), ThisMachine.tune(file));
+        return spec(null);
+    }
+
+    /** Gives hosts of the cluster new keys and certificates, and returns their files. */
+    public List<Path> certify(List<String> hosts) {
+        for (String host : hosts) {
+            if (!hosts().contains(host)) {
+                throw new CommandException("no process of the cluster file is on " + host);
+            }
+        }
+        try {
+            certificates().issue(file.id(), hosts, this::namesOf);
+        } catch (IOException e) {
+            throw CommandException.cannot("write to", path.resolve(CREDENTIALS), e);
+        }
+        return hosts.stream().map(certificates()::hostFile).toList();
+    }
+
+    /** A sentence for each host or zone that, in the first placement, holds two copies of one log. */
+    public List<String> weakSpots() {
+        return Placer.weakSpots(spec(), file.shards() + 1);
+    }
+
+    public List<String> hosts() {
+        return members().stream()
+                .map(member -> member.address().host())
+                .distinct()
+                .toList();
     }
 
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
-        return new Node(spec(), name, platform, new FolderDisk(dataDir(name)), new FolderDisk(archiveDir()));
+        return new Node(
+                spec(member(name)), name, platform, new FolderDisk(dataDir(name)), new FolderDisk(archiveDir()));
     }
 
     /** Where settlement keeps the ledger's sealed segments. */
@@ -164,6 +200,7 @@ public final class ClusterFolder {
         List<Address> gateways = new ArrayList<>(gateways());
         Collections.rotate(gateways, -index);
         ClientOptions options = new ClientOptions(gateways, key.id(), key.secret());
+        options = file.tls() ? options.trust(certificates().authority()) : options.plaintext();
         int crowding = ThisMachine.crowding(file);
         return crowding == 1 ? options : options.silence(SILENCE_PER_CROWDING.multipliedBy(crowding));
     }
@@ -188,6 +225,31 @@ public final class ClusterFolder {
 
     Path jvmOptionsFile(String name) {
         return path.resolve("jvm").resolve(name + ".options");
+    }
+
+    private ClusterSpec spec(@Nullable ProcessSpec listener) {
+        Tls tls = null;
+        if (file.tls()) {
+            tls = new Tls(
+                    certificates().authority(),
+                    listener == null
+                            ? null
+                            : certificates().identity(listener.address().host()));
+        }
+        return new ClusterSpec(file.id(), credential("cluster").secret(), members(), ThisMachine.tune(file), tls);
+    }
+
+    /** Clients may know a gateway's host by another name. */
+    private List<String> namesOf(String host) {
+        Stream<String> forClients = members().stream()
+                .filter(member -> member.address().host().equals(host))
+                .flatMap(member -> Stream.ofNullable(member.clientAddress()))
+                .map(Address::host);
+        return Stream.concat(Stream.of(host), forClients).distinct().toList();
+    }
+
+    private Certificates certificates() {
+        return new Certificates(path.resolve(CREDENTIALS));
     }
 
     private Credential credential(String id) {
@@ -216,6 +278,9 @@ public final class ClusterFolder {
                     Credential.generate(id).toml(),
                     "rw-------");
         }
+        if (file.tls()) {
+            certify(hosts());
+        }
         Files.createDirectories(path.resolve("jvm"));
         for (ProcessSpec member : members()) {
             Files.createDirectories(dataDir(member.name()));
@@ -243,7 +308,7 @@ public final class ClusterFolder {
         return new Key(credential.id(), Key.hash(credential.secret()), access, firstAccount, Long.MAX_VALUE);
     }
 
-    private static void writeDurably(Path file, String text, String permissions) throws IOException {
+    static void writeDurably(Path file, String text, String permissions) throws IOException {
         try (FileChannel channel = FileChannel.open(
                 file,
                 Set.of(StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE),

@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.pipeline.ClusterSpec;
@@ -16,6 +19,7 @@ import kestrel.pipeline.Role;
 import kestrel.pipeline.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
 
 /** The choices for a new cluster, apart from its listing. The defaults give a test cluster on loopback. */
 public final class ClusterPlan {
@@ -43,11 +47,17 @@ public final class ClusterPlan {
     /** Whether generated money and traffic may be sent to the cluster. */
     public boolean test = true;
 
-    /** Processes go to these in turn. */
+    /** Processes are spread over these. */
     public List<String> hosts = List.of(LOOPBACK);
 
     /** Exceptions to {@link #hosts}, by process name. */
     public final Map<String, String> hostOf = new LinkedHashMap<>();
+
+    /** Zones by host. A host that has none is a zone of its own. */
+    public final Map<String, String> zoneOf = new LinkedHashMap<>();
+
+    /** Whether to encrypt, or null to do so unless all is on loopback. */
+    public @Nullable Boolean tls;
 
     public Tuning tuning = Tuning.DEFAULT;
 
@@ -58,6 +68,10 @@ public final class ClusterPlan {
     public static int checkShards(int shards) {
         require(shards >= 1 && shards <= MAX_SHARDS, "shards must be from 1 to " + MAX_SHARDS);
         return shards;
+    }
+
+    boolean usesTls(List<ProcessSpec> members) {
+        return tls == null ? ClusterFile.leavesLoopback(members) : tls;
     }
 
     List<ProcessSpec> members(int partitions) {
@@ -78,18 +92,21 @@ public final class ClusterPlan {
                 first > 0 && first <= MAX_PORT + 1 - ports,
                 "the base port must be from 1 to " + (MAX_PORT + 1 - ports));
 
+        Map<String, String> chosen = chooseHosts(counts);
         List<ProcessSpec> members = new ArrayList<>();
         counts.forEach((role, count) -> {
             for (int i = 0; i < count; i++) {
-                String name = Words.of(role) + "-" + i;
-                String host = hostOf.getOrDefault(name, hosts.get(members.size() % hosts.size()));
+                String name = name(role, i);
+                String host = Objects.requireNonNull(chosen.get(name));
                 require(host.matches("[A-Za-z0-9_.:-]+"), "'" + host + "' is not a host name or address");
+                require(zone(host).matches("[A-Za-z0-9_.:-]+"), "'" + zone(host) + "' is not a zone name");
                 members.add(new ProcessSpec(
                         name,
                         role,
                         new Address(host, first + gateways + members.size()),
                         role == Role.FUNDS ? i / ClusterSpec.MEMBERS : 0,
-                        role == Role.GATEWAY ? new Address(host, first + i) : null));
+                        role == Role.GATEWAY ? new Address(host, first + i) : null,
+                        zone(host)));
             }
         });
         for (String name : hostOf.keySet()) {
@@ -109,6 +126,30 @@ public final class ClusterPlan {
                 .ifPresent(port -> {
                     throw new CommandException("port " + port + " is in use; choose another base port");
                 });
+    }
+
+    /** Copies of one log choose first, while every zone still has a free host. */
+    private Map<String, String> chooseHosts(Map<Role, Integer> counts) {
+        HostChooser chooser = new HostChooser(hosts, this::zone);
+        hostOf.values().forEach(chooser::reserve);
+        Map<String, String> chosen = new HashMap<>();
+        for (Role role : List.of(Role.FUNDS, Role.SETTLEMENT, Role.GATEWAY, Role.MATCHING, Role.SPARE)) {
+            int groupSize = role == Role.FUNDS ? ClusterSpec.MEMBERS : 2 * MAX_SHARDS;
+            boolean copies = role == Role.FUNDS || role == Role.SETTLEMENT;
+            IntStream.range(0, counts.getOrDefault(role, 0))
+                    .mapToObj(i -> name(role, i))
+                    .gather(Gatherers.windowFixed(groupSize))
+                    .forEach(group -> chosen.putAll(chooser.choose(group, hostOf, copies)));
+        }
+        return chosen;
+    }
+
+    private String zone(String host) {
+        return zoneOf.getOrDefault(host, host);
+    }
+
+    private static String name(Role role, int index) {
+        return Words.of(role) + "-" + index;
     }
 
     private static int findFreePorts(int count) {

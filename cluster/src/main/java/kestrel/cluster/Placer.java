@@ -1,8 +1,13 @@
 package kestrel.cluster;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.protocol.Placement;
@@ -32,17 +37,34 @@ final class Placer {
         return new Placement(twins);
     }
 
-    /** The first process from the stride on that is on another host, if any is. */
+    static List<String> weakSpots(ClusterSpec spec, int lanes) {
+        List<List<String>> groups = new ArrayList<>();
+        IntStream.range(0, spec.partitions()).mapToObj(spec::members).forEach(groups::add);
+        groups.addAll(place(spec.processes(), lanes).twins());
+        Set<String> spots = new LinkedHashSet<>();
+        for (List<String> group : groups) {
+            List<ProcessSpec> copies =
+                    group.stream().sorted().map(spec::process).toList();
+            for (int i = 0; i < copies.size(); i++) {
+                ProcessSpec one = copies.get(i);
+                for (ProcessSpec other : copies.subList(i + 1, copies.size())) {
+                    if (one.closeness(other) > 0) {
+                        String place = one.closeness(other) > 1 ? one.address().host() : one.zone();
+                        spots.add("losing " + place + " stops both " + one.name() + " and " + other.name());
+                    }
+                }
+            }
+        }
+        return List.copyOf(spots);
+    }
+
+    /** The first process from the stride on that is in another zone, or failing that on another host. */
     private static ProcessSpec twin(List<ProcessSpec> matching, int first, int skipped) {
         int others = matching.size() - 1;
         List<ProcessSpec> candidates = IntStream.range(0, others)
                 .mapToObj(i -> matching.get((first + 1 + (skipped + i) % others) % matching.size()))
                 .toList();
-        String host = matching.get(first).address().host();
-        return candidates.stream()
-                .filter(candidate -> !candidate.address().host().equals(host))
-                .findFirst()
-                .orElse(candidates.getFirst());
+        return Collections.min(candidates, Comparator.comparingInt(matching.get(first)::closeness));
     }
 
     private static List<ProcessSpec> withRole(List<ProcessSpec> members, Role role) {

@@ -24,8 +24,7 @@ final class ThisMachine {
     /** Processes to a core, from 1. Counts those on loopback, since looking up every host would slow each start. */
     static int crowding(ClusterFile file) {
         long processes = file.members().stream()
-                .map(member -> member.address().host())
-                .filter(host -> host.startsWith("127.") || host.equals("localhost") || host.equals("::1"))
+                .filter(member -> member.address().isLoopback())
                 .count();
         return Math.clamp(processes / Runtime.getRuntime().availableProcessors(), 1, MAX_CROWDING);
     }

@@ -63,6 +63,28 @@ class ClusterFolderTest {
         assertThat(new LocalProcesses(folder).pid("funds-0")).isEmpty();
     }
 
+    @Test
+    void offLoopbackEachHostGetsAPrivateKeyThatCanBeRenewed(@TempDir Path path) throws IOException {
+        assertThat(create(path.resolve("local")).spec().tls()).isNull();
+        ClusterPlan plan = new ClusterPlan(Layout.SMALL);
+        plan.hosts = List.of("a.test", "b.test");
+        plan.zoneOf.put("a.test", "east");
+        ClusterFile created = ClusterFolder.create(path, plan, LISTING).file();
+        ClusterFolder folder = ClusterFolder.open(path);
+        assertThat(folder.file()).isEqualTo(created);
+        assertThat(folder.spec().tls()).isNotNull();
+        assertThat(folder.weakSpots()).contains("losing a.test stops both funds-0 and funds-2");
+
+        Path key = path.resolve("credentials/host-b.test.pem");
+        String old = Files.readString(key);
+        assertThat(folder.certify(List.of("b.test"))).containsExactly(key);
+        assertThat(Files.readString(key)).isNotEqualTo(old);
+        for (Path secret : List.of(key, path.resolve("credentials/authority-key.pem"))) {
+            assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+        assertThatThrownBy(() -> folder.certify(List.of("c.test"))).hasMessageEndingWith("is on c.test");
+    }
+
     private static ClusterFolder create(Path path) {
         return ClusterFolder.create(path, new ClusterPlan(Layout.SMALL), LISTING);
     }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,18 @@ class PlacerTest {
                         ProcessSpec::name, member -> member.address().host()));
         assertThat(lanes(plan))
                 .allSatisfy(twins -> assertThat(twins.stream().map(hosts::get)).doesNotHaveDuplicates());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 9, 17, 60})
+    void noZoneHoldsTwoCopiesOfALog(int hosts) {
+        ClusterPlan plan = plan();
+        plan.hosts = IntStream.range(0, hosts).mapToObj(i -> "h" + i).toList();
+        // Neighbours in the list share a zone, so that taking hosts in turn would not do.
+        IntStream.range(0, hosts).forEach(i -> plan.zoneOf.put("h" + i, "z" + 3 * i / hosts));
+        plan.hostOf.put("funds-2", "h0");
+        assertThat(Placer.weakSpots(new ClusterSpec(1, "", plan.members(2), plan.tuning), LANES))
+                .isEmpty();
     }
 
     private static ClusterPlan plan() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
+import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -44,10 +45,10 @@ final class BinaryDoor implements Agent {
     private long sweepNanos;
     private long pausedStatusNanos;
 
-    BinaryDoor(Platform platform, Address address, Limits limits) {
+    BinaryDoor(Platform platform, Network network, Address address, Limits limits) {
         this.platform = platform;
         this.limits = limits;
-        platform.network().listen(address, () -> new BinaryConnection(this));
+        network.listen(address, () -> new BinaryConnection(this));
     }
 
     void open(Services live) {

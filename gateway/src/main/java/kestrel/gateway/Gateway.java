@@ -4,6 +4,7 @@ import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Mesh;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
+import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +23,13 @@ public final class Gateway implements Agent {
 
     /** Listens for clients at once. It takes the mesh's stream and desk messages, and its owner steps the mesh. */
     public Gateway(Platform platform, Mesh mesh, Leaders leaders, Address address) {
-        this(platform, new MeshBackend(mesh, leaders), address, Limits.DEFAULT);
+        this(platform, mesh.network(), new MeshBackend(mesh, leaders), address, Limits.DEFAULT);
     }
 
-    Gateway(Platform platform, Backend backend, Address address, Limits limits) {
+    Gateway(Platform platform, Network network, Backend backend, Address address, Limits limits) {
         this.platform = platform;
         this.backend = backend;
-        door = new BinaryDoor(platform, address, limits);
+        door = new BinaryDoor(platform, network, address, limits);
     }
 
     /** Whether it lets clients log on. Once true it stays so, and clients hear what it cannot reach. */

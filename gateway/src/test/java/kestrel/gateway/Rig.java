@@ -69,7 +69,8 @@ final class Rig {
     void startGateway(int index) {
         backends[index] = new FakeBackend(venue);
         gateways[index] = gatewayHost(index)
-                .start(platform -> new Gateway(platform, backends[index], ADDRESSES.get(index), limits));
+                .start(platform ->
+                        new Gateway(platform, platform.network(), backends[index], ADDRESSES.get(index), limits));
     }
 
     Host newHost() {

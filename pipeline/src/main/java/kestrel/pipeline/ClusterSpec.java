@@ -1,13 +1,21 @@
 package kestrel.pipeline;
 
 import java.util.List;
+import kestrel.platform.Tls;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a process must know before it can reach the funds log: who the others are, and the secret that they share.
  *
  * @param id stamped on every file, so that another cluster's folder is noticed
+ * @param tls null if connections are not encrypted
  */
-public record ClusterSpec(long id, String secret, List<ProcessSpec> processes, Tuning tuning) {
+public record ClusterSpec(
+        long id,
+        String secret,
+        List<ProcessSpec> processes,
+        Tuning tuning,
+        @Nullable Tls tls) {
     public static final int MEMBERS = 3;
 
     public ClusterSpec {
@@ -20,6 +28,11 @@ public record ClusterSpec(long id, String secret, List<ProcessSpec> processes, T
                 throw new IllegalArgumentException("funds partition " + partition + " needs exactly three processes");
             }
         }
+    }
+
+    /** A cluster whose connections are not encrypted. */
+    public ClusterSpec(long id, String secret, List<ProcessSpec> processes, Tuning tuning) {
+        this(id, secret, processes, tuning, null);
     }
 
     public ProcessSpec process(String name) {

@@ -138,7 +138,7 @@ public final class Link {
         if (connection == null) {
             if (address != null && nowNanos >= redialAt) {
                 heardAt = nowNanos;
-                connection = mesh.platform().network().connect(address, listener());
+                connection = mesh.network().connect(address, listener());
             }
         } else if (nowNanos - heardAt > timeoutNanos) {
             close();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import kestrel.platform.Agent;
+import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -34,6 +35,7 @@ public final class Mesh implements Agent {
     }
 
     private final Platform platform;
+    private final Network network;
     private final ClusterSpec spec;
     private final String self;
     private final long timeoutNanos;
@@ -50,6 +52,7 @@ public final class Mesh implements Agent {
     /** A tool takes any name that no process has. */
     public Mesh(Platform platform, ClusterSpec spec, String self) {
         this.platform = platform;
+        network = spec.tls() == null ? platform.network() : platform.network().secured(spec.tls());
         this.spec = spec;
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
@@ -58,6 +61,11 @@ public final class Mesh implements Agent {
 
     public Platform platform() {
         return platform;
+    }
+
+    /** Encrypted if the cluster is. */
+    public Network network() {
+        return network;
     }
 
     public ClusterSpec spec() {
@@ -69,7 +77,7 @@ public final class Mesh implements Agent {
     }
 
     public void listen() {
-        platform.network().listen(spec.process(self).address(), () -> {
+        network.listen(spec.process(self).address(), () -> {
             Link link = new Link(this, "", null);
             links.add(link);
             return link.listener();

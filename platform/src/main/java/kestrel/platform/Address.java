@@ -16,6 +16,11 @@ public record Address(String host, int port) {
         return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
     }
 
+    /** Judged by the text alone, with no look-up. */
+    public boolean isLoopback() {
+        return host.matches("127(\\.[0-9]{1,3}){3}|localhost|::1");
+    }
+
     @Override
     public String toString() {
         return host + ":" + port;

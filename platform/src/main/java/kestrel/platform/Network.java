@@ -9,4 +9,11 @@ public interface Network {
 
     /** Starts to connect. The listener gets {@code onOpen}, or {@code onClose} alone if that fails. */
     Connection connect(Address address, Connection.Listener listener);
+
+    /**
+     * The same network with every connection encrypted, and open only after its handshake.
+     *
+     * @throws IllegalArgumentException if a certificate or the key cannot be read
+     */
+    Network secured(Tls tls);
 }

@@ -18,7 +18,7 @@ final class TwinReplacement {
 
     private TwinReplacement() {}
 
-    /** The venue with such twins moved to the least loaded processes, or null if none needs to move. */
+    /** The venue with such twins moved far from their survivors, to the least loaded processes, or null if none needs to move. */
     static @Nullable Venue plan(ClusterSpec spec, Venue venue, Census census, long nowNanos) {
         long patience = spec.tuning().nanos(Setting.REPLACE_TWIN_MS);
         List<List<String>> twins = new ArrayList<>(venue.placement().twins());
@@ -43,13 +43,14 @@ final class TwinReplacement {
 
     private static List<String> moved(
             ClusterSpec spec, Census census, List<List<String>> twins, List<String> holders, int copy) {
+        ProcessSpec survivor = spec.process(holders.get(1 - copy));
         List<String> changed = new ArrayList<>(holders);
         spec.processes().stream()
                 .filter(process -> process.role() != Role.FUNDS && process.role() != Role.GATEWAY)
-                .map(ProcessSpec::name)
-                .filter(name -> census.isPresent(name) && !holders.contains(name))
-                .min(Comparator.comparingInt(name -> load(twins, name)))
-                .ifPresent(name -> changed.set(copy, name));
+                .filter(process -> census.isPresent(process.name()) && !holders.contains(process.name()))
+                .min(Comparator.comparingInt(survivor::closeness)
+                        .thenComparingInt(process -> load(twins, process.name())))
+                .ifPresent(process -> changed.set(copy, process.name()));
         return List.copyOf(changed);
     }
 

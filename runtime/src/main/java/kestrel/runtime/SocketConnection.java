@@ -5,7 +5,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.Objects;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import kestrel.platform.Connection;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +31,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final SocketNetwork network;
     private final Listener listener;
     private final FrameReader reader;
+    private final @Nullable Supplier<SslHandler> encryption;
     private @Nullable Channel channel;
     private State state = State.CONNECTING;
     private boolean paused;
@@ -35,16 +41,25 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private int nextBufferBytes = MIN_BUFFER_BYTES;
     private long bytesThisTurn;
 
-    SocketConnection(EventLoop loop, SocketNetwork network, Listener listener, FrameReader reader) {
+    SocketConnection(
+            EventLoop loop,
+            SocketNetwork network,
+            Listener listener,
+            FrameReader reader,
+            @Nullable Supplier<SslHandler> encryption) {
         this.loop = loop;
         this.network = network;
         this.listener = listener;
         this.reader = reader;
+        this.encryption = encryption;
     }
 
     void attach(Channel socket) {
         channel = socket;
         socket.config().setAutoRead(!paused);
+        if (encryption != null) {
+            socket.pipeline().addLast(encryption.get());
+        }
         socket.pipeline().addLast(this);
     }
 
@@ -133,6 +148,38 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        if (encryption == null) {
+            open();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
+            return;
+        }
+        if (handshake.isSuccess()) {
+            open();
+        } else if (handshake.cause() instanceof SSLException failure && state == State.CONNECTING) {
+            String cause = describe(failure);
+            network.noteFailedHandshake(context.channel(), cause);
+            lost(cause);
+        }
+    }
+
+    private static String describe(SSLException failure) {
+        if (failure instanceof NotSslRecordException) {
+            // Its own message holds the bytes, which may be a secret that was sent in the clear.
+            return "TLS failed: the peer does not use it";
+        }
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        return "TLS failed: " + SocketNetwork.describe(root);
+    }
+
+    private void open() {
         try {
             if (state == State.CONNECTING && loop.isDelivering()) {
                 state = State.OPEN;
@@ -168,7 +215,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (cause instanceof Error) {
             loop.fail(cause);
         }
-        closeCause = SocketNetwork.describe(cause);
+        closeCause =
+                cause.getCause() instanceof SSLException failure ? describe(failure) : SocketNetwork.describe(cause);
         var _ = context.close();
     }
 

@@ -11,20 +11,24 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
 import kestrel.platform.Connection;
 import kestrel.platform.Network;
+import kestrel.platform.Tls;
 import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,8 @@ final class SocketNetwork implements Network {
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final long ACCEPT_RETRY_MILLIS = 250;
+
+    private static final long NOTE_GAP_NANOS = 10_000_000_000L;
 
     private static final int PAGE_BYTES = 8192;
     /** With the page size, gives pool chunks of 1 MiB. */
@@ -51,13 +57,15 @@ final class SocketNetwork implements Network {
     private final EventLoopGroup netty;
     private final Transport transport;
     private final PooledByteBufAllocator buffers =
-            new PooledByteBufAllocator(true, 0, 1, PAGE_BYTES, MAX_ORDER, 0, 0, false);
+            new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, MAX_ORDER, 0, 0, false);
     private final RecvByteBufAllocator reads =
             new FixedRecvByteBufAllocator(FrameReader.READ_BYTES).maxMessagesPerRead(READS_PER_TURN);
     private final FrameReader.Space space = new FrameReader.Space();
     private final Set<Channel> channels = new HashSet<>();
     private final List<SocketConnection> unflushed = new ArrayList<>();
+    private final Map<Tls, Network> secured = new HashMap<>();
     private @Nullable Worker resolver;
+    private long noteAtNanos;
 
     SocketNetwork(EventLoop loop, EventLoopGroup netty, Transport transport) {
         this.loop = loop;
@@ -67,6 +75,28 @@ final class SocketNetwork implements Network {
 
     @Override
     public void listen(Address address, Supplier<Connection.Listener> listeners) {
+        listen(address, listeners, null);
+    }
+
+    @Override
+    public Connection connect(Address address, Connection.Listener listener) {
+        return connect(address, listener, null);
+    }
+
+    @Override
+    public Network secured(Tls tls) {
+        return secured.computeIfAbsent(tls, _ -> new Secured(new TlsContext(tls)));
+    }
+
+    /** Peers that cannot agree try again many times a second, so few of the failures are noted. */
+    void noteFailedHandshake(Channel channel, String cause) {
+        if (loop.nanos() >= noteAtNanos) {
+            noteAtNanos = loop.nanos() + NOTE_GAP_NANOS;
+            loop.note("no connection with " + channel.remoteAddress() + ": " + cause);
+        }
+    }
+
+    private void listen(Address address, Supplier<Connection.Listener> listeners, @Nullable TlsContext tls) {
         InetSocketAddress local = resolve(address);
         if (local.isUnresolved()) {
             throw cannotListen(address, new IOException("unknown host"));
@@ -79,7 +109,7 @@ final class SocketNetwork implements Network {
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
                         .respectMaybeMoreData(false)
                         .maxMessagesPerRead(ACCEPTS_PER_TURN));
-        server.pipeline().addLast(new Acceptor(listeners));
+        server.pipeline().addLast(new Acceptor(listeners, tls));
         register(server);
         // On the loop's own thread, registering and binding finish at once.
         ChannelFuture bound = server.bind(local);
@@ -89,9 +119,9 @@ final class SocketNetwork implements Network {
         }
     }
 
-    @Override
-    public Connection connect(Address address, Connection.Listener listener) {
-        SocketConnection connection = new SocketConnection(loop, this, listener, new FrameReader(space));
+    private Connection connect(Address address, Connection.Listener listener, @Nullable TlsContext tls) {
+        SocketConnection connection = new SocketConnection(
+                loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.dial(buffers, address));
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
             loop.post(() -> dial(connection, resolve(address)));
         } else {
@@ -181,11 +211,39 @@ final class SocketNetwork implements Network {
         var _ = netty.register(channel);
     }
 
+    private final class Secured implements Network {
+        private final TlsContext context;
+
+        Secured(TlsContext context) {
+            this.context = context;
+        }
+
+        @Override
+        public void listen(Address address, Supplier<Connection.Listener> listeners) {
+            if (!context.canListen()) {
+                throw cannotListen(address, new IOException("TLS needs a certificate and its key"));
+            }
+            SocketNetwork.this.listen(address, listeners, context);
+        }
+
+        @Override
+        public Connection connect(Address address, Connection.Listener listener) {
+            return SocketNetwork.this.connect(address, listener, context);
+        }
+
+        @Override
+        public Network secured(Tls tls) {
+            return SocketNetwork.this.secured(tls);
+        }
+    }
+
     private final class Acceptor extends ChannelInboundHandlerAdapter {
         private final Supplier<Connection.Listener> listeners;
+        private final @Nullable Supplier<SslHandler> encryption;
 
-        Acceptor(Supplier<Connection.Listener> listeners) {
+        Acceptor(Supplier<Connection.Listener> listeners, @Nullable TlsContext tls) {
             this.listeners = listeners;
+            encryption = tls == null ? null : () -> tls.accept(buffers);
         }
 
         @Override
@@ -196,7 +254,10 @@ final class SocketNetwork implements Network {
                 return;
             }
             try {
-                adopt(channel, new SocketConnection(loop, SocketNetwork.this, listeners.get(), new FrameReader(space)));
+                adopt(
+                        channel,
+                        new SocketConnection(
+                                loop, SocketNetwork.this, listeners.get(), new FrameReader(space), encryption));
             } catch (RuntimeException | Error e) {
                 channel.unsafe().closeForcibly();
                 loop.fail(e);

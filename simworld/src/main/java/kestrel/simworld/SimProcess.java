@@ -14,6 +14,7 @@ import kestrel.platform.Connection;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
+import kestrel.platform.Tls;
 import kestrel.platform.Worker;
 
 /** One life of a process, from its start until it is stopped. */
@@ -88,6 +89,12 @@ final class SimProcess implements Platform, Network {
     @Override
     public Connection connect(Address address, Connection.Listener listener) {
         return world.network().connect(this, address, listener);
+    }
+
+    /** Nobody listens in on a simulated network. */
+    @Override
+    public Network secured(Tls tls) {
+        return this;
     }
 
     Host host() {

@@ -1,0 +1,73 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.runtime.FolderDisk;
+import kestrel.runtime.Pem;
+
+/** The TLS files among a cluster's credentials. */
+final class Certificates {
+    private static final String AUTHORITY = "authority.pem";
+    private static final String AUTHORITY_KEY = "authority-key.pem";
+
+    private final Path folder;
+
+    Certificates(Path folder) {
+        this.folder = folder;
+    }
+
+    String authority() {
+        return read(folder.resolve(AUTHORITY), pem -> {
+            var _ = Pem.certificates(pem);
+        });
+    }
+
+    String identity(String host) {
+        return read(hostFile(host), pem -> {
+            var _ = Pem.key(pem);
+        });
+    }
+
+    Path hostFile(String host) {
+        return folder.resolve("host-" + host + ".pem");
+    }
+
+    /** Gives each host a new key. Makes the authority too, if the cluster has none. */
+    void issue(long clusterId, List<String> hosts, Function<String, List<String>> names) throws IOException {
+        Authority authority;
+        if (Files.exists(folder.resolve(AUTHORITY))) {
+            authority = Authority.parse(read(folder.resolve(AUTHORITY_KEY), Authority::parse));
+        } else {
+            authority = Authority.generate(clusterId);
+            replace(folder.resolve(AUTHORITY_KEY), authority.privatePem(), "rw-------");
+            replace(folder.resolve(AUTHORITY), authority.publicPem(), "rw-r--r--");
+        }
+        for (String host : hosts) {
+            replace(hostFile(host), authority.certify(names.apply(host)), "rw-------");
+        }
+        new FolderDisk(folder).syncFolder("");
+    }
+
+    private static void replace(Path file, String text, String permissions) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        ClusterFolder.writeDurably(draft, text, permissions);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static String read(Path file, Consumer<String> check) {
+        try {
+            String pem = Files.readString(file);
+            check.accept(pem);
+            return pem;
+        } catch (IOException e) {
+            throw CommandException.cannot("read", file, e);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(file + ": " + e.getMessage(), e);
+        }
+    }
+}

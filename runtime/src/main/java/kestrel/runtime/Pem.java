@@ -1,0 +1,59 @@
+package kestrel.runtime;
+
+import java.io.ByteArrayInputStream;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Certificates and keys in text. Netty's own reader starts Bouncy Castle if it finds it, which would slow every start.
+ * Bad text throws {@code IllegalArgumentException}.
+ */
+public final class Pem {
+    private Pem() {}
+
+    /** At least one, in the text's order. */
+    public static X509Certificate[] certificates(String text) {
+        List<X509Certificate> found = new ArrayList<>();
+        try {
+            for (byte[] block : blocks(text, "CERTIFICATE")) {
+                found.add((X509Certificate)
+                        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
+            }
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException("a certificate is damaged: " + e.getMessage(), e);
+        }
+        return found.toArray(X509Certificate[]::new);
+    }
+
+    /** The key that goes with the text's first certificate. */
+    public static PrivateKey key(String text) {
+        try {
+            return KeyFactory.getInstance(certificates(text)[0].getPublicKey().getAlgorithm())
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(blocks(text, "PRIVATE KEY").getFirst()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("the private key is damaged, or is not of the certificate's kind", e);
+        }
+    }
+
+    private static List<byte[]> blocks(String text, String label) {
+        List<byte[]> blocks = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END " + label + "-----")
+                .matcher(text)
+                .results()
+                .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+                .toList();
+        if (blocks.isEmpty()) {
+            throw new IllegalArgumentException("there is no " + label + " in PEM form");
+        }
+        return blocks;
+    }
+}

@@ -1,0 +1,64 @@
+package kestrel.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import kestrel.platform.Address;
+import kestrel.platform.Tls;
+import org.jspecify.annotations.Nullable;
+
+/** TLS 1.3 for one identity. Netty uses BoringSSL if that is on the class path, and otherwise the JDK. */
+final class TlsContext {
+    private static final String PROTOCOL = "TLSv1.3";
+    /** A close waits for no peer. Zero would mean for ever. */
+    private static final long CLOSE_MILLIS = 1;
+
+    private final SslContext dialling;
+    private final @Nullable SslContext listening;
+
+    TlsContext(Tls tls) {
+        try {
+            SslContextBuilder client =
+                    SslContextBuilder.forClient().protocols(PROTOCOL).endpointIdentificationAlgorithm("HTTPS");
+            if (tls.authority() != null) {
+                client.trustManager(Pem.certificates(tls.authority()));
+            }
+            dialling = client.build();
+            listening = tls.identity() == null ? null : listening(tls.identity());
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("cannot set up TLS: " + e.getMessage(), e);
+        }
+    }
+
+    boolean canListen() {
+        return listening != null;
+    }
+
+    SslHandler dial(ByteBufAllocator buffers, Address peer) {
+        return impatient(dialling.newHandler(buffers, peer.host(), peer.port()));
+    }
+
+    SslHandler accept(ByteBufAllocator buffers) {
+        return impatient(Objects.requireNonNull(listening).newHandler(buffers));
+    }
+
+    private static SslContext listening(String identity) throws SSLException {
+        PrivateKey key = Pem.key(identity);
+        X509Certificate[] chain = Pem.certificates(identity);
+        // Listeners ask for no certificate. Naming one to trust only saves loading the JDK's list.
+        return SslContextBuilder.forServer(key, chain)
+                .trustManager(chain)
+                .protocols(PROTOCOL)
+                .build();
+    }
+
+    private static SslHandler impatient(SslHandler handler) {
+        handler.setCloseNotifyFlushTimeoutMillis(CLOSE_MILLIS);
+        return handler;
+    }
+}

@@ -191,11 +191,7 @@ public final class Run implements AutoCloseable {
         Closing closing = new Closing(state);
         load.call(closing::list);
         load.disconnect();
-        target.readTrades(trade -> {
-            if (origin.renumber(trade)) {
-                closing.ledgerTrade(trade);
-            }
-        });
+        target.readTrades(trade -> origin.renumber(trade, closing::ledgerTrade));
         judge(state.verdict());
         if (closing.unsettledRows() > 0) {
             violation(closing.unsettledRows() + " balances are unsettled although settlement has caught up");

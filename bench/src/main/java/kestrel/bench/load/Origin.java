@@ -1,5 +1,6 @@
 package kestrel.bench.load;
 
+import java.util.function.Consumer;
 import kestrel.client.Report;
 import kestrel.protocol.ledger.LedgerTrade;
 
@@ -21,10 +22,15 @@ public final class Origin {
         tradeSeqs[trade.pair] = Math.max(tradeSeqs[trade.pair], trade.tradeSeq);
     }
 
-    /** Renumbers a trade, and returns whether it belongs to the run. */
-    public boolean renumber(LedgerTrade trade) {
+    /** Passes a trade on with its number in the run, unless it came before. */
+    public void renumber(LedgerTrade trade, Consumer<LedgerTrade> sink) {
+        long inLedger = trade.tradeSeq;
         trade.tradeSeq -= tradeSeqs[trade.pair];
-        return trade.tradeSeq > 0;
+        if (trade.tradeSeq > 0) {
+            sink.accept(trade);
+        }
+        // The ledger's reader works out the next trade's number from this one.
+        trade.tradeSeq = inLedger;
     }
 
     /** Notes an event from before the run. */

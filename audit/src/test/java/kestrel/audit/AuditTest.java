@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import kestrel.cluster.ClusterFolder;
@@ -23,14 +24,48 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditTest {
+    private static final Tuning ARCHIVING = Tuning.DEFAULT
+            .with(Setting.SEGMENT_BYTES, 2_048)
+            .with(Setting.CACHE_BYTES, 1_024)
+            .with(Setting.SNAPSHOT_INTERVAL_MS, 100)
+            .with(Setting.RESUME_GRACE_MS, 0);
+
+    @Test
+    void withoutASharedArchiveTheLedgerOutlivesBothSettlementMachines(@TempDir Path path) throws IOException {
+        try (TestVenue venue = new TestVenue(path, ARCHIVING, true);
+                RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
+            for (int round = 0; round < 20; round++) {
+                venue.send(100);
+                venue.drain();
+            }
+            TestVenue.awaitRest(cluster);
+            TestVenue.await(() -> cluster.survey().allCopies().stream()
+                    .filter(copy -> !copy.status().service().matches("funds.*|transfers"))
+                    .allMatch(copy -> copy.status().start() > 0));
+            long trades = Audit.run(venue.folder.spec()).trades();
+
+            for (String twin : List.of("settlement-0", "settlement-1")) {
+                venue.stop(twin);
+                ClusterFolder.deleteTree(venue.folder.dataDir(twin));
+                venue.start(twin);
+                TestVenue.await(() -> venue.notes.contains(twin + ": the archive is whole again"));
+            }
+            venue.notes.clear();
+            venue.stop("settlement-0");
+            flipAByteInTheFirstFile(venue.archiveDir("settlement-0"));
+            venue.start("settlement-0");
+            TestVenue.await(() -> venue.notes.contains("settlement-0: the archive is whole again"));
+            venue.stop("settlement-1");
+
+            AuditReport report = Audit.run(venue.folder.spec());
+            assertThat(report.violations()).isEmpty();
+            assertThat(report.trades()).isGreaterThan(100).isEqualTo(trades);
+        }
+    }
+
     @Test
     void readsTheArchiveAndFindsDamageInIt(@TempDir Path path) throws IOException {
-        Tuning tuning = Tuning.DEFAULT
-                .with(Setting.SEGMENT_BYTES, 2_048)
-                .with(Setting.CACHE_BYTES, 1_024)
-                .with(Setting.SNAPSHOT_INTERVAL_MS, 100)
-                .with(Setting.RESUME_GRACE_MS, 0);
-        try (TestVenue venue = new TestVenue(path, tuning);
+        try (TestVenue venue = new TestVenue(path, ARCHIVING);
                 RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
             ClusterSpec spec = venue.folder.spec();
             for (int round = 0; round < 20; round++) {

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import kestrel.client.BlockingClient;
 import kestrel.client.TransferBatch;
@@ -38,14 +40,22 @@ final class TestVenue implements AutoCloseable {
                     new Pair(1, "BBB-USD", 2, 0, 10, 1, 0, 0, 1000, 1)));
 
     final ClusterFolder folder;
+    final Queue<String> notes = new ConcurrentLinkedQueue<>();
 
     private final Map<String, LoopThread> nodes = new HashMap<>();
     private final BlockingClient client;
     private final Random random = new Random(1);
     private final List<Request> orders = new ArrayList<>();
+    private final boolean apart;
     private long lastId;
 
     TestVenue(Path path, Tuning tuning) {
+        this(path, tuning, false);
+    }
+
+    /** With {@code apart}, each process has an archive of its own, as on a machine of its own. */
+    TestVenue(Path path, Tuning tuning, boolean apart) {
+        this.apart = apart;
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
         plan.gateways = 1;
         plan.spares = 0;
@@ -54,10 +64,7 @@ final class TestVenue implements AutoCloseable {
                 .with(Setting.FUNDS_CACHE_BYTES, 1 << 20)
                 .with(Setting.FAILURE_TIMEOUT_MS, 1_000);
         folder = ClusterFolder.create(path, plan, LISTING);
-        EventLoop.Options options = EventLoop.Options.defaults().withNotes(_ -> {});
-        for (String name : folder.names()) {
-            nodes.put(name, LoopThread.start(name, options, loop -> folder.newNode(name, loop)));
-        }
+        folder.names().forEach(this::start);
         client = BlockingClient.connect(folder.clientOptions(folder.operator(), 0), Duration.ofMinutes(1), _ -> {});
         List<Call.Transfers.Row> deposits = new ArrayList<>();
         for (int account = 1; account <= ACCOUNTS; account++) {
@@ -117,6 +124,15 @@ final class TestVenue implements AutoCloseable {
 
     void drain() {
         client.drain();
+    }
+
+    Path archiveDir(String process) {
+        return apart ? folder.dataDir(process).resolve("archive") : folder.archiveDir();
+    }
+
+    void start(String name) {
+        EventLoop.Options options = EventLoop.Options.defaults().withNotes(note -> notes.add(name + ": " + note));
+        nodes.put(name, LoopThread.start(name, options, loop -> folder.newNode(name, loop, archiveDir(name))));
     }
 
     void stop(String process) {

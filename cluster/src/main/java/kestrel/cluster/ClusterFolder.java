@@ -139,8 +139,12 @@ public final class ClusterFolder {
 
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
-        return new Node(
-                spec(member(name)), name, platform, new FolderDisk(dataDir(name)), new FolderDisk(archiveDir()));
+        return newNode(name, platform, archiveDir());
+    }
+
+    /** The same, with another folder as the archive. */
+    public Node newNode(String name, Platform platform, Path archive) {
+        return new Node(spec(member(name)), name, platform, new FolderDisk(dataDir(name)), new FolderDisk(archive));
     }
 
     /** Where settlement keeps the ledger's sealed segments. */

@@ -18,15 +18,22 @@ final class Archiver {
     private final Archive archive;
     private final Worker worker;
     private final Block scratch = new Block(256 * 1024);
+    private final ArchiveScrubber scrubber;
     private long archived;
     private boolean busy;
     private boolean failing;
     private long retryAt;
 
-    Archiver(Platform platform, Archive archive) {
-        this.platform = platform;
+    Archiver(Host host, Store<?> store, Archive archive) {
+        platform = host.platform();
         this.archive = archive;
         worker = platform.newWorker("archive");
+        scrubber = new ArchiveScrubber(host, store, archive, worker, scratch);
+    }
+
+    /** Whatever lies beyond this end, the log still has and will store. */
+    long scrub(long nowNanos, Log log) {
+        return scrubber.step(nowNanos, Math.max(archived, log.start()));
     }
 
     long archived() {
@@ -69,7 +76,12 @@ final class Archiver {
                         return false;
                     }
                 },
-                done);
+                found -> {
+                    if (!found) {
+                        scrubber.suspect();
+                    }
+                    done.accept(found);
+                });
     }
 
     private String store(Log log, long start, long end) {

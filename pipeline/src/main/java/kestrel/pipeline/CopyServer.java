@@ -29,6 +29,7 @@ final class CopyServer {
         CopyServer server = new CopyServer(host);
         mesh.onCall(MessageType.READ_BLOCK, server::readBlock);
         mesh.onCall(MessageType.READ_SNAPSHOT, server::readSnapshot);
+        mesh.onCall(MessageType.READ_ARCHIVED, server::readArchived);
         mesh.onCall(MessageType.VERIFY, server::verify);
     }
 
@@ -58,6 +59,24 @@ final class CopyServer {
             block.write(position, block.end(), out.u8(BLOCK));
         }
         return out;
+    }
+
+    private void readArchived(Decoder question, Consumer<Encoder> answer) {
+        Source source = host.source(question.text());
+        long limit = question.varint();
+        Cursor from = Cursor.read(question);
+        if (source == null || from.position() >= source.store().settled()) {
+            answer.accept(new Encoder());
+            return;
+        }
+        Block entries = new Block(0);
+        source.store().read(from, limit, entries, found -> {
+            Encoder out = new Encoder();
+            if (found) {
+                entries.write(from.position(), entries.end(), out);
+            }
+            answer.accept(out);
+        });
     }
 
     /** The question names a snapshot by number, or by zero for the newest. */

@@ -39,5 +39,7 @@ public enum MessageType {
     APPENDED,
 
     /** From a retired twin: it still has its files. The answer says whether they are no longer needed. */
-    OFFER_COPY
+    OFFER_COPY,
+    /** Asks a settlement twin for entries of the ledger, from its archive or its log. */
+    READ_ARCHIVED
 }

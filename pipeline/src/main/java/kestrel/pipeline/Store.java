@@ -112,7 +112,7 @@ public final class Store<M extends StateMachine> {
         snapshotFolder = host.folder(snapshotPath(service));
         schedule = new SnapshotSchedule(host);
         retention = new Retention(host, service, graceNanos);
-        archiver = archive == null ? null : new Archiver(host.platform(), archive);
+        archiver = archive == null ? null : new Archiver(host, this, archive);
         loader = host.loader();
         loader.submit(this::recover, this::onRecovered);
     }
@@ -170,7 +170,8 @@ public final class Store<M extends StateMachine> {
             }
             trim(nowNanos, log, snapshots.fallback());
         }
-        return Math.min(tickAt, scrubber.step(nowNanos));
+        long due = Math.min(tickAt, scrubber.step(nowNanos));
+        return archiver == null ? due : Math.min(due, archiver.scrub(nowNanos, log));
     }
 
     /** Starts afresh from another copy's newest snapshot, if it is one that the test accepts. Call it until it has. */

@@ -14,6 +14,8 @@ final class Redundancy {
     /** Copies that are bad or new, with the position that each must reach. */
     private final Map<Copy, Long> weak = new LinkedHashMap<>();
 
+    private final Set<Copy> bad = new HashSet<>();
+
     Redundancy(Cluster cluster) {
         this.cluster = cluster;
         known = new HashSet<>(cluster.copies());
@@ -21,13 +23,19 @@ final class Redundancy {
 
     boolean canSpare(Machine machine) {
         review();
+        // A retired twin's files are the good copy for as long as a placed twin's are bad.
+        List<String> kept = machine.host.disk().list("log");
         return copiesOn(machine).stream()
-                .noneMatch(own -> weak.keySet().stream()
-                        .anyMatch(other -> other.service().equals(own.service()) && !other.equals(own)));
+                        .noneMatch(own -> weak.keySet().stream()
+                                .anyMatch(other -> other.service().equals(own.service()) && !other.equals(own)))
+                && bad.stream()
+                        .noneMatch(other -> kept.contains(other.service())
+                                && !other.machine().equals(machine));
     }
 
     void spoiled(Machine machine) {
         copiesOn(machine).forEach(this::weaken);
+        bad.addAll(copiesOn(machine));
     }
 
     /** Holds every copy to the standard of a repaired one. */
@@ -49,6 +57,7 @@ final class Redundancy {
         weak.entrySet()
                 .removeIf(entry ->
                         !known.contains(entry.getKey()) || entry.getKey().isSound(entry.getValue(), clusterId));
+        bad.retainAll(weak.keySet());
     }
 
     private List<Copy> copiesOn(Machine machine) {

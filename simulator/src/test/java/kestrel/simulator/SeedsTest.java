@@ -36,7 +36,8 @@ class SeedsTest {
         "2388, power loss in the middle of trimming leaves a hole",
         "6422, a half refilled disk passes for a good one",
         "3959, a replaced twin deletes the only snapshot",
-        "7105, a replaced twin deletes the only good copy of a segment"
+        "7105, a replaced twin deletes the only good copy of a segment",
+        "26077639, entries written after a truncation go to the wrong segment"
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
         assertThat(Run.of(seed, 0, null).failure()).as(bug).isEmpty();

@@ -1,0 +1,32 @@
+# Bugs that the simulator found
+
+Each seed is in `SeedsTest`. A seed replays a failure only on the code that failed: any change of timing gives it
+another story. So the lasting protection is a large batch of fresh seeds, and the last column says how large.
+
+| Bug | How it showed | Fix | Seeds | Runs per failure |
+|---|---|---|---|---|
+| A leader cut off from its members, but not from the shards, took the results of its successor's batches. | Four different broken invariants in funds, such as "a shard answers only what it was sent". | A leader takes feedback for its own partition only up to the stamp that it knows is committed. | 8, 10, 21, 22 | 6 |
+| A client that wanted no reports still had a cursor, which expired during an outage. | The operator's client stopped with `cursor_expired`. | Such a subscription joins no feed. | 2 | about 50 |
+| A twin counted as enough while it was still filling in its log. A second replacement then deleted the only whole copy. | Both twins had the same hole for ever. | Processes report which services are whole, and only that allows a replacement. | 129 | about 300 |
+| A leader's last committed entry was damaged. Its followers held it but did not know that it had committed, so they asked for it again and would not serve it for repair. | The partition elected a leader and never committed. | An append carries the chain, and a follower that holds that cursor counts as matched. | 854 | about 500 |
+| Trimming deleted segments without syncing the folder. Power loss undid one delete and kept the next. | A hole in a log that nothing had damaged. If the twin was new, neither became whole, and they pinned the funds log for ever. | The folder is synced after each segment. | 34, 2062, 2388 | 1,000 |
+| A member that had lost its disk and fetched part of the log passed for a good one. After a second member lost its disk, the group went on without commits. | Two different entries at one position of the funds log, in a run beyond repair. This one lost acknowledged orders. | The `term` file records that the log was lost, until recovery ends. The group now stays down and says why. | 6422 | 8,000 |
+| A replaced twin that came back deleted its files at once. The twin that stayed had damage that nobody had noticed, or got it just then. | A hole in the ledger on both twins; or no snapshot left anywhere. | A retired twin offers its files for repairs, and deletes them only when both successors are whole. | 3959, 7105 | 4,000 |
+| A log truncated at the start of a segment, with a write in flight, put the next entries at the end of the segment before. The dropped entry stayed on disk in their place. | After a restart, one member had another entry than the others below its snapshot. | A write ends at the next segment's start. | 26077639 | about 25,000 |
+
+Two more were found by reading those traces, and fixed without a seed of their own:
+
+- A hole in the last segment of an idle log could not be skipped, even though the other copy had trimmed past it. The log
+  now starts a new segment.
+- A leader that could not read an uncommitted entry retried for ever, though nobody could repair it. It now stops, and
+  recovery cuts the log there.
+
+## False alarms
+
+- Seeds 109 and 2774 showed a balance read that the checker held against a balance of zero. The simulator had let a read
+  end after the checker had finished and emptied its tables. It now waits for open reads.
+- Planting another cluster's files set off a stop that was meant for the node, and a backup of such a disk came back later
+  as an "old" one that the simulator did not expect to be refused.
+- Once retired twins kept their files, seeds 26084203 and 26087359 spoiled a placed twin's disk and then, before it was
+  repaired, the disk of the retired twin that held the good copy. That is two bad disks at a time, and the cluster rightly
+  stayed degraded or down. The simulator now counts a retired twin's files as a copy.

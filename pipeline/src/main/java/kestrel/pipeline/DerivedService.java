@@ -72,18 +72,15 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         consumers = wiring.consumers(index);
         retired = !wiring.twins(index).contains(host.mesh().self());
         if (run != null) {
-            if (retired) {
-                run.fallBehind();
-                run.log.flush();
-            }
+
             List<Wiring.Input> inputs = wiring.inputs(index, host.mesh().self());
             for (int i = 0; i < inputCount; i++) {
-                run.inputs.get(i).useCopies(copiesOf(inputs.get(i)));
+                run.inputs.get(i).useCopies(inputs.get(i).copies());
             }
         }
     }
 
-    /** Whether the twin has been placed elsewhere. It then takes no input, and only serves its files for repairs. */
+    /** Whether the twin has been placed elsewhere. It runs on while it can, so that the others can repair from it. */
     @Override
     public boolean isRetired() {
         return retired;
@@ -108,7 +105,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     @Override
     public long step(long nowNanos) {
-        long deadline = run == null || retired ? IDLE : run.step(nowNanos);
+        long deadline = run == null ? IDLE : run.step(nowNanos);
         return Math.min(deadline, store.step(nowNanos));
     }
 
@@ -129,7 +126,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     @Override
     public boolean isLive() {
-        return run != null && run.live;
+        return run != null && run.live && !retired;
     }
 
     @Override
@@ -192,10 +189,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         return consumers;
     }
 
-    private List<String> copiesOf(Wiring.Input input) {
-        return retired ? List.of() : input.copies();
-    }
-
     /** The service from the loading of one snapshot on. */
     private final class Run implements Merge.Sink {
         final Log log;
@@ -231,7 +224,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 inputs.add(host.upstreams()
                         .open(
                                 input.stream(),
-                                copiesOf(input),
+                                input.copies(),
                                 state.header().inputs().get(inputs.size())));
             }
             merge = new Merge(inputs, wiring.firstInput(index));
@@ -282,11 +275,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
         }
 
-        void fallBehind() {
-            live = false;
-            inputsCaughtUp.clear();
-        }
-
         long inputPositions() {
             return inputs.stream().mapToLong(Upstream::position).sum();
         }
@@ -327,9 +315,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 inputs.get(i).pin(consumerName, covered.get(i).position());
             }
             for (int i = 0; i < inputCount; i++) {
-                if (inputs.get(i).isTrimmed()) {
+                // A retired twin keeps its log, since that is all that it is there for.
+                if (inputs.get(i).isTrimmed() && !retired) {
                     int stuck = i;
-                    fallBehind();
+                    live = false;
+                    inputsCaughtUp.clear();
                     store.replaceWith(header -> header.inputs().get(stuck).position()
                             > inputs.get(stuck).position());
                     return;

@@ -15,7 +15,7 @@ public interface Source {
     /** Whether the service has caught up. */
     boolean isLive();
 
-    /** Whether the service has moved to other processes, and only its files are still here. */
+    /** Whether the service has moved to other processes, and is here only for their repairs. */
     default boolean isRetired() {
         return false;
     }

@@ -45,6 +45,7 @@ final class Recovery {
     private long askedFrom;
 
     private boolean pulling;
+    private boolean pullFromEnd;
     private long pulledTo;
     private int pulledChain;
     private long askAt;
@@ -185,7 +186,8 @@ final class Recovery {
     }
 
     private void pull(int member, ReplicatedLog log, BooleanSupplier following) {
-        Cursor from = pulledTo > log.commit() ? new Cursor(pulledTo, pulledChain) : log.commitCursor();
+        Cursor first = pullFromEnd ? new Cursor(log.log.end(), log.log.endChain()) : log.commitCursor();
+        Cursor from = pulledTo > log.commit() ? new Cursor(pulledTo, pulledChain) : first;
         Encoder question = new Encoder();
         from.write(question);
         pulling = true;
@@ -198,6 +200,8 @@ final class Recovery {
                     || !log.log.equals(store.log())
                     || !take(answer, log)) {
                 pullAt = group.host.platform().nanos() + group.heartbeatNanos();
+                // The other member may be unable to read entries that this one already holds.
+                pullFromEnd = !pullFromEnd;
             }
         });
     }

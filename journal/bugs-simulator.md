@@ -13,6 +13,8 @@ another story. So the lasting protection is a large batch of fresh seeds, and th
 | A member that had lost its disk and fetched part of the log passed for a good one. After a second member lost its disk, the group went on without commits. | Two different entries at one position of the funds log, in a run beyond repair. This one lost acknowledged orders. | The `term` file records that the log was lost, until recovery ends. The group now stays down and says why. | 6422 | 8,000 |
 | A replaced twin that came back deleted its files at once. The twin that stayed had damage that nobody had noticed, or got it just then. | A hole in the ledger on both twins; or no snapshot left anywhere. | A retired twin offers its files for repairs, and deletes them only when both successors are whole. | 3959, 7105 | 4,000 |
 | A log truncated at the start of a segment, with a write in flight, put the next entries at the end of the segment before. The dropped entry stayed on disk in their place. | After a restart, one member had another entry than the others below its snapshot. | A write ends at the next segment's start. | 26077639 | about 25,000 |
+| A retired twin took no input. Entries written while it was away were on one disk only, and were damaged there. | The same hole on both twins, and a settlement copy stuck before it. | A retired twin runs on until it is deleted, so it regenerates them. | 3736485744 | about 35,000 |
+| Two restarted members pulled from an entry that the third could not read. The third waited to repair it from them, but they did not know that it had committed. | A partition that never recovered. | Every other failed pull starts from the member's own end, and a member that cannot read its uncommitted entries stops and cuts them. | 3736488720 | about 35,000 |
 
 Two more were found by reading those traces, and fixed without a seed of their own:
 

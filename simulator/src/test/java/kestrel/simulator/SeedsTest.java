@@ -37,7 +37,9 @@ class SeedsTest {
         "6422, a half refilled disk passes for a good one",
         "3959, a replaced twin deletes the only snapshot",
         "7105, a replaced twin deletes the only good copy of a segment",
-        "26077639, entries written after a truncation go to the wrong segment"
+        "26077639, entries written after a truncation go to the wrong segment",
+        "3736485744, a retired twin cannot supply entries written while it was away",
+        "3736488720, recovery and repair wait for each other"
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
         assertThat(Run.of(seed, 0, null).failure()).as(bug).isEmpty();

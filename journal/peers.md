@@ -50,7 +50,8 @@ Spinning on shared cores is worse than backing off, since a spinner that loses i
 ## What held the peers back
 
 - **Publishing one command at a time.** A profile of exchange-core at 3 M/s showed every engine waiting, and the sender
-  busy in the ring's `publish`. Claiming up to 256 slots at once took it from 1.55 to 2.45 M/s on the busy machine.
+  busy in the ring's `publish`. Claiming up to 256 slots at once took it from 1.0–1.55 to 2.45 M/s, in single runs on the
+  busy machine.
 - **Two faults found by reading**, whose effect is not measured on an idle machine. The meter had a branch that was
   first taken when the warm-up ended, which makes the JVM discard compiled code inside the measured time. And it was
   allocated right beside the generator's state, though another thread writes it.

@@ -13,7 +13,7 @@ final class Chart {
     private static final int PLOT_WIDTH = 420;
     private static final int PLOT_HEIGHT = 340;
     private static final int MARGIN = 60;
-    private static final int LEGEND_WIDTH = 200;
+    private static final int LEGEND_WIDTH = 240;
     private static final int LINE_HEIGHT = 22;
     /** By {@link Contender}, and told apart with any kind of colour vision. */
     private static final List<String> COLOURS = List.of("#d55e00", "#0072b2", "#009e73");

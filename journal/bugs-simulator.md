@@ -15,6 +15,7 @@ another story. So the lasting protection is a large batch of fresh seeds, and th
 | A log truncated at the start of a segment, with a write in flight, put the next entries at the end of the segment before. The dropped entry stayed on disk in their place. | After a restart, one member had another entry than the others below its snapshot. | A write ends at the next segment's start. | 26077639 | about 25,000 |
 | A retired twin took no input. Entries written while it was away were on one disk only, and were damaged there. | The same hole on both twins, and a settlement copy stuck before it. | A retired twin runs on until it is deleted, so it regenerates them. | 3736485744 | about 35,000 |
 | Two restarted members pulled from an entry that the third could not read. The third waited to repair it from them, but they did not know that it had committed. | A partition that never recovered. | Every other failed pull starts from the member's own end, and a member that cannot read its uncommitted entries stops and cuts them. | 3736488720 | about 35,000 |
+| An emptied twin replayed from the start and reported itself whole, with no snapshot. Funds then trimmed by the pin from before the disk was lost, so the twin could not have restarted alone. | After its twin lost its disk too, neither could recover. | A twin snapshots as soon as it has caught up, and is whole only after that. | 3689547062 | about 55,000 |
 
 Two more were found by reading those traces, and fixed without a seed of their own:
 

@@ -147,6 +147,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     @Override
     public void onOpened(Log log, Restored<DerivedMachine> state) {
         run = new Run(log, state);
+        store.schedule.awaitFirst();
     }
 
     @Override
@@ -298,6 +299,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
             if (inputsCaughtUp.cardinality() == inputCount && output == log.end()) {
                 live = true;
+                store.schedule.onLive();
                 if (regeneratedBytes > 0) {
                     host.platform().reached(RarePath.OUTPUT_REGENERATED);
                     host.platform()

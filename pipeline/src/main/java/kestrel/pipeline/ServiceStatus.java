@@ -9,7 +9,7 @@ import kestrel.protocol.Encoder;
 /**
  * One copy of one service, for operators and tools. Positions are in its own log.
  *
- * @param whole whether its log has been checked from its start and has no known damage
+ * @param whole whether its log has been checked from its start and has no known damage, and, for a twin, whether it has taken a snapshot since it caught up
  * @param settled the end of what is final and durable
  * @param loadedAt where the snapshot that it started from ended, or zero
  * @param regeneratedBytes log that it produced again after starting, and found identical

@@ -16,7 +16,16 @@ final class SnapshotSchedule {
 
     private static final double OWED_WHEN_QUIET = 0.25;
 
+    /** The first snapshot since a start. One found on disk may be older than what upstream has kept. */
+    private enum First {
+        AWAITED,
+        DUE,
+        WRITING,
+        KEPT
+    }
+
     private final Host host;
+    private First first = First.KEPT;
     private long replayBase;
     private long pinnedBase;
     private long takenAt;
@@ -29,7 +38,26 @@ final class SnapshotSchedule {
         this.host = host;
     }
 
+    /** For a service that has just started, and could not start again without its upstream. */
+    void awaitFirst() {
+        first = First.AWAITED;
+    }
+
+    void onLive() {
+        first = first == First.AWAITED ? First.DUE : first;
+    }
+
+    /** The snapshot begun last is on disk, or was there already. */
+    void onKept() {
+        first = first == First.WRITING ? First.KEPT : first;
+    }
+
+    boolean hasFirst() {
+        return first == First.KEPT;
+    }
+
     void restart(long nowNanos, Store.Progress progress) {
+        first = first == First.DUE ? First.WRITING : first;
         replayBase = progress.replayBytes();
         pinnedBase = progress.pinnedBytes();
         takenAt = nowNanos;
@@ -55,6 +83,9 @@ final class SnapshotSchedule {
     }
 
     boolean isDue(long nowNanos, Store.Progress progress) {
+        if (first == First.DUE) {
+            return true;
+        }
         if (progress.replayBytes() != lastReplayBytes) {
             lastReplayBytes = progress.replayBytes();
             changedAt = nowNanos;

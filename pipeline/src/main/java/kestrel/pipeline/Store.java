@@ -80,7 +80,7 @@ public final class Store<M extends StateMachine> {
     private final Owner<M> owner;
     private final Folder logFolder;
     private final Folder snapshotFolder;
-    private final SnapshotSchedule schedule;
+    final SnapshotSchedule schedule;
     private final Retention retention;
     private final @Nullable Archiver archiver;
     private final Worker loader;
@@ -335,9 +335,9 @@ public final class Store<M extends StateMachine> {
         return reached >= end ? "" : "the log does not verify at position " + reached;
     }
 
-    /** Whether the log has been checked from its start, and has no known damage or hole. */
+    /** Whether this copy could do without the others: its log has been checked, and it can restart from its files. */
     public boolean isWhole() {
-        return scrubber != null && scrubber.isWhole();
+        return scrubber != null && scrubber.isWhole() && schedule.hasFirst();
     }
 
     private Opened<M> recover() {
@@ -441,6 +441,8 @@ public final class Store<M extends StateMachine> {
             job = host.snapshotWriter.start(
                     snapshotFolder, snapshotFolder.file(WRITING), state, () -> pendingEnd = end);
             host.stalledForSnapshot(sinceNanos);
+        } else {
+            schedule.onKept();
         }
     }
 
@@ -455,6 +457,7 @@ public final class Store<M extends StateMachine> {
         schedule.finished(host.platform().nanos());
         host.snapshotWorker.submit(() -> files.add(snapshotFolder.file(WRITING)), () -> {
             adding = false;
+            schedule.onKept();
             tellNotes();
         });
     }

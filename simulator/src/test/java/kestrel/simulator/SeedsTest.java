@@ -39,7 +39,8 @@ class SeedsTest {
         "7105, a replaced twin deletes the only good copy of a segment",
         "26077639, entries written after a truncation go to the wrong segment",
         "3736485744, a retired twin cannot supply entries written while it was away",
-        "3736488720, recovery and repair wait for each other"
+        "3736488720, recovery and repair wait for each other",
+        "3689547062, a twin without a usable snapshot passes for whole"
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
         assertThat(Run.of(seed, 0, null).failure()).as(bug).isEmpty();

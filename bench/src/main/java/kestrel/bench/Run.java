@@ -212,6 +212,8 @@ public final class Run implements AutoCloseable {
 
     private static long collectedMillis() {
         return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                // ZGC also reports its concurrent cycles, which stop nothing.
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum();
     }

@@ -12,7 +12,7 @@ public enum Workload {
     ONE_PAIR,
     /** One account sends everything but the orders that trade with it. */
     ONE_ACCOUNT,
-    /** Two messages in five trade. */
+    /** About half as many trades as messages. */
     HEAVY_TRADING,
     /** The default traffic over 10,000 connections, of which the market makers' are hot. */
     MANY_CONNECTIONS,

@@ -17,6 +17,7 @@ import kestrel.checker.FinalState;
 import kestrel.checker.ParallelChecker;
 import kestrel.checker.Verdict;
 import kestrel.client.Client;
+import kestrel.client.ClientException;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Listing;
@@ -146,7 +147,11 @@ public final class Run implements AutoCloseable {
         summary.add(load.summary());
         figure("generator_gc_ms", collectedMillis() - collectedBeforeMillis);
         Progress.say("checking balances, open orders, the ledger and the cluster's files");
-        checkEverything();
+        try {
+            checkEverything();
+        } catch (CommandException | ClientException e) {
+            violation("the check could not finish: " + e.getMessage());
+        }
         target.unexpectedExits().forEach(this::violation);
         return summary;
     }

@@ -1,11 +1,8 @@
 package kestrel.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -27,8 +24,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** The commands against real processes. A failed test leaves its folder, with each process's output. */
 @Timeout(600)
 class EndToEndTest {
-    private record Result(int code, String out, String err) {}
-
     private static final String ORDERS = OrderFile.COLUMNS + "\n";
 
     private final Path scratch;
@@ -97,7 +92,7 @@ class EndToEndTest {
         succeed("deposit", "--file=" + deposits, "--batch=first");
         Path more = file("account,asset,amount\n1,X,1\n2,USD,5000\n");
         assertThat(run("deposit", "--file=" + more, "--batch=first").err()).contains("other contents");
-        Result bad = run("deposit", "--file=" + file("account,asset,amount\n1,X,1\n2,X,one\n"), "--batch=bad");
+        Invocation bad = run("deposit", "--file=" + file("account,asset,amount\n1,X,1\n2,X,one\n"), "--batch=bad");
         assertThat(bad.code()).isEqualTo(1);
         assertThat(bad.err()).hasLineCount(1).contains("line 3, column 3");
         Path badOrders = file(ORDERS + "0,1,new,1,X-USD,sell,limit,gtc,10,1,\n0,1,amend,2,X-USD,,,,,,1\n");
@@ -105,7 +100,7 @@ class EndToEndTest {
         assertThat(balances()).isEqualTo(funded);
 
         for (int attempt = 0; attempt < 2; attempt++) {
-            Result partly = run("withdraw", "--file=" + more, "--batch=out");
+            Invocation partly = run("withdraw", "--file=" + more, "--batch=out");
             assertThat(partly.code()).isEqualTo(1);
             assertThat(partly.err()).contains("line 3: insufficient_funds");
             assertThat(balances()).contains("1,X,99,99,0", "2,USD,1000,1000,0");
@@ -153,7 +148,7 @@ class EndToEndTest {
     @Test
     void aPortInUseGetsOneLineAndCreatesNothing() throws IOException {
         try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Result result = run("up", "--base-port=" + taken.getLocalPort());
+            Invocation result = run("up", "--base-port=" + taken.getLocalPort());
             assertThat(result.code()).isEqualTo(1);
             assertThat(result.err()).hasLineCount(1).contains("port " + taken.getLocalPort() + " is in use");
         }
@@ -199,25 +194,13 @@ class EndToEndTest {
     }
 
     private String succeed(String command, String... options) {
-        Result result = run(command, options);
+        Invocation result = run(command, options);
         assertThat(result.code()).as("%s in %s: %s", command, dir, result.err()).isZero();
         return result.out();
     }
 
-    private Result run(String command, String... options) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        ByteArrayOutputStream err = new ByteArrayOutputStream();
-        PrintStream realOut = System.out;
-        PrintStream realErr = System.err;
-        System.setOut(new PrintStream(out, true, UTF_8));
-        System.setErr(new PrintStream(err, true, UTF_8));
-        try {
-            int code = Main.run(with(options, command, "--dir=" + dir));
-            return new Result(code, out.toString(UTF_8), err.toString(UTF_8));
-        } finally {
-            System.setOut(realOut);
-            System.setErr(realErr);
-        }
+    private Invocation run(String command, String... options) {
+        return Invocation.of(with(options, command, "--dir=" + dir));
     }
 
     private static String[] with(String[] rest, String... first) {

@@ -1,0 +1,115 @@
+package kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import kestrel.bench.Run;
+import kestrel.bench.Settings;
+import kestrel.bench.Target;
+import kestrel.cli.input.ListingFiles;
+import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.Layout;
+import kestrel.cluster.ScratchCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Scaled-down runs on real processes. They judge answers, never speed. */
+@Timeout(900)
+class BenchAndChaosTest {
+    private static final String TRAFFIC = " --rate 2000 --warmup 1 --json";
+    private static final String SMALL_CHAOS = " --layout small --shards 3 --pairs 12 --accounts 1000 --seed 1"
+            + " --outage 0.5 --seconds 10 --resting-orders 20000 --lag 10000 --keep";
+
+    @Test
+    void benchRunsAgainOnAUsedClusterAndNoticesMoneyThatItDidNotDeposit(@TempDir Path files) throws IOException {
+        try (ScratchCluster scratch =
+                new ScratchCluster(new ClusterPlan(Layout.SMALL), ListingFiles.standard(12, 2, 3))) {
+            scratch.cluster().up(Duration.ofMinutes(3));
+            String dir = " --dir " + scratch.cluster().folder().path();
+
+            JsonNode first = succeed("bench --seconds 2 --seed 1 --accounts 3000" + dir + TRAFFIC);
+            long sent = first.get("sent").asLong();
+            assertThat(sent).isBetween(3700L, 4300L);
+            assertThat(first.at("/result_us/count").asLong()).isEqualTo(sent);
+            assertThat(first.get("trades").asDouble() / sent).isBetween(0.02, 0.05);
+
+            JsonNode second = succeed("bench --seconds 2 --seed 2 --accounts 1000 --workload reads" + dir + TRAFFIC);
+            assertThat(second.get("checked_reads").asLong()).isPositive();
+
+            Settings settings = new Settings();
+            settings.accounts = 1000;
+            settings.rate = 1000;
+            settings.warmUp = Duration.ZERO;
+            Path gift = Files.writeString(files.resolve("gift.csv"), "account,asset,amount\n5,USD,0.00000001\n");
+            try (Run run = new Run(new Target(scratch.cluster()), settings)) {
+                run.start();
+                assertThat(kestrel("deposit --batch gift --file " + gift + dir).code())
+                        .isZero();
+                assertThat(run.finish().violations).isPositive();
+            }
+        }
+    }
+
+    @Test
+    void benchRefusesAClusterThatIsNotForTests(@TempDir Path dir) {
+        assertThat(kestrel("init --dir " + dir).code()).isZero();
+        Invocation bench = kestrel("bench --dir " + dir);
+        assertThat(bench.code()).isNotZero();
+        assertThat(bench.err()).contains("is not a test cluster");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "bench --rate 0, --rate",
+        "bench --seconds NaN, --seconds",
+        "bench --accounts 5, --accounts",
+        "bench --workload loud, cancel-waves",
+        "bench --connections -1, --connections",
+        "bench --dir nowhere --layout venue, --layout",
+        "chaos, name a scenario",
+        "chaos torn-tail-gateway, no scenario"
+    })
+    void badOptionsAreNamedBeforeAnyClusterStarts(String line, String cause) {
+        Invocation command = kestrel(line);
+        assertThat(command.code()).isNotZero();
+        assertThat(command.err().lines()).singleElement().asString().contains(cause);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "random, faults",
+        "torn-tail-funds-leader, faults",
+        "old-disk-matching, faults",
+        "snapshot-stall, stall_us",
+        "replay-storm-corrupt, recovery_ms",
+        "settlement-lag-shard-kills, lag_requests drain_ms max_disk_bytes",
+        "settlement-lag-small-budget, refused"
+    })
+    void theClusterKeepsItsPromisesThrough(String scenario, String figures) {
+        JsonNode summary = succeed("chaos " + scenario + SMALL_CHAOS + TRAFFIC);
+        for (String figure : (figures + " trades checked_reads").split(" ", -1)) {
+            assertThat(summary.get(figure).asLong()).as(figure).isPositive();
+        }
+    }
+
+    private static JsonNode succeed(String line) {
+        Invocation command = kestrel(line);
+        assertThat(command.code()).as(command.err()).isZero();
+        JsonNode summary =
+                JsonMapper.shared().readTree(command.out().lines().toList().getLast());
+        assertThat(summary.get("violations").asLong()).isZero();
+        return summary;
+    }
+
+    private static Invocation kestrel(String line) {
+        return Invocation.of(line.split(" ", -1));
+    }
+}

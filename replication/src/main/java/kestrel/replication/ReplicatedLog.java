@@ -75,9 +75,9 @@ final class ReplicatedLog {
      * ever, so damage there stops the process. Its next start cuts the log.
      */
     void requireReadableEnd(Cursor from) {
-        if (from.position() < log.end()
+        if (from.position() < log.durable()
                 && reaches(from.position(), from.chain())
-                && log.readNow(from.position(), from.chain()) == null) {
+                && !log.segments().readAfter(from, log.durable(), log.options().blockBytes(), new Block(0))) {
             throw new IllegalStateException("the end of the funds log has been damaged; start the process again");
         }
     }

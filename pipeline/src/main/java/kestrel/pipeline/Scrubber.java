@@ -31,6 +31,7 @@ final class Scrubber {
     private @Nullable Cursor cursor;
 
     private int attempts;
+    private long peerStart;
 
     Scrubber(Host host, Store<?> store, Log log) {
         this.host = host;
@@ -42,6 +43,11 @@ final class Scrubber {
     /** Whether a pass has finished since the log was opened, and no damage has been found since. */
     boolean isWhole() {
         return whole;
+    }
+
+    /** Where another copy said its log starts, when asked for damaged entries before that; otherwise zero. */
+    long peerStart() {
+        return peerStart;
     }
 
     /** A read failed, so check the log soon. */
@@ -86,6 +92,7 @@ final class Scrubber {
         }
         damageNoted = false;
         inPass = false;
+        peerStart = 0;
         whole = true;
         dueAt = nowNanos + intervalNanos;
     }
@@ -131,6 +138,7 @@ final class Scrubber {
             retryLater();
         } else if (answer.u8() == CopyServer.TRIMMED) {
             Cursor theirStart = Cursor.read(answer);
+            peerStart = theirStart.position();
             if (theirStart.position() <= store.newestSnapshotEnd() && log.sealBefore(theirStart.position())) {
                 log.skipTo(theirStart, () -> resume(0));
             } else {

@@ -212,6 +212,11 @@ public final class Store<M extends StateMachine> {
         });
     }
 
+    /** Where the log starts, or will once it gives up on damaged entries that another copy has trimmed. */
+    public long repairableFrom() {
+        return log == null || scrubber == null ? 0 : Math.max(log.start(), scrubber.peerStart());
+    }
+
     /** A read of the log failed. */
     public void suspectDamage() {
         if (scrubber != null) {

@@ -230,8 +230,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         boolean leading = consensus.leader() != null;
         long limit = leading ? log.log.end() : log.commit();
         if (!state.apply(log.log, limit, Backlog.bytesThisTurn(state.stamp(), log.lastStamp()))) {
-            if (state.position() < log.log.start()) {
-                long stuckAt = log.log.start();
+            long stuckAt = store.repairableFrom();
+            if (state.position() < stuckAt) {
                 store.replaceWith(header -> header.output().position() >= stuckAt);
             } else if (state.position() < log.commit()) {
                 store.suspectDamage();

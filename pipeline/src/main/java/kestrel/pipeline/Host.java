@@ -3,8 +3,10 @@ package kestrel.pipeline;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import kestrel.log.Block;
 import kestrel.log.Folder;
@@ -33,6 +35,7 @@ public final class Host {
     final Worker readWorker;
     final Worker snapshotWorker;
     final SnapshotWriter snapshotWriter;
+    final SequencedSet<SnapshotSchedule> snapshotQueue = new LinkedHashSet<>();
     private int loads;
     private long scrubAt;
     private long snapshotStallNanos;

@@ -82,7 +82,23 @@ final class SnapshotSchedule {
         restUntil = nowNanos + REST_FACTOR * (nowNanos - takenAt);
     }
 
-    boolean isDue(long nowNanos, Store.Progress progress) {
+    /** The services of a process share one writer, and take it in the order in which their snapshots fell due. */
+    boolean takeTurn(long nowNanos, Store.Progress progress) {
+        if (!isDue(nowNanos, progress)) {
+            leaveQueue();
+            return false;
+        }
+        host.snapshotQueue.add(this);
+        return !host.snapshotWriter.isBusy()
+                && host.snapshotQueue.getFirst().equals(this)
+                && host.snapshotQueue.remove(this);
+    }
+
+    void leaveQueue() {
+        host.snapshotQueue.remove(this);
+    }
+
+    private boolean isDue(long nowNanos, Store.Progress progress) {
         if (first == First.DUE) {
             return true;
         }

@@ -430,11 +430,11 @@ public final class Store<M extends StateMachine> {
     }
 
     private void considerSnapshot(long nowNanos, Snapshots files) {
-        if (job != null || adding || host.snapshotWriter.isBusy()) {
+        if (job != null || adding) {
             return;
         }
         Progress progress = owner.progress();
-        Restored<M> state = schedule.isDue(nowNanos, progress) ? owner.state() : null;
+        Restored<M> state = schedule.takeTurn(nowNanos, progress) ? owner.state() : null;
         if (state == null) {
             return;
         }
@@ -468,6 +468,7 @@ public final class Store<M extends StateMachine> {
     }
 
     private void cancelSnapshot() {
+        schedule.leaveQueue();
         if (job != null) {
             job.cancel();
         }

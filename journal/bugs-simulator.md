@@ -16,6 +16,9 @@ another story. So the lasting protection is a large batch of fresh seeds, and th
 | A retired twin took no input. Entries written while it was away were on one disk only, and were damaged there. | The same hole on both twins, and a settlement copy stuck before it. | A retired twin runs on until it is deleted, so it regenerates them. | 3736485744 | about 35,000 |
 | Two restarted members pulled from an entry that the third could not read. The third waited to repair it from them, but they did not know that it had committed. | A partition that never recovered. | Every other failed pull starts from the member's own end, and a member that cannot read its uncommitted entries stops and cuts them. | 3736488720 | about 35,000 |
 | An emptied twin replayed from the start and reported itself whole, with no snapshot. Funds then trimmed by the pin from before the disk was lost, so the twin could not have restarted alone. | After its twin lost its disk too, neither could recover. | A twin snapshots as soon as it has caught up, and is whole only after that. | 3689547062 | about 55,000 |
+| The check for a damaged uncommitted end read a block left in memory, not the disk. | A leader that neither sent the entry nor stopped. | The check reads the disk. | 2489016726, 2489023149 | 5,000 |
+| A member reloaded its state from before a damaged entry that the others had trimmed, and was elected. | A leader that never took a request. | It takes another member's snapshot. | 2489022383 | about 65,000 |
+| A process's services all asked for its one snapshot writer at the same tick, and busy shards always won. | The transfer lane never snapshotted. This showed only once being whole needed a snapshot. | They queue for it. | 2489017481, 2489018615, 2489019743 | 3,000 |
 
 Two more were found by reading those traces, and fixed without a seed of their own:
 

@@ -40,7 +40,13 @@ class SeedsTest {
         "26077639, entries written after a truncation go to the wrong segment",
         "3736485744, a retired twin cannot supply entries written while it was away",
         "3736488720, recovery and repair wait for each other",
-        "3689547062, a twin without a usable snapshot passes for whole"
+        "3689547062, a twin without a usable snapshot passes for whole",
+        "2489016726, a block in memory hides a damaged end",
+        "2489023149, a block in memory hides a damaged end",
+        "2489022383, a member waits for entries that the others have trimmed",
+        "2489017481, a service never gets the snapshot writer",
+        "2489018615, a service never gets the snapshot writer",
+        "2489019743, a service never gets the snapshot writer"
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
         assertThat(Run.of(seed, 0, null).failure()).as(bug).isEmpty();

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import kestrel.protocol.funds.Balance;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -27,6 +28,10 @@ final class Balances {
         balances = memory.newTable(NEXT + 1);
         accounts = memory.newTable(FIRST_BALANCE + 1);
         netDeposits = memory.newArray();
+    }
+
+    Lookahead lookahead() {
+        return new Lookahead(balances);
     }
 
     int size() {
@@ -60,8 +65,7 @@ final class Balances {
     }
 
     void lock(int slot, long units) {
-        add(slot, AVAILABLE, -units);
-        add(slot, LOCKED, units);
+        change(slot, -units, units);
     }
 
     void release(int slot, long units) {
@@ -71,11 +75,11 @@ final class Balances {
     }
 
     void pay(int slot, long units) {
-        add(slot, LOCKED, -units);
+        change(slot, 0, -units);
     }
 
     void receive(int slot, long units) {
-        add(slot, AVAILABLE, units);
+        change(slot, units, 0);
     }
 
     void addUnsettled(int slot, long units) {
@@ -83,7 +87,7 @@ final class Balances {
     }
 
     void transfer(long account, int asset, long units) {
-        add(open(account, asset), AVAILABLE, units);
+        change(open(account, asset), units, 0);
         netDeposits.add(asset, units);
     }
 
@@ -133,7 +137,13 @@ final class Balances {
         return (int) balances.get(slot, NEXT);
     }
 
-    private void add(int slot, int field, long units) {
-        Invariant.check(slot != NONE && balances.add(slot, field, units) >= 0, "no balance or lock is negative");
+    private void change(int slot, long availableBy, long lockedBy) {
+        long[] words = balances.edit(slot);
+        int at = balances.offset(slot);
+        long available = Math.addExact(words[at + AVAILABLE], availableBy);
+        long locked = Math.addExact(words[at + LOCKED], lockedBy);
+        Invariant.check(slot != NONE && (available | locked) >= 0, "no balance or lock is negative");
+        words[at + AVAILABLE] = available;
+        words[at + LOCKED] = locked;
     }
 }

@@ -6,51 +6,60 @@ package kestrel.funds;
  */
 enum Change {
     /** Format version, venue. */
-    CONFIGURED,
+    CONFIGURED(0),
     /** Key tag, session id, epoch. */
-    ATTACHED,
+    ATTACHED(3),
     /** Session. */
-    CLOSED,
+    CLOSED(1),
     /** Session. */
-    EVICTED,
+    EVICTED(1),
     /** Session, the number up to which its answers go. */
-    FORGOTTEN,
+    FORGOTTEN(2),
     /** Shard, whose slice holds the request next. Low shards have the one-byte form {@link #FIRST_SHARD_CODE}. */
-    ACCEPTED,
+    ACCEPTED(1),
     /** Session, first number, reason, count. */
-    DENIED,
+    DENIED(4),
     /** Order. */
-    RESERVE_USED,
+    RESERVE_USED(1),
     /** Order, price, lots, fee. */
-    FILLED,
+    FILLED(4),
     /** Shard, asset, units: a fee that another partition's account paid. */
-    FEE_COLLECTED,
+    FEE_COLLECTED(3),
     /** Order, units. */
-    RELEASED,
+    RELEASED(2),
     /** Order, which releases what its confirmed terms need. */
-    ENDED,
+    ENDED(1),
     /** Order, units released. */
-    ENDED_RELEASING,
-    /** Order, whether the replace held a lock, price (zero if it failed), then if it did not the total. */
-    REPLACE_ENDED,
+    ENDED_RELEASING(2),
+    /** Order, whether the replace held a lock, price and total (both zero if it failed). */
+    REPLACE_ENDED(4),
     /** Shard, balance, units released. */
-    ORPHANED_REPLACE_ENDED,
+    ORPHANED_REPLACE_ENDED(3),
     /** Shard, stamp as a difference from the batch's previous one, requests, trades. Follows the entry's changes. */
-    RESULTS_APPLIED,
+    RESULTS_APPLIED(4),
     /** Shard, balance, units. */
-    POSTED,
+    POSTED(3),
     /** Lane, trades or transfers. Follows the entry's postings. */
-    LEDGER_APPLIED,
+    LEDGER_APPLIED(2),
     /** Batch id, content hash, the id of the operator's key. Precedes each chunk's rows. */
-    CHUNK_STARTED,
+    CHUNK_STARTED(0),
     /** Batch, count: the next transfers in the transfer lane's slice. */
-    TRANSFERRED,
+    TRANSFERRED(2),
     /** Batch, reason. */
-    TRANSFER_FAILED;
+    TRANSFER_FAILED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;
 
     /** A first byte from this up means {@link #ACCEPTED}, on the shard that is the difference. */
     static final int FIRST_SHARD_CODE = 64;
+
+    static final int MAX_NUMBERS = 4;
+
+    /** How many varints follow the first byte. Zero for the records that hold text. */
+    final int numbers;
+
+    Change(int numbers) {
+        this.numbers = numbers;
+    }
 }

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
@@ -14,21 +15,62 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.PostingSink;
 import kestrel.state.Invariant;
+import kestrel.state.Lookahead;
 
-/** Takes from shard logs and the ledger what concerns this partition's accounts. */
+/**
+ * Takes from shard logs and the ledger what concerns this partition's accounts.
+ *
+ * <p>Most of a shard's entries are too short for their cache misses to overlap, so the effects of several are gathered and then
+ * made in order. The leader must {@link #flush} before it does anything else with the state.
+ */
 final class Feedback {
+    private enum Kind {
+        FILL,
+        FEE,
+        RELEASE,
+        END,
+        REPLACE_END,
+        RESULTS_END,
+        POSTING
+    }
+
+    /** Each kind uses a few of the fields. */
+    private static final class Effect {
+        Kind kind = Kind.END;
+        int lane;
+        long account;
+        long clientOrderId;
+        int asset;
+        long units;
+        long price;
+        long lots;
+        long stamp;
+        int requests;
+        int trades;
+        Outcome outcome = Outcome.APPLIED;
+        final Request replace = new Request();
+    }
+
     private final FundsState state;
     private final Recorder recorder;
+    private final Prefetch prefetch;
     private final ResultReader results = new ResultReader();
     private final LedgerReader ledger = new LedgerReader();
-    private final PostingSink poster = this::post;
+    private final PostingSink poster = this::onPosting;
+    private final Effect[] effects =
+            Stream.generate(Effect::new).limit(Lookahead.GROUP).toArray(Effect[]::new);
+    private int effectCount;
+    /** Whose entry is being read. */
+    private int lane;
 
     Feedback(FundsState state, Recorder recorder) {
         this.state = state;
         this.recorder = recorder;
+        this.prefetch = new Prefetch(state);
     }
 
     void onResults(int shard, long stamp, Decoder entry) {
+        lane = shard;
         int ownRequests = 0;
         int trades = 0;
         results.wrap(entry);
@@ -37,19 +79,23 @@ final class Feedback {
                 case REQUEST -> ownRequests += state.owns(results.request.account) ? 1 : 0;
                 case TRADE -> {
                     trades++;
-                    onTrade(shard, results.request, results.trade);
+                    onTrade(results.request, results.trade);
                 }
-                case RESTING -> release(results.account, results.clientOrderId, results.released);
-                case DONE -> onDone(shard, results.request);
+                case RESTING -> onRelease(results.account, results.clientOrderId, results.released);
+                case DONE -> onDone(results.request);
                 default -> throw Invariant.broken("a shard's log holds only requests and their events");
             }
         }
-        recorder.applyResults(shard, stamp, ownRequests, trades);
+        Effect end = add(Kind.RESULTS_END);
+        end.stamp = stamp;
+        end.requests = ownRequests;
+        end.trades = trades;
     }
 
     /** Returns false if the entry settles trades that funds has not seen yet. */
     boolean onLedger(long stamp, Decoder entry) {
-        int lane = ledger.wrap(entry).lane();
+        flush();
+        lane = ledger.wrap(entry).lane();
         if (lane != state.listing().transferLane() && state.lanes.appliedStamp(lane) < stamp) {
             return false;
         }
@@ -63,70 +109,135 @@ final class Feedback {
                 movements++;
             }
         }
+        flush();
         if (movements > 0) {
             recorder.applyLedger(lane, movements);
         }
         return true;
     }
 
-    private void post(long account, int asset, long units) {
-        if (state.owns(account)) {
-            int balance = state.balances.find(account, asset);
-            Invariant.check(balance != NONE, "the ledger posts only to balances that funds knows");
-            recorder.post(ledger.lane(), balance, units);
+    void flush() {
+        if (effectCount > 0) {
+            prefetch.fetch();
+            for (int i = 0; i < effectCount; i++) {
+                make(effects[i]);
+            }
+            effectCount = 0;
         }
     }
 
-    private void onTrade(int shard, Request taker, Trade trade) {
-        fill(shard, trade.makerAccount, trade.makerOrder, taker.side.opposite(), trade.makerFee);
-        fill(shard, taker.account, taker.order(), taker.side, trade.takerFee);
-        release(taker.account, taker.order(), trade.takerReleased);
+    private void onPosting(long account, int asset, long units) {
+        if (state.owns(account)) {
+            addForBalance(Kind.POSTING, account, asset, units);
+        }
     }
 
-    private void fill(int shard, long account, long clientOrderId, Side side, long fee) {
+    private void onTrade(Request taker, Trade trade) {
+        onFill(trade.makerAccount, trade.makerOrder, taker.side.opposite(), trade.makerFee);
+        onFill(taker.account, taker.order(), taker.side, trade.takerFee);
+        onRelease(taker.account, taker.order(), trade.takerReleased);
+    }
+
+    private void onFill(long account, long clientOrderId, Side side, long fee) {
         if (state.owns(account)) {
-            recorder.fill(order(account, clientOrderId), results.trade.price, results.trade.quantity, fee);
+            Effect fill = addForOrder(Kind.FILL, account, clientOrderId, fee);
+            fill.price = results.trade.price;
+            fill.lots = results.trade.quantity;
+            prefetch.balance(account, receivedAsset(side));
         } else if (fee != 0 && state.owns(Listing.FEE_ACCOUNT)) {
-            recorder.collectFee(shard, state.pair(results.request.pair).receivedAsset(side), fee);
+            addForBalance(Kind.FEE, Listing.FEE_ACCOUNT, receivedAsset(side), fee);
         }
     }
 
-    private void release(long account, long clientOrderId, long units) {
+    private int receivedAsset(Side side) {
+        return state.pair(results.request.pair).receivedAsset(side);
+    }
+
+    private void onRelease(long account, long clientOrderId, long units) {
         if (units != 0 && state.owns(account)) {
-            recorder.release(order(account, clientOrderId), units);
+            addForOrder(Kind.RELEASE, account, clientOrderId, units);
         }
     }
 
-    private void onDone(int shard, Request request) {
+    private void onDone(Request request) {
         if (!state.owns(results.account)) {
             return;
         }
         if (results.endsOrder()) {
-            recorder.end(order(results.account, results.clientOrderId), results.released);
+            addForOrder(Kind.END, results.account, results.clientOrderId, results.released);
         } else if (request.action == Action.REPLACE) {
-            onReplaceDone(shard, request);
+            Effect end = addForOrder(Kind.REPLACE_END, request.account, request.target, results.released);
+            end.outcome = results.outcome;
+            end.replace.copyFrom(request);
         } else {
             Invariant.check(results.released == 0, "a cancel holds no lock");
         }
     }
 
-    private void onReplaceDone(int shard, Request replace) {
-        // After too_late, an order with the target's id is a later one that reuses it.
-        int order = results.outcome == Outcome.TOO_LATE ? NONE : state.orders.findTarget(replace);
-        if (order != NONE) {
-            recorder.endReplace(order, replace, results.outcome == Outcome.APPLIED);
-            release(replace.account, replace.target, results.released);
-        } else if (replace.locked > 0) {
-            int asset = state.pair(replace.pair).paidAsset(replace.side);
-            recorder.endOrphanedReplace(shard, state.balances.find(replace.account, asset), results.released);
-        } else {
-            Invariant.check(results.released == 0, "a replace without an order releases only its own lock");
+    private Effect addForOrder(Kind kind, long account, long clientOrderId, long units) {
+        Effect effect = add(kind);
+        effect.account = account;
+        effect.clientOrderId = clientOrderId;
+        effect.units = units;
+        prefetch.order(account, clientOrderId);
+        return effect;
+    }
+
+    private void addForBalance(Kind kind, long account, int asset, long units) {
+        Effect effect = add(kind);
+        effect.account = account;
+        effect.asset = asset;
+        effect.units = units;
+        prefetch.balance(account, asset);
+    }
+
+    private Effect add(Kind kind) {
+        if (effectCount == effects.length) {
+            flush();
+        }
+        Effect effect = effects[effectCount++];
+        effect.kind = kind;
+        effect.lane = lane;
+        return effect;
+    }
+
+    private void make(Effect effect) {
+        switch (effect.kind) {
+            case FILL -> recorder.fill(order(effect), effect.price, effect.lots, effect.units);
+            case FEE -> recorder.collectFee(effect.lane, effect.asset, effect.units);
+            case RELEASE -> recorder.release(order(effect), effect.units);
+            case END -> recorder.end(order(effect), effect.units);
+            case REPLACE_END -> endReplace(effect.lane, effect.replace, effect.outcome, effect.units);
+            case RESULTS_END -> recorder.applyResults(effect.lane, effect.stamp, effect.requests, effect.trades);
+            case POSTING -> recorder.post(effect.lane, balance(effect), effect.units);
         }
     }
 
-    private int order(long account, long clientOrderId) {
-        int order = state.orders.find(account, clientOrderId);
+    private void endReplace(int shard, Request replace, Outcome outcome, long released) {
+        // After too_late, an order with the target's id is a later one that reuses it.
+        int order = outcome == Outcome.TOO_LATE ? NONE : state.orders.findTarget(replace);
+        if (order != NONE) {
+            recorder.endReplace(order, replace, outcome == Outcome.APPLIED);
+            if (released != 0) {
+                recorder.release(order, released);
+            }
+        } else if (replace.locked > 0) {
+            int asset = state.pair(replace.pair).paidAsset(replace.side);
+            recorder.endOrphanedReplace(shard, state.balances.find(replace.account, asset), released);
+        } else {
+            Invariant.check(released == 0, "a replace without an order releases only its own lock");
+        }
+    }
+
+    private int order(Effect effect) {
+        int order = state.orders.find(effect.account, effect.clientOrderId);
         Invariant.check(order != NONE, "a shard reports only on open orders");
         return order;
+    }
+
+    private int balance(Effect effect) {
+        int balance = state.balances.find(effect.account, effect.asset);
+        Invariant.check(balance != NONE, "the ledger posts only to balances that funds knows");
+        return balance;
     }
 }

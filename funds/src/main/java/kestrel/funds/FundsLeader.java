@@ -41,6 +41,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public void onMessage(int origin, Decoder message) {
+        feedback.flush();
         envelope.read(message);
         if (RequestRun.isNext(message)) {
             sessions.onRequests(origin, envelope, message);
@@ -88,6 +89,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public void configure(Venue venue) {
+        feedback.flush();
         Venue current = state.venue();
         if (current != null) {
             if (venue.version() <= current.version()) {
@@ -108,6 +110,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public boolean work(long nowNanos) {
+        feedback.flush();
         boolean more = waiters.work(nowNanos);
         outbox.flush();
         return more;
@@ -115,6 +118,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public void seal(long stamp) {
+        feedback.flush();
         recorder.onSeal();
         barriers.onSeal(stamp);
     }

@@ -7,7 +7,6 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
-import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
@@ -143,8 +142,8 @@ final class FundsState {
         addUnsettled(shard, balance, -units);
     }
 
-    void transfer(int batch, Transfer transfer) {
-        balances.transfer(transfer.account, transfer.asset, transfer.units);
+    void transfer(int batch, long account, int asset, long units) {
+        balances.transfer(account, asset, units);
         batches.passRow(batch);
         lanes.move(listing().transferLane(), 1);
     }

@@ -17,64 +17,62 @@ final class Lanes {
     /** A weighted sum of the amounts that the lane's trades have left unsettled. */
     private static final int CHECKSUM = 5;
 
-    private static final long FIELDS = 6;
+    private static final int FIELDS = 6;
 
     private final LongArray words;
 
     Lanes(Memory memory) {
-        words = memory.newArray();
+        words = memory.newArray(FIELDS);
     }
 
     long sent(int shard) {
-        return words.get(shard * FIELDS + SENT);
+        return words.get(shard, SENT);
     }
 
     long answered(int shard) {
-        return words.get(shard * FIELDS + ANSWERED);
+        return words.get(shard, ANSWERED);
     }
 
     long appliedStamp(int shard) {
-        return words.get(shard * FIELDS + APPLIED_STAMP);
+        return words.get(shard, APPLIED_STAMP);
     }
 
     long moved(int lane) {
-        return words.get(lane * FIELDS + MOVED);
+        return words.get(lane, MOVED);
     }
 
     long settled(int lane) {
-        return words.get(lane * FIELDS + SETTLED);
+        return words.get(lane, SETTLED);
     }
 
     /** Counts a request, and returns its ticket: it is answered once {@link #answered} has reached that. */
     long send(int shard) {
-        return words.add(shard * FIELDS + SENT, 1);
+        return words.add(shard, SENT, 1);
     }
 
     void applyResults(int shard, long stamp, int requests, int trades) {
         Invariant.check(stamp > appliedStamp(shard), "each entry of a shard's log is applied once");
-        words.set(shard * FIELDS + APPLIED_STAMP, stamp);
-        long answered = words.add(shard * FIELDS + ANSWERED, requests);
+        words.set(shard, APPLIED_STAMP, stamp);
+        long answered = words.add(shard, ANSWERED, requests);
         Invariant.check(answered <= sent(shard), "a shard answers only what it was sent");
         move(shard, trades);
     }
 
     void move(int lane, int movements) {
-        words.add(lane * FIELDS + MOVED, movements);
+        words.add(lane, MOVED, movements);
     }
 
     void settle(int lane, int movements) {
-        long settled = words.add(lane * FIELDS + SETTLED, movements);
+        long settled = words.add(lane, SETTLED, movements);
         Invariant.check(settled <= moved(lane), "the ledger holds only what funds has seen");
         Invariant.check(
-                settled < moved(lane) || words.get(lane * FIELDS + CHECKSUM) == 0,
-                "funds and settlement moved the same amounts");
+                settled < moved(lane) || words.get(lane, CHECKSUM) == 0, "funds and settlement moved the same amounts");
     }
 
     /** The sum is linear in the units and wraps, so it does not matter how either side splits its postings. */
     void addUnsettled(int shard, int balance, long units) {
         long weight = balance * 0x9E37_79B9_7F4A_7C15L;
         weight = (weight ^ (weight >>> 32)) * 0xD6E8_FEB8_6659_FD93L | 1;
-        long at = shard * FIELDS + CHECKSUM;
-        words.set(at, words.get(at) + weight * units);
+        words.set(shard, CHECKSUM, words.get(shard, CHECKSUM) + weight * units);
     }
 }

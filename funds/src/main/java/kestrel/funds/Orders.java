@@ -8,6 +8,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Invariant;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -46,6 +47,15 @@ final class Orders {
         stakes = memory.newTable(COUNT + 1);
     }
 
+    Lookahead lookahead() {
+        return new Lookahead(orders);
+    }
+
+    /** Its keys are an account and a shard. */
+    Lookahead stakeLookahead() {
+        return new Lookahead(stakes);
+    }
+
     int size() {
         return orders.size();
     }
@@ -74,11 +84,13 @@ final class Orders {
         boolean canRest = request.tif == TimeInForce.GTC || request.tif == TimeInForce.POST_ONLY;
         int flags = (request.side == Side.SELL ? SELL : 0) | (canRest ? CAN_REST : 0);
         int slot = orders.insert(request.account, request.clientOrderId);
-        orders.set(slot, SLOTS, (long) balance << 32 | stake);
-        orders.set(slot, KIND, (long) request.pair << 32 | flags);
-        orders.set(slot, TICKET, ticket);
-        orders.set(slot, PRICE, request.price);
-        orders.set(slot, TOTAL, request.quantity);
+        long[] words = orders.edit(slot);
+        int at = orders.offset(slot);
+        words[at + SLOTS] = (long) balance << 32 | stake;
+        words[at + KIND] = (long) request.pair << 32 | flags;
+        words[at + TICKET] = ticket;
+        words[at + PRICE] = request.price;
+        words[at + TOTAL] = request.quantity;
     }
 
     void remove(int slot) {
@@ -137,18 +149,20 @@ final class Orders {
         }
     }
 
-    /** With none left in flight the confirmed terms count again, which undoes a replace that failed. */
-    void endReplace(int slot, boolean heldLock) {
+    /**
+     * The price is zero if the replace failed. With none left in flight the confirmed terms count again, which undoes
+     * it.
+     */
+    void endReplace(int slot, boolean heldLock, long price, long total) {
         Invariant.check(hasReplacesInFlight(slot), "a replace that reached its order was in flight");
         orders.add(slot, KIND, -ONE_REPLACE);
         if (heldLock) {
             dropStake(stake(slot));
         }
-    }
-
-    void confirm(int slot, long price, long total) {
-        orders.set(slot, PRICE, price);
-        orders.set(slot, TOTAL, total);
+        if (price != 0) {
+            orders.set(slot, PRICE, price);
+            orders.set(slot, TOTAL, total);
+        }
     }
 
     /** Whether the order has had the one cancel that is admitted when everything else is refused. */
@@ -179,7 +193,7 @@ final class Orders {
         return pair.paid(side(slot), price, Math.max(0, total - orders.get(slot, FILLED)));
     }
 
-    private int stake(int slot) {
+    int stake(int slot) {
         return (int) orders.get(slot, SLOTS);
     }
 

@@ -1,65 +1,106 @@
 package kestrel.funds;
 
 import kestrel.protocol.Action;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
+import kestrel.state.Lookahead;
 
-/**
- * Pulls the records that coming work needs into the processor's cache, and changes nothing. Funds spends most of its
- * time on cache misses: in a tight loop of lookups they overlap, while in the real work each waits for the one before.
- */
+/** Gathers what a group of changes will touch, and fetches it table by table, since orders name the other records. */
 final class Prefetch {
-    /** Keys gathered before they are looked up. */
-    static final int GROUP = 64;
-
     private final FundsState state;
-    private final long[] orderKeys = new long[2 * GROUP];
-    private final long[] balanceKeys = new long[2 * GROUP];
-    private int orderWords;
-    private int balanceWords;
+    /** Ids that are expected to be free. */
+    private final Lookahead newOrders;
 
-    /** Keeps the compiler from dropping the lookups. */
-    long slotSum;
+    private final Lookahead orders;
+    private final Lookahead filledOrders;
+    private final Lookahead balances;
+    private final Lookahead stakes;
 
     Prefetch(FundsState state) {
         this.state = state;
+        newOrders = state.orders.lookahead();
+        orders = state.orders.lookahead();
+        filledOrders = state.orders.lookahead();
+        balances = state.balances.lookahead();
+        stakes = state.orders.stakeLookahead();
     }
 
-    /** What deciding the request looks up. It need not be valid. */
-    void request(Request request) {
-        order(request.account, request.clientOrderId);
-        if (request.action == Action.REPLACE) {
-            order(request.account, request.target);
-        } else if (request.action == Action.NEW && state.isListed(request.pair)) {
-            balance(request.account, state.pair(request.pair).paidAsset(request.side));
-        }
+    /** What deciding the request needs. It need not be valid. */
+    void decision(Request request) {
+        newOrders.addKey(request.account, request.clientOrderId);
+        subject(request);
     }
 
-    private void order(long account, long clientOrderId) {
-        orderKeys[orderWords++] = account;
-        orderKeys[orderWords++] = clientOrderId;
-        if (orderWords == orderKeys.length) {
-            fetch();
+    /** What accepting the request needs. */
+    void acceptance(Request request) {
+        if (request.action == Action.NEW) {
+            newOrders.addKey(request.account, request.clientOrderId);
         }
+        subject(request);
+    }
+
+    /** An order, with its balance and its stake. */
+    void order(long account, long clientOrderId) {
+        orders.addKey(account, clientOrderId);
+    }
+
+    void order(int slot) {
+        orders.addSlot(slot);
+    }
+
+    /** Also the balance that the order's fill goes to. */
+    void filledOrder(int slot) {
+        order(slot);
+        filledOrders.addSlot(slot);
     }
 
     void balance(long account, int asset) {
-        balanceKeys[balanceWords++] = account;
-        balanceKeys[balanceWords++] = asset;
-        if (balanceWords == balanceKeys.length) {
-            fetch();
-        }
+        balances.addKey(account, asset);
+    }
+
+    void balance(int slot) {
+        balances.addSlot(slot);
     }
 
     void fetch() {
-        long sum = 0;
-        for (int at = 0; at < orderWords; at += 2) {
-            sum += state.orders.find(orderKeys[at], orderKeys[at + 1]);
+        int ordersBySlot = orders.slotCount();
+        orders.fetchBuckets();
+        newOrders.fetchBuckets();
+        stakes.fetchBuckets();
+        orders.fetchRecords();
+        for (int i = 0; i < orders.slotCount(); i++) {
+            balances.addSlot(state.orders.balance(orders.slot(i)));
+            stakes.addSlot(state.orders.stake(orders.slot(i)));
         }
-        for (int at = 0; at < balanceWords; at += 2) {
-            sum += state.balances.find(balanceKeys[at], (int) balanceKeys[at + 1]);
+        for (int i = 0; i < filledOrders.slotCount(); i++) {
+            proceeds(filledOrders.slot(i));
         }
-        slotSum += sum;
-        orderWords = 0;
-        balanceWords = 0;
+        int stakesBySlot = stakes.slotCount();
+        balances.fetchBuckets();
+        orders.fetchForRemoval(ordersBySlot);
+        stakes.fetchRecords();
+        balances.fetchRecords();
+        stakes.fetchForRemoval(stakesBySlot);
+        newOrders.clear();
+        orders.clear();
+        filledOrders.clear();
+        balances.clear();
+        stakes.clear();
+    }
+
+    private void subject(Request request) {
+        if (request.action == Action.REPLACE) {
+            order(request.account, request.target);
+        } else if (request.action == Action.NEW && state.isListed(request.pair)) {
+            Pair pair = state.pair(request.pair);
+            balance(request.account, pair.paidAsset(request.side));
+            stakes.addKey(request.account, pair.shard());
+        }
+    }
+
+    private void proceeds(int order) {
+        if (state.orders.inUse(order)) {
+            balance(state.orders.account(order), state.pairOf(order).receivedAsset(state.orders.side(order)));
+        }
     }
 }

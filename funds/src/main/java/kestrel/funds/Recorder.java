@@ -53,7 +53,7 @@ final class Recorder {
     }
 
     int attach(long keyTag, long id, long epoch) {
-        body.code(Change.ATTACHED).i64(keyTag).i64(id).varint(epoch);
+        body.code(Change.ATTACHED).varint(keyTag).varint(id).varint(epoch);
         return state.sessions.attach(keyTag, id, epoch);
     }
 
@@ -85,7 +85,7 @@ final class Recorder {
 
     void deny(int session, long number, Reason reason) {
         if (!inRun(Change.DENIED, session) || number != runNextNumber || reason != runReason) {
-            body.code(Change.DENIED).varint(session).varint(number).code(reason);
+            body.code(Change.DENIED).varint(session).varint(number).varint(reason.ordinal());
             startRun(Change.DENIED, session);
             runReason = reason;
         }
@@ -124,14 +124,11 @@ final class Recorder {
     }
 
     void endReplace(int order, Request replace, boolean applied) {
+        long price = applied ? replace.price : 0;
+        long total = applied ? replace.quantity : 0;
         body.code(Change.REPLACE_ENDED).varint(order).flag(replace.locked > 0);
-        state.orders.endReplace(order, replace.locked > 0);
-        if (applied) {
-            body.varint(replace.price).varint(replace.quantity);
-            state.orders.confirm(order, replace.price, replace.quantity);
-        } else {
-            body.varint(0);
-        }
+        body.varint(price).varint(total);
+        state.orders.endReplace(order, replace.locked > 0, price, total);
     }
 
     void endOrphanedReplace(int shard, int balance, long released) {
@@ -168,11 +165,11 @@ final class Recorder {
         }
         extendRun();
         slice(state.listing().transferLane()).transfer(transfer);
-        state.transfer(batch, transfer);
+        state.transfer(batch, transfer.account, transfer.asset, transfer.units);
     }
 
     void failTransfer(int batch, Reason reason) {
-        body.code(Change.TRANSFER_FAILED).varint(batch).code(reason);
+        body.code(Change.TRANSFER_FAILED).varint(batch).varint(reason.ordinal());
         state.batches.failRow(batch, reason);
     }
 

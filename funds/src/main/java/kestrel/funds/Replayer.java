@@ -3,6 +3,7 @@ package kestrel.funds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.MalformedException;
@@ -11,20 +12,32 @@ import kestrel.protocol.Request;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Venue;
 import kestrel.state.Invariant;
+import kestrel.state.Lookahead;
 import kestrel.state.ReplicatedMachine.Batch;
 
-/** Makes the changes that a leader's {@link Recorder} wrote. */
+/** Makes the changes that a leader's {@link Recorder} wrote. It reads a group, fetches for it, and then makes them. */
 final class Replayer {
     private static final Change[] CHANGES = Change.values();
     private static final Reason[] REASONS = Reason.values();
 
     private final FundsState state;
+    private final Prefetch prefetch;
     private final List<SliceReader> slices = new ArrayList<>();
     private final BitSet startedSlices = new BitSet();
     private long resultStamp;
 
+    // The group. Each change takes its numbers, and an accepted one its request, from the front of what is left.
+    private final Change[] changes = new Change[Lookahead.GROUP];
+    private final long[] numbers = new long[Lookahead.GROUP * Change.MAX_NUMBERS];
+    private final Request[] requests =
+            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
+    private int changeCount;
+    private int numberAt;
+    private int requestAt;
+
     Replayer(FundsState state) {
         this.state = state;
+        this.prefetch = new Prefetch(state);
     }
 
     static Venue readVenue(Decoder in) {
@@ -40,56 +53,120 @@ final class Replayer {
         resultStamp = 0;
         Decoder in = batch.body();
         while (in.hasRemaining()) {
+            if (changeCount == changes.length) {
+                flush();
+            }
             int code = in.u8();
             if (code >= Change.FIRST_SHARD_CODE) {
-                accept(batch, code - Change.FIRST_SHARD_CODE);
+                readAccepted(batch, code - Change.FIRST_SHARD_CODE);
             } else if (code < CHANGES.length) {
-                apply(CHANGES[code], in, batch);
+                read(CHANGES[code], in, batch);
             } else {
                 throw new MalformedException("unknown funds change " + code);
             }
         }
+        flush();
     }
 
-    private void apply(Change change, Decoder in, Batch batch) {
+    private void read(Change change, Decoder in, Batch batch) {
         switch (change) {
-            case CONFIGURED -> state.configure(readVenue(in));
-            case ATTACHED -> state.sessions.attach(in.i64(), in.i64(), in.varint());
-            case CLOSED -> state.sessions.close(in.count());
-            case EVICTED -> state.sessions.evict(in.count());
-            case FORGOTTEN -> state.sessions.forget(in.count(), in.varint());
-            case ACCEPTED -> accept(batch, in.count());
-            case DENIED -> deny(in.count(), in.varint(), in.code(REASONS), in.count());
-            case RESERVE_USED -> state.orders.useReserve(in.count());
-            case FILLED -> state.fill(in.count(), in.varint(), in.varint(), in.varint());
-            case FEE_COLLECTED -> state.collectFee(in.count(), in.count(), in.varint());
-            case RELEASED -> state.release(in.count(), in.varint());
-            case ENDED -> {
-                int order = in.count();
-                state.end(order, state.usualRelease(order));
+            case ACCEPTED -> readAccepted(batch, in.count());
+            case CONFIGURED -> {
+                flush();
+                state.configure(readVenue(in));
             }
-            case ENDED_RELEASING -> state.end(in.count(), in.varint());
-            case REPLACE_ENDED -> endReplace(in);
-            case ORPHANED_REPLACE_ENDED -> state.endOrphanedReplace(in.count(), in.count(), in.varint());
-            case RESULTS_APPLIED -> {
-                int shard = in.count();
-                resultStamp += in.signed();
-                state.lanes.applyResults(shard, resultStamp, in.count(), in.count());
-            }
-            case POSTED -> state.settle(in.count(), in.count(), in.signed());
-            case LEDGER_APPLIED -> state.lanes.settle(in.count(), in.count());
             case CHUNK_STARTED -> {
+                flush();
                 state.batches.open(in.text(), in.text());
                 in.skip(in.count()); // The operator's key is logged for the record only.
             }
-            case TRANSFERRED -> transfer(batch, in.count(), in.count());
-            case TRANSFER_FAILED -> state.batches.failRow(in.count(), in.code(REASONS));
+            case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
+            default -> readNumbers(change, in);
         }
     }
 
-    private void accept(Batch batch, int shard) {
-        Request request = next(batch, shard, LaneRecord.REQUEST).request;
-        state.accept(request, state.subjectOf(request));
+    private void readAccepted(Batch batch, int shard) {
+        Request request = requests[requestAt++];
+        Invariant.check(slice(batch, shard).next(request) == LaneRecord.REQUEST, "a batch's slices follow its body");
+        changes[changeCount++] = Change.ACCEPTED;
+        prefetch.acceptance(request);
+    }
+
+    private void readTransfers(Batch batch, int transferBatch, int count) {
+        for (int i = 0; i < count; i++) {
+            if (changeCount == changes.length) {
+                flush();
+            }
+            SliceReader slice = slice(batch, state.listing().transferLane());
+            Invariant.check(slice.next() == LaneRecord.TRANSFER, "a batch's slices follow its body");
+            changes[changeCount++] = Change.TRANSFERRED;
+            numbers[numberAt++] = transferBatch;
+            numbers[numberAt++] = slice.transfer.account;
+            numbers[numberAt++] = slice.transfer.asset;
+            numbers[numberAt++] = slice.transfer.units;
+            prefetch.balance(slice.transfer.account, slice.transfer.asset);
+        }
+    }
+
+    private void readNumbers(Change change, Decoder in) {
+        int first = numberAt;
+        for (int i = 0; i < change.numbers; i++) {
+            numbers[numberAt++] = in.varint();
+        }
+        changes[changeCount++] = change;
+        switch (change) {
+            case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
+            case FILLED -> prefetch.filledOrder((int) numbers[first]);
+            case POSTED -> prefetch.balance((int) numbers[first + 1]);
+            default -> {}
+        }
+    }
+
+    private void flush() {
+        prefetch.fetch();
+        numberAt = 0;
+        requestAt = 0;
+        for (int i = 0; i < changeCount; i++) {
+            make(changes[i]);
+        }
+        changeCount = 0;
+        numberAt = 0;
+        requestAt = 0;
+    }
+
+    private void make(Change change) {
+        switch (change) {
+            case ATTACHED -> state.sessions.attach(number(), number(), number());
+            case CLOSED -> state.sessions.close(count());
+            case EVICTED -> state.sessions.evict(count());
+            case FORGOTTEN -> state.sessions.forget(count(), number());
+            case ACCEPTED -> {
+                Request request = requests[requestAt++];
+                state.accept(request, state.subjectOf(request));
+            }
+            case DENIED -> deny(count(), number(), reason(), count());
+            case RESERVE_USED -> state.orders.useReserve(count());
+            case FILLED -> state.fill(count(), number(), number(), number());
+            case FEE_COLLECTED -> state.collectFee(count(), count(), number());
+            case RELEASED -> state.release(count(), number());
+            case ENDED -> {
+                int order = count();
+                state.end(order, state.usualRelease(order));
+            }
+            case ENDED_RELEASING -> state.end(count(), number());
+            case REPLACE_ENDED -> state.orders.endReplace(count(), number() != 0, number(), number());
+            case ORPHANED_REPLACE_ENDED -> state.endOrphanedReplace(count(), count(), number());
+            case RESULTS_APPLIED -> {
+                int shard = count();
+                resultStamp += Decoder.unzigzag(number());
+                state.lanes.applyResults(shard, resultStamp, count(), count());
+            }
+            case POSTED -> state.settle(count(), count(), Decoder.unzigzag(number()));
+            case LEDGER_APPLIED -> state.lanes.settle(count(), count());
+            case TRANSFERRED -> state.transfer(count(), number(), count(), number());
+            case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
+            case CONFIGURED, CHUNK_STARTED -> throw Invariant.broken(change + " is made as it is read");
+        }
     }
 
     private void deny(int session, long firstNumber, Reason reason, int count) {
@@ -98,22 +175,24 @@ final class Replayer {
         }
     }
 
-    private void endReplace(Decoder in) {
-        int order = in.count();
-        state.orders.endReplace(order, in.flag());
-        long price = in.varint();
-        if (price != 0) {
-            state.orders.confirm(order, price, in.varint());
-        }
+    private long number() {
+        return numbers[numberAt++];
     }
 
-    private void transfer(Batch batch, int transferBatch, int count) {
-        for (int i = 0; i < count; i++) {
-            state.transfer(transferBatch, next(batch, state.listing().transferLane(), LaneRecord.TRANSFER).transfer);
-        }
+    private int count() {
+        return Decoder.toCount(number());
     }
 
-    private SliceReader next(Batch batch, int lane, LaneRecord expected) {
+    private Reason reason() {
+        int code = count();
+        if (code >= REASONS.length) {
+            throw new MalformedException("unknown reason code " + code);
+        }
+        return REASONS[code];
+    }
+
+    /** Passes over listings, which are for the lanes alone. */
+    private SliceReader slice(Batch batch, int lane) {
         while (slices.size() <= lane) {
             slices.add(new SliceReader());
         }
@@ -122,11 +201,9 @@ final class Replayer {
             startedSlices.set(lane);
             slice.wrap(batch.slice(lane));
         }
-        LaneRecord kind = slice.next();
-        while (kind == LaneRecord.PAIR) {
-            kind = slice.next();
+        while (slice.isAtPair()) {
+            slice.next();
         }
-        Invariant.check(kind == expected, "a batch's slices follow its body");
         return slice;
     }
 }

@@ -11,6 +11,7 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.state.Lookahead;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class SessionDesk {
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
     private final RequestRun run = new RequestRun();
     private final Request[] group =
-            Stream.generate(Request::new).limit(Prefetch.GROUP).toArray(Request[]::new);
+            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
     private final Prefetch prefetch;
 
     SessionDesk(
@@ -107,8 +108,8 @@ final class SessionDesk {
 
     private int readGroup(Decoder message) {
         int count = 0;
-        while (count < group.length && run.next(message)) {
-            prefetch.request(group[count++].copyFrom(run.request));
+        while (count < group.length && run.next(message, group[count])) {
+            prefetch.decision(group[count++]);
         }
         prefetch.fetch();
         return count;

@@ -13,6 +13,7 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.LeaderContext;
+import kestrel.state.Lookahead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,11 +145,11 @@ final class TransferDesk {
 
         private Row nextRow() {
             int index = (int) rowsDone();
-            if (index % Prefetch.GROUP == 0) {
+            if (index % Lookahead.GROUP == 0) {
                 for (Row row : call.rows()
                         .subList(
                                 index,
-                                Math.min(index + Prefetch.GROUP, call.rows().size()))) {
+                                Math.min(index + Lookahead.GROUP, call.rows().size()))) {
                     prefetch.balance(row.account(), row.asset());
                 }
                 prefetch.fetch();

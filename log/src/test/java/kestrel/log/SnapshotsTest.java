@@ -38,7 +38,7 @@ class SnapshotsTest {
 
         void become(long next) {
             version = next;
-            LongStream.range(0, PAGES).forEach(page -> words.set(page * LongArray.PAGE_WORDS, next));
+            LongStream.range(0, PAGES).forEach(page -> words.set((int) page * LongArray.PAGE_WORDS, next));
         }
 
         @Override
@@ -212,7 +212,8 @@ class SnapshotsTest {
         Restored<Versioned> loaded = Objects.requireNonNull(open().loadNewest(Versioned::new));
         long version = loaded.header().stamp();
         assertThat(loaded.machine().version).isEqualTo(version);
-        assertThat(LongStream.range(0, PAGES).map(page -> loaded.machine().words.get(page * LongArray.PAGE_WORDS)))
+        assertThat(LongStream.range(0, PAGES)
+                        .map(page -> loaded.machine().words.get((int) page * LongArray.PAGE_WORDS)))
                 .containsOnly(version);
         return version;
     }

@@ -5,6 +5,7 @@ import static kestrel.state.RecordTable.NONE;
 import java.util.function.IntConsumer;
 import kestrel.protocol.Side;
 import kestrel.state.Invariant;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -28,6 +29,14 @@ final class Books {
     Books(Memory memory) {
         orders = memory.newTable(FIELDS);
         levels = new Levels(memory);
+    }
+
+    Levels levels() {
+        return levels;
+    }
+
+    Lookahead lookahead() {
+        return new Lookahead(orders);
     }
 
     int size() {
@@ -105,10 +114,12 @@ final class Books {
         int level = levels.findOrInsert(Levels.ladder(pair, side), Levels.rank(side, price));
         int order = orders.insert(account, clientOrderId);
         int last = levels.last(level);
-        orders.set(order, NEIGHBOURS, Halves.of(last, NONE));
-        orders.set(order, PLACE, Halves.of(post ? 1 : 0, level));
-        orders.set(order, TOTAL, total);
-        orders.set(order, OPEN, open);
+        long[] words = orders.edit(order);
+        int at = orders.offset(order);
+        words[at + NEIGHBOURS] = Halves.of(last, NONE);
+        words[at + PLACE] = Halves.of(post ? 1 : 0, level);
+        words[at + TOTAL] = total;
+        words[at + OPEN] = open;
         if (last != NONE) {
             Halves.setLow(orders, last, NEIGHBOURS, order);
         }
@@ -130,7 +141,7 @@ final class Books {
 
     void remove(int order) {
         int level = level(order);
-        int previous = Halves.high(orders.get(order, NEIGHBOURS));
+        int previous = previous(order);
         int next = next(order);
         levels.addLots(level, -open(order));
         orders.remove(order);
@@ -177,11 +188,15 @@ final class Books {
         return true;
     }
 
-    private int level(int order) {
+    int level(int order) {
         return Halves.low(orders.get(order, PLACE));
     }
 
-    private int next(int order) {
+    int previous(int order) {
+        return Halves.high(orders.get(order, NEIGHBOURS));
+    }
+
+    int next(int order) {
         return Halves.low(orders.get(order, NEIGHBOURS));
     }
 }

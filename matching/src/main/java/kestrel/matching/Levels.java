@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Side;
 import kestrel.state.LongArray;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -23,14 +24,14 @@ final class Levels {
     private static final int ROOT = 0;
     private static final int BEST = 1;
     private static final int LADDER_LOTS = 2;
-    private static final long LADDER_WORDS = 3;
+    private static final int LADDER_FIELDS = 3;
 
     private final RecordTable levels;
     private final LongArray ladders;
 
     Levels(Memory memory) {
         levels = memory.newTable(FIELDS);
-        ladders = memory.newArray();
+        ladders = memory.newArray(LADDER_FIELDS);
     }
 
     static int ladder(int pair, Side side) {
@@ -39,6 +40,11 @@ final class Levels {
 
     static long rank(Side side, long price) {
         return side == Side.BUY ? -price : price;
+    }
+
+    /** Its keys are a ladder and a rank. */
+    Lookahead lookahead() {
+        return new Lookahead(levels);
     }
 
     int pair(int level) {
@@ -74,16 +80,16 @@ final class Levels {
     }
 
     long ladderLots(int ladder) {
-        return ladders.get(ladder * LADDER_WORDS + LADDER_LOTS);
+        return ladders.get(ladder, LADDER_LOTS);
     }
 
     void addLots(int level, long lots) {
         levels.add(level, LOTS, lots);
-        ladders.add(ladderOf(level) * LADDER_WORDS + LADDER_LOTS, lots);
+        ladders.add(ladderOf(level), LADDER_LOTS, lots);
     }
 
     int best(int ladder) {
-        return (int) ladders.get(ladder * LADDER_WORDS + BEST);
+        return (int) ladders.get(ladder, BEST);
     }
 
     /** The next worse level of the same ladder, if any. */
@@ -109,10 +115,10 @@ final class Levels {
         }
         level = levels.insert(ladder, rank);
         levels.set(level, HEIGHT, 1);
-        ladders.set(ladder * LADDER_WORDS + ROOT, insert(root(ladder), level, rank));
+        ladders.set(ladder, ROOT, insert(root(ladder), level, rank));
         int best = best(ladder);
         if (best == NONE || rank < rank(best)) {
-            ladders.set(ladder * LADDER_WORDS + BEST, level);
+            ladders.set(ladder, BEST, level);
         }
         return level;
     }
@@ -120,9 +126,9 @@ final class Levels {
     void remove(int level) {
         int ladder = ladderOf(level);
         int root = remove(root(ladder), rank(level));
-        ladders.set(ladder * LADDER_WORDS + ROOT, root);
+        ladders.set(ladder, ROOT, root);
         if (best(ladder) == level) {
-            ladders.set(ladder * LADDER_WORDS + BEST, root == NONE ? NONE : leftmost(root));
+            ladders.set(ladder, BEST, root == NONE ? NONE : leftmost(root));
         }
         levels.remove(level);
     }
@@ -203,7 +209,7 @@ final class Levels {
     }
 
     private int root(int ladder) {
-        return (int) ladders.get(ladder * LADDER_WORDS + ROOT);
+        return (int) ladders.get(ladder, ROOT);
     }
 
     private int left(int node) {

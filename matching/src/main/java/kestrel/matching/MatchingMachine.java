@@ -2,13 +2,17 @@ package kestrel.matching;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.SliceReader;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.PairRegistry;
 import kestrel.state.RecordTable;
@@ -21,11 +25,15 @@ public final class MatchingMachine implements DerivedMachine {
     private final PairRegistry pairs;
     private final Books books;
     private final Matcher matcher;
+    private final Prefetch prefetch;
+    private final Request[] group =
+            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
 
     public MatchingMachine(Memory memory) {
         pairs = new PairRegistry(memory);
         books = new Books(memory);
         matcher = new Matcher(pairs, books, results);
+        prefetch = new Prefetch(books);
     }
 
     @Override
@@ -33,10 +41,13 @@ public final class MatchingMachine implements DerivedMachine {
         slice.wrap(in);
         results.wrap(out);
         while (slice.hasNext()) {
-            switch (slice.next()) {
-                case REQUEST -> matcher.process(slice.request);
-                case PAIR -> pairs.list(slice.pair());
-                default -> throw Invariant.broken("a shard gets only requests and listings");
+            if (slice.isAtPair()) {
+                slice.next();
+                pairs.list(slice.pair());
+            } else {
+                for (int i = 0, count = readGroup(); i < count; i++) {
+                    matcher.process(group[i]);
+                }
             }
         }
     }
@@ -76,6 +87,17 @@ public final class MatchingMachine implements DerivedMachine {
     /** In no particular order. */
     public void forEachOrder(Consumer<OpenOrder> action) {
         books.forEach(order -> action.accept(describe(order)));
+    }
+
+    private int readGroup() {
+        int count = 0;
+        while (count < group.length && slice.hasNext() && !slice.isAtPair()) {
+            Request request = group[count++];
+            Invariant.check(slice.next(request) == LaneRecord.REQUEST, "a shard gets only requests and listings");
+            prefetch.add(request);
+        }
+        prefetch.fetch();
+        return count;
     }
 
     private OpenOrder describe(int order) {

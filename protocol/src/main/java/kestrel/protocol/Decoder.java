@@ -96,7 +96,10 @@ public final class Decoder {
 
     /** A varint that must be an int and not negative: a count, a length or an index. */
     public int count() {
-        long value = varint();
+        return toCount(varint());
+    }
+
+    public static int toCount(long value) {
         if (value < 0 || value > Integer.MAX_VALUE) {
             throw new MalformedException("a count is out of range");
         }
@@ -104,7 +107,11 @@ public final class Decoder {
     }
 
     public long signed() {
-        long value = varint();
+        return unzigzag(varint());
+    }
+
+    /** The signed value that a varint stands for. */
+    public static long unzigzag(long value) {
         return (value >>> 1) ^ -(value & 1);
     }
 

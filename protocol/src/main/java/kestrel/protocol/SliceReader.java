@@ -22,12 +22,21 @@ public final class SliceReader {
         return in.hasRemaining();
     }
 
+    public boolean isAtPair() {
+        return in.hasRemaining() && in.array()[in.offset()] == LaneRecord.PAIR.firstByte();
+    }
+
     /** Fills {@link #request}, {@link #transfer} or {@link #pair}, and says which. */
     public LaneRecord next() {
+        return next(request);
+    }
+
+    /** As {@link #next()}, but a request goes to the caller's object. */
+    public LaneRecord next(Request into) {
         int firstByte = in.u8();
         LaneRecord kind = LaneRecord.of(firstByte);
         switch (kind) {
-            case REQUEST -> codec.read(firstByte, in, request);
+            case REQUEST -> codec.read(firstByte, in, into);
             case TRANSFER -> transfer.read(in);
             case PAIR -> pair = Pair.read(in);
             default -> throw new MalformedException("a slice cannot hold " + kind);

@@ -4,10 +4,15 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** The balances of record. No part of one is ever negative. */
+/**
+ * The balances of record. No part of one is ever negative.
+ *
+ * <p>Changes are gathered, so that their cache misses overlap, and are made in order by {@link #flush} at the latest.
+ */
 final class Balances {
     private static final int FREE = 0;
     private static final int LOCKED = 1;
@@ -21,30 +26,49 @@ final class Balances {
 
     private int assetLimit;
 
+    private final Lookahead lookahead;
+    private final long[] accounts = new long[Lookahead.GROUP];
+    private final int[] assets = new int[Lookahead.GROUP];
+    private final long[] freeChanges = new long[Lookahead.GROUP];
+    private final long[] lockedChanges = new long[Lookahead.GROUP];
+    private int gathered;
+
     Balances(Memory memory) {
         table = memory.newTable(FIELDS);
+        lookahead = new Lookahead(table);
         held = memory.newArray();
         netDeposits = memory.newArray();
     }
 
     /** Moves units from free to locked, or back if they are negative. */
     void lock(long account, int asset, long units) {
-        int slot = table.findOrInsert(account, asset);
-        change(slot, FREE, -units);
-        change(slot, LOCKED, units);
+        gather(account, asset, -units, units);
     }
 
     /** One posting of a trade: what is paid was locked, and what is received is free. */
     void settle(long account, int asset, long units) {
-        change(table.findOrInsert(account, asset), units < 0 ? LOCKED : FREE, units);
+        gather(account, asset, Math.max(units, 0), Math.min(units, 0));
         held.add(asset, units);
     }
 
     void transfer(long account, int asset, long units) {
-        change(table.findOrInsert(account, asset), FREE, units);
+        gather(account, asset, units, 0);
         held.add(asset, units);
         netDeposits.add(asset, units);
         assetLimit = Math.max(assetLimit, asset + 1);
+    }
+
+    void flush() {
+        int count = gathered;
+        gathered = 0;
+        lookahead.fetchBuckets();
+        lookahead.fetchRecords();
+        lookahead.clear();
+        for (int i = 0; i < count; i++) {
+            int slot = table.findOrInsert(accounts[i], assets[i]);
+            change(slot, FREE, freeChanges[i]);
+            change(slot, LOCKED, lockedChanges[i]);
+        }
     }
 
     void checkConserved(int asset) {
@@ -52,12 +76,12 @@ final class Balances {
     }
 
     /** After a load, adds every balance up again, since the running totals could not notice a wrong page. */
-    void recount(int assets) {
-        assetLimit = assets;
-        long[] totals = new long[assets];
+    void recount(int limit) {
+        assetLimit = limit;
+        long[] totals = new long[limit];
         forEach((account, asset, free, locked) ->
                 totals[asset] = Math.addExact(totals[asset], Math.addExact(free, locked)));
-        for (int asset = 0; asset < assets; asset++) {
+        for (int asset = 0; asset < limit; asset++) {
             checkTotal(asset, totals[asset]);
         }
     }
@@ -88,6 +112,17 @@ final class Balances {
     private long part(long account, int asset, int field) {
         int slot = table.find(account, asset);
         return slot == NONE ? 0 : table.get(slot, field);
+    }
+
+    private void gather(long account, int asset, long freeBy, long lockedBy) {
+        accounts[gathered] = account;
+        assets[gathered] = asset;
+        freeChanges[gathered] = freeBy;
+        lockedChanges[gathered] = lockedBy;
+        lookahead.addKey(account, asset);
+        if (++gathered == Lookahead.GROUP) {
+            flush();
+        }
     }
 
     private void change(int slot, int field, long units) {

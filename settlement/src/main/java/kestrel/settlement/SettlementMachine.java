@@ -47,6 +47,7 @@ public final class SettlementMachine implements DerivedMachine {
         } else {
             applyResults(in);
         }
+        balances.flush();
     }
 
     @Override

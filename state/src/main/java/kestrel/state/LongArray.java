@@ -6,19 +6,23 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An endless array of longs, zero until written. It grows by chunks, so nothing is ever moved.
+ * An endless array of rows of longs, zero until written. It grows by chunks, so nothing is ever moved. A row lies
+ * within one chunk, so code that uses several of its fields can resolve it once, by {@link #read} or {@link #edit}.
  *
  * <p>During a snapshot each page is handed over once: just before its first write, or when the sweep reaches it.
  */
 public final class LongArray {
     public static final int PAGE_WORDS = 64;
     private static final int PAGE_SHIFT = 6;
-    private static final int CHUNK_SHIFT = 15;
-    private static final int CHUNK_WORDS = 1 << CHUNK_SHIFT;
-    private static final long[] UNWRITTEN = new long[CHUNK_WORDS];
+    private static final int MAX_CHUNK_WORDS = 1 << 15;
+    private static final long[] UNWRITTEN = new long[MAX_CHUNK_WORDS];
     private static final long[][] NO_CHUNKS = {};
 
     private final int id;
+    private final int width;
+    private final int rowShift;
+    private final int rowMask;
+    private final int chunkPages;
     private long[][] chunks = NO_CHUNKS;
     private int chunkCount;
 
@@ -26,41 +30,90 @@ public final class LongArray {
     private @Nullable PageSink sink;
     private int sweptPages;
 
-    LongArray(int id) {
+    LongArray(int id, int width) {
+        Invariant.check(width > 0 && width <= MAX_CHUNK_WORDS / PAGE_WORDS, "a chunk holds whole rows and pages");
+        int chunkRows = Integer.highestOneBit(MAX_CHUNK_WORDS / width);
         this.id = id;
+        this.width = width;
+        rowShift = Integer.numberOfTrailingZeros(chunkRows);
+        rowMask = chunkRows - 1;
+        chunkPages = chunkRows * width / PAGE_WORDS;
     }
 
-    public long get(long index) {
-        int chunk = (int) (index >>> CHUNK_SHIFT);
-        return chunk < chunks.length ? chunks[chunk][(int) index & (CHUNK_WORDS - 1)] : 0;
+    /** The chunk that holds the row, from {@link #offset} on. It is only for reading, and only until the next write. */
+    public long[] read(int row) {
+        int chunk = row >>> rowShift;
+        long[][] known = chunks;
+        return chunk < known.length ? known[chunk] : UNWRITTEN;
     }
 
-    public void set(long index, long value) {
-        writable(index)[(int) index & (CHUNK_WORDS - 1)] = value;
+    /** As {@link #read}, but the row may be written, until the machine returns to its caller. */
+    public long[] edit(int row) {
+        long[] words = read(row);
+        return sink == null && isWritten(words) ? words : prepareToWrite(row);
+    }
+
+    public int offset(int row) {
+        return (row & rowMask) * width;
+    }
+
+    public long get(int row, int field) {
+        return read(row)[offset(row) + field];
+    }
+
+    public void set(int row, int field, long value) {
+        edit(row)[offset(row) + field] = value;
     }
 
     /** Adds with an overflow check, and returns the sum. */
-    public long add(long index, long delta) {
-        long[] chunk = writable(index);
-        int at = (int) index & (CHUNK_WORDS - 1);
-        chunk[at] = Math.addExact(chunk[at], delta);
-        return chunk[at];
+    public long add(int row, int field, long delta) {
+        long[] words = edit(row);
+        int at = offset(row) + field;
+        words[at] = Math.addExact(words[at], delta);
+        return words[at];
+    }
+
+    // These three are for rows of one field.
+
+    public long get(int row) {
+        return get(row, 0);
+    }
+
+    public void set(int row, long value) {
+        set(row, 0, value);
+    }
+
+    public long add(int row, long delta) {
+        return add(row, 0, delta);
+    }
+
+    /** Loads both ends of a row into the processor's cache. The result means nothing. */
+    long touch(int row) {
+        long[] words = read(row);
+        int at = offset(row);
+        return words[at] + words[at + width - 1];
+    }
+
+    void clear(int row) {
+        long[] words = edit(row);
+        int at = offset(row);
+        for (int field = 0; field < width; field++) {
+            words[at + field] = 0;
+        }
     }
 
     long bytes() {
-        return (long) chunkCount * CHUNK_WORDS * Long.BYTES;
+        return (long) chunkCount * chunkPages * PAGE_WORDS * Long.BYTES;
     }
 
     void loadPage(int page, LongBuffer words) {
-        long index = (long) page << PAGE_SHIFT;
-        words.get(writable(index), (int) index & (CHUNK_WORDS - 1), PAGE_WORDS);
+        words.get(allocated(page / chunkPages), page % chunkPages * PAGE_WORDS, PAGE_WORDS);
     }
 
     void startCapture(PageSink newSink) {
-        int pagesPerChunk = CHUNK_WORDS / PAGE_WORDS;
         for (int chunk = 0; chunk < chunks.length; chunk++) {
             if (isWritten(chunks[chunk])) {
-                owedPages.set(chunk * pagesPerChunk, (chunk + 1) * pagesPerChunk);
+                owedPages.set(chunk * chunkPages, (chunk + 1) * chunkPages);
             }
         }
         sweptPages = 0;
@@ -88,12 +141,19 @@ public final class LongArray {
         sink = null;
     }
 
-    private long[] writable(long index) {
-        if (sink != null && owedPages.get((int) (index >>> PAGE_SHIFT))) {
-            handOver((int) (index >>> PAGE_SHIFT), sink);
+    private long[] prepareToWrite(int row) {
+        int chunk = row >>> rowShift;
+        PageSink to = sink;
+        if (to != null) {
+            int firstPage = chunk * chunkPages + (offset(row) >>> PAGE_SHIFT);
+            int lastPage = chunk * chunkPages + ((offset(row) + width - 1) >>> PAGE_SHIFT);
+            for (int page = firstPage; page <= lastPage; page++) {
+                if (owedPages.get(page)) {
+                    handOver(page, to);
+                }
+            }
         }
-        int chunk = (int) (index >>> CHUNK_SHIFT);
-        return chunk < chunks.length && isWritten(chunks[chunk]) ? chunks[chunk] : allocate(chunk);
+        return allocated(chunk);
     }
 
     @SuppressWarnings("ReferenceEquality") // UNWRITTEN is a marker
@@ -101,22 +161,23 @@ public final class LongArray {
         return chunk != UNWRITTEN;
     }
 
-    private long[] allocate(int chunk) {
+    private long[] allocated(int chunk) {
         if (chunk >= chunks.length) {
             int known = chunks.length;
             chunks = Arrays.copyOf(chunks, Math.max(chunk + 1, known * 2));
             Arrays.fill(chunks, known, chunks.length, UNWRITTEN);
         }
-        chunkCount++;
-        chunks[chunk] = new long[CHUNK_WORDS];
+        if (!isWritten(chunks[chunk])) {
+            chunkCount++;
+            chunks[chunk] = new long[chunkPages * PAGE_WORDS];
+        }
         return chunks[chunk];
     }
 
     private void handOver(int page, PageSink to) {
         owedPages.clear(page);
-        long index = (long) page << PAGE_SHIFT;
-        long[] chunk = chunks[(int) (index >>> CHUNK_SHIFT)];
-        int from = (int) index & (CHUNK_WORDS - 1);
+        long[] chunk = chunks[page / chunkPages];
+        int from = page % chunkPages * PAGE_WORDS;
         if (!Arrays.equals(chunk, from, from + PAGE_WORDS, UNWRITTEN, 0, PAGE_WORDS)) {
             to.page(id, page, chunk, from);
         }

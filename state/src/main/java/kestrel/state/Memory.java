@@ -16,15 +16,28 @@ public final class Memory {
     private final List<RecordTable> tables = new ArrayList<>();
 
     public LongArray newArray() {
-        LongArray array = new LongArray(arrays.size());
+        return newArray(1);
+    }
+
+    /** An array whose rows have this many fields. */
+    public LongArray newArray(int fields) {
+        LongArray array = new LongArray(arrays.size(), fields);
         arrays.add(array);
         return array;
     }
 
     public RecordTable newTable(int fields) {
-        RecordTable table = new RecordTable(newArray(), newArray(), fields);
+        RecordTable table = new RecordTable(this, fields);
         tables.add(table);
         return table;
+    }
+
+    /**
+     * Makes the tables' hashing depend on a secret, so that clients cannot pick keys that collide. The tables must be
+     * empty, and every copy of the machine must use the same value. It does not affect which slots records get.
+     */
+    public void salt(long salt) {
+        tables.forEach(table -> table.salt(salt));
     }
 
     public long bytes() {

@@ -13,26 +13,43 @@ public final class RecordTable {
     /** No record has this slot. */
     public static final int NONE = 0;
 
-    // A record is: link (in-use bit, 31 bits of hash, 32 bits of next slot), two key words, then the fields.
+    // A record is its link, two key words, then the fields. From the high bit, a link is: in use (1 bit), bucket (28),
+    // entry in that bucket (3), and the next slot if that entry is the chain (32).
+    private static final int LINK = 0;
     private static final int KEY_A = 1;
     private static final int KEY_B = 2;
     private static final int FIELDS = 3;
     private static final long IN_USE = Long.MIN_VALUE;
+    private static final int ENTRY_SHIFT = 32;
+    private static final int BUCKET_SHIFT = 35;
+    private static final int MAX_BUCKETS = 1 << 28;
     private static final long NEXT_MASK = 0xFFFF_FFFFL;
-    private static final int FIRST_BUCKETS = 64;
+    private static final int FIRST_BUCKETS = 16;
+    private static final int RECORDS_PER_BUCKET = 2;
+
+    private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
+    private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
     private final LongArray records;
-    private final LongArray buckets;
-    private final long width;
+    private final Buckets buckets;
+    /** A stack. A list through the records would make each insert wait for a load from a cold one. */
+    private final LongArray freeSlots;
+
     private int size;
     private int slotLimit = 1;
-    private int firstFree;
     private int bucketCount = FIRST_BUCKETS;
+    private long saltA = ODD_A;
+    private long saltB = ODD_B;
 
-    RecordTable(LongArray records, LongArray buckets, int fields) {
-        this.records = records;
-        this.buckets = buckets;
-        this.width = (long) FIELDS + fields;
+    RecordTable(Memory memory, int fields) {
+        records = memory.newArray(FIELDS + fields);
+        buckets = new Buckets(memory.newArray(Buckets.WORDS));
+        freeSlots = memory.newArray();
+    }
+
+    /** The most memory that one record takes, with its share of the buckets and of the stack of free slots. */
+    public static int bytesPerRecord(int fields) {
+        return (FIELDS + fields + Buckets.WORDS / RECORDS_PER_BUCKET + 1) * Long.BYTES;
     }
 
     public int size() {
@@ -45,19 +62,19 @@ public final class RecordTable {
     }
 
     public boolean inUse(int slot) {
-        return records.get(slot * width) < 0;
+        return records.get(slot, LINK) < 0;
     }
 
     public int find(long keyA, long keyB) {
-        int slot = (int) buckets.get(bucketOf(hash(keyA, keyB)));
-        while (slot != NONE) {
-            long at = slot * width;
-            if (records.get(at + KEY_A) == keyA && records.get(at + KEY_B) == keyB) {
+        long hash = hash(keyA, keyB);
+        int bucket = bucketOf(hash);
+        for (long matches = buckets.matches(bucket, hash); matches != 0; matches &= matches - 1) {
+            int slot = buckets.slot(bucket, Buckets.firstEntry(matches));
+            if (hasKey(slot, keyA, keyB)) {
                 return slot;
             }
-            slot = (int) records.get(at);
         }
-        return NONE;
+        return buckets.chainMayHold(bucket, hash) ? findInChain(bucket, keyA, keyB) : NONE;
     }
 
     public int findOrInsert(long keyA, long keyB) {
@@ -67,121 +84,175 @@ public final class RecordTable {
 
     /** Adds a record whose fields are zero. The key must not be in the table. */
     public int insert(long keyA, long keyB) {
-        if (size * 2L >= bucketCount) {
-            splitBucket();
+        if (size >= bucketCount * RECORDS_PER_BUCKET) {
             splitBucket();
         }
-        int slot = firstFree;
-        if (slot == NONE) {
-            slot = slotLimit;
-            slotLimit = Math.incrementExact(slotLimit);
-        } else {
-            firstFree = (int) records.get(slot * width);
-        }
-        int hash = hash(keyA, keyB);
-        int bucket = bucketOf(hash);
-        long at = slot * width;
-        records.set(at, IN_USE | (long) hash << 32 | buckets.get(bucket));
-        records.set(at + KEY_A, keyA);
-        records.set(at + KEY_B, keyB);
-        buckets.set(bucket, slot);
         size++;
+        int slot = size < slotLimit ? (int) freeSlots.get(slotLimit - 1 - size) : slotLimit++;
+        long link = enter(slot, hash(keyA, keyB));
+        long[] words = records.edit(slot);
+        int at = records.offset(slot);
+        words[at + LINK] = link;
+        words[at + KEY_A] = keyA;
+        words[at + KEY_B] = keyB;
         return slot;
     }
 
     public void remove(int slot) {
-        long at = slot * width;
-        long link = records.get(at);
+        long link = records.get(slot, LINK);
         Invariant.check(link < 0, "a removed record was in use");
-        int bucket = bucketOf(hashOf(link));
-        int before = (int) buckets.get(bucket);
-        if (before == slot) {
-            buckets.set(bucket, link & NEXT_MASK);
+        int bucket = bucketIn(link);
+        int entry = (int) (link >>> ENTRY_SHIFT) & 7;
+        if (entry == Buckets.CHAIN && buckets.slot(bucket, entry) != slot) {
+            unchain(bucket, slot);
         } else {
-            while ((int) records.get(before * width) != slot) {
-                before = (int) records.get(before * width);
-            }
-            setNext(before, (int) link);
+            buckets.drop(bucket, entry, (int) link);
         }
-        for (int word = 1; word < width; word++) {
-            records.set(at + word, 0);
-        }
-        records.set(at, firstFree);
-        firstFree = slot;
+        records.clear(slot);
+        freeSlots.set(slotLimit - 1 - size, slot);
         size--;
     }
 
     public long keyA(int slot) {
-        return records.get(slot * width + KEY_A);
+        return records.get(slot, KEY_A);
     }
 
     public long keyB(int slot) {
-        return records.get(slot * width + KEY_B);
+        return records.get(slot, KEY_B);
     }
 
     public long get(int slot, int field) {
-        return records.get(slot * width + FIELDS + field);
+        return records.get(slot, FIELDS + field);
     }
 
     public void set(int slot, int field, long value) {
-        records.set(slot * width + FIELDS + field, value);
+        records.set(slot, FIELDS + field, value);
     }
 
     /** Adds with an overflow check, and returns the sum. */
     public long add(int slot, int field, long delta) {
-        return records.add(slot * width + FIELDS + field, delta);
+        return records.add(slot, FIELDS + field, delta);
+    }
+
+    /** For writing several fields, which start at {@link #offset}. See {@link LongArray#edit}. */
+    public long[] edit(int slot) {
+        return records.edit(slot);
+    }
+
+    public int offset(int slot) {
+        return records.offset(slot) + FIELDS;
+    }
+
+    long hash(long keyA, long keyB) {
+        return fold(fold(keyA ^ saltA, keyB ^ saltB), ODD_A);
+    }
+
+    int bucketOf(long hash) {
+        int highBit = Integer.highestOneBit(bucketCount);
+        int bucket = (int) hash & (highBit * 2 - 1);
+        // Without a branch, which could not be predicted: a bucket that does not exist yet is still in its lower twin.
+        return bucket - (highBit & (bucketCount - 1 - bucket) >> 31);
+    }
+
+    int bucketHolding(int slot) {
+        return bucketIn(records.get(slot, LINK));
+    }
+
+    /** The record that a search would read first, or often NONE. Reads only the bucket. */
+    int likelySlot(int bucket, long hash) {
+        return buckets.slot(bucket, Buckets.firstEntry(buckets.matches(bucket, hash)));
+    }
+
+    long touchBucket(int bucket) {
+        return buckets.touch(bucket);
+    }
+
+    long touchRecord(int slot) {
+        return records.touch(slot);
+    }
+
+    void salt(long salt) {
+        Invariant.check(size == 0, "a table is salted while it is empty");
+        saltA = ODD_A ^ salt;
+        saltB = ODD_B ^ fold(salt, ODD_B);
     }
 
     void save(Encoder out) {
-        out.varint(size).varint(slotLimit).varint(firstFree).varint(bucketCount);
+        out.varint(size).varint(slotLimit).varint(bucketCount).i64(saltA).i64(saltB);
     }
 
     void load(Decoder in) {
         size = in.count();
         slotLimit = in.count();
-        firstFree = in.count();
         bucketCount = in.count();
+        saltA = in.i64();
+        saltB = in.i64();
+    }
+
+    private boolean hasKey(int slot, long keyA, long keyB) {
+        long[] words = records.read(slot);
+        int at = records.offset(slot);
+        return words[at + KEY_A] == keyA && words[at + KEY_B] == keyB && slot != NONE;
+    }
+
+    private int findInChain(int bucket, long keyA, long keyB) {
+        int slot = buckets.slot(bucket, Buckets.CHAIN);
+        while (slot != NONE && !hasKey(slot, keyA, keyB)) {
+            slot = next(slot);
+        }
+        return slot;
+    }
+
+    /** Names the slot in its bucket, and returns the link that its record must have. */
+    private long enter(int slot, long hash) {
+        int bucket = bucketOf(hash);
+        int entry = buckets.vacancy(bucket);
+        int next = buckets.put(bucket, entry, hash, slot);
+        return IN_USE | (long) bucket << BUCKET_SHIFT | (long) entry << ENTRY_SHIFT | next;
+    }
+
+    private void unchain(int bucket, int slot) {
+        int before = buckets.slot(bucket, Buckets.CHAIN);
+        while (next(before) != slot) {
+            before = next(before);
+        }
+        setNext(before, next(slot));
     }
 
     private void splitBucket() {
-        int highBit = Integer.highestOneBit(bucketCount);
-        int low = bucketCount - highBit;
-        int staying = NONE;
-        int moving = NONE;
-        int slot = (int) buckets.get(low);
-        while (slot != NONE) {
-            long link = records.get(slot * width);
-            if ((hashOf(link) & highBit) == 0) {
-                setNext(slot, staying);
-                staying = slot;
-            } else {
-                setNext(slot, moving);
-                moving = slot;
+        Invariant.check(bucketCount < MAX_BUCKETS, "a table has room");
+        int low = bucketCount - Integer.highestOneBit(bucketCount);
+        int waiting = buckets.slot(low, Buckets.CHAIN);
+        for (int entry = 0; entry < Buckets.CHAIN; entry++) {
+            int slot = buckets.slot(low, entry);
+            if (slot != NONE) {
+                setNext(slot, waiting);
+                waiting = slot;
             }
-            slot = (int) link;
         }
-        buckets.set(low, staying);
-        buckets.set(bucketCount++, moving);
+        buckets.clear(low);
+        bucketCount++;
+        while (waiting != NONE) {
+            int slot = waiting;
+            waiting = next(slot);
+            records.set(slot, LINK, enter(slot, hash(keyA(slot), keyB(slot))));
+        }
+    }
+
+    private int next(int slot) {
+        return (int) records.get(slot, LINK);
     }
 
     private void setNext(int slot, int next) {
-        records.set(slot * width, (records.get(slot * width) & ~NEXT_MASK) | next);
+        records.set(slot, LINK, (records.get(slot, LINK) & ~NEXT_MASK) | next);
     }
 
-    private int bucketOf(int hash) {
-        int highBit = Integer.highestOneBit(bucketCount);
-        int bucket = hash & (highBit * 2 - 1);
-        return bucket < bucketCount ? bucket : bucket - highBit;
+    private static int bucketIn(long link) {
+        return (int) (link >>> BUCKET_SHIFT) & (MAX_BUCKETS - 1);
     }
 
-    private static int hashOf(long link) {
-        return (int) (link >>> 32) & Integer.MAX_VALUE;
-    }
-
-    private static int hash(long keyA, long keyB) {
-        long mixed = keyA * 0x9E37_79B9_7F4A_7C15L;
-        mixed = (mixed ^ (mixed >>> 32) ^ keyB) * 0xD6E8_FEB8_6659_FD93L;
-        mixed = (mixed ^ (mixed >>> 32)) * 0xD6E8_FEB8_6659_FD93L;
-        return (int) (mixed >>> 33);
+    /** Both halves of a 128-bit product, so that every bit depends on all of both factors. */
+    private static long fold(long a, long b) {
+        return (a * b) ^ Math.multiplyHigh(a, b);
     }
 }

@@ -8,7 +8,7 @@ import kestrel.protocol.Encoder;
 import org.junit.jupiter.api.Test;
 
 class MemoryTest {
-    private static final long PAGE = LongArray.PAGE_WORDS;
+    private static final int PAGE = LongArray.PAGE_WORDS;
 
     private final Memory memory = new Memory();
     private final LongArray array = memory.newArray();

@@ -27,6 +27,7 @@ public final class RequestRun {
 
     private final RequestCodec codec = RequestCodec.forSent();
     private int count;
+    private long lastNumber;
 
     /** Whether the client's message, which is not consumed, is a run. Any other is a {@link Call}. */
     public static boolean isNext(Decoder in) {
@@ -53,20 +54,25 @@ public final class RequestRun {
             throw new MalformedException("the answered-up-to mark is out of range");
         }
         codec.reset();
-        request.number = 0;
+        lastNumber = 0;
         count = 0;
     }
 
     /** Fills {@link #request}, or returns false at the end of the message. */
     public boolean next(Decoder in) {
+        return next(in, request);
+    }
+
+    /** As {@link #next(Decoder)}, but fills the caller's object. */
+    public boolean next(Decoder in, Request into) {
         if (!in.hasRemaining()) {
             return false;
         }
-        long previous = request.number;
-        codec.read(in.u8(), in, request);
-        if (request.number <= previous || request.number > MAX_NUMBER) {
+        codec.read(in.u8(), in, into);
+        if (into.number <= lastNumber || into.number > MAX_NUMBER) {
             throw new MalformedException("request numbers must rise from 1");
         }
+        lastNumber = into.number;
         if (++count > MAX_REQUESTS) {
             throw new MalformedException("a run holds more than " + MAX_REQUESTS + " requests");
         }

@@ -1,0 +1,107 @@
+package kestrel.state;
+
+import static kestrel.state.RecordTable.NONE;
+
+/**
+ * The buckets of a {@link RecordTable}. Each names up to five records by slot, with ten bits of each one's hash as a
+ * <em>tag</em>, so a search seldom reads any record but the one that it wants. Further records form a chain.
+ *
+ * <pre>
+ * word 0       five tags from the low bit, zero where the entry is free; then 14 bits that filter the chain
+ * words 1 to 3 six slots: the five entries, and the head of the chain
+ * </pre>
+ */
+final class Buckets {
+    static final int WORDS = 4;
+    /** The entry that is the head of the chain. */
+    static final int CHAIN = 5;
+
+    private static final int TAG_BITS = 10;
+    private static final long TAG_MASK = (1 << TAG_BITS) - 1;
+    private static final int FILTER_SHIFT = CHAIN * TAG_BITS;
+    private static final long ALL_TAGS = (1L << FILTER_SHIFT) - 1;
+    private static final long LOW_BITS = ALL_TAGS / TAG_MASK;
+    private static final long HIGH_BITS = LOW_BITS << (TAG_BITS - 1);
+    private static final long SLOT_MASK = 0xFFFF_FFFFL;
+
+    private final LongArray rows;
+
+    Buckets(LongArray rows) {
+        this.rows = rows;
+    }
+
+    /** The entries that have the hash's tag, as bits for {@link #firstEntry}. A few of the later ones may not. */
+    long matches(int bucket, long hash) {
+        return zeroTags(rows.get(bucket, 0) ^ (tag(hash) * LOW_BITS));
+    }
+
+    /** {@link #CHAIN} if there is none. */
+    static int firstEntry(long matches) {
+        // Divides by TAG_BITS.
+        return (Long.numberOfTrailingZeros(matches | 1L << FILTER_SHIFT) * 26) >>> 8;
+    }
+
+    boolean chainMayHold(int bucket, long hash) {
+        return (rows.get(bucket, 0) & filterBit(hash)) != 0;
+    }
+
+    int slot(int bucket, int entry) {
+        return (int) (rows.get(bucket, 1 + (entry >> 1)) >>> shift(entry));
+    }
+
+    /** The first free entry, or else {@link #CHAIN}. */
+    int vacancy(int bucket) {
+        return firstEntry(zeroTags(rows.get(bucket, 0)));
+    }
+
+    /** Takes a {@link #vacancy}, and returns the slot that it held. */
+    int put(int bucket, int entry, long hash, int slot) {
+        long[] words = rows.edit(bucket);
+        int at = rows.offset(bucket);
+        words[at] |= entry == CHAIN ? filterBit(hash) : tag(hash) << (entry * TAG_BITS);
+        return swap(words, at, entry, slot);
+    }
+
+    /** Frees an entry, or gives the chain its next record as its head. */
+    void drop(int bucket, int entry, int next) {
+        long[] words = rows.edit(bucket);
+        int at = rows.offset(bucket);
+        if (next == NONE) {
+            words[at] &= entry == CHAIN ? ALL_TAGS : ~(TAG_MASK << (entry * TAG_BITS));
+        }
+        swap(words, at, entry, next);
+    }
+
+    void clear(int bucket) {
+        rows.clear(bucket);
+    }
+
+    long touch(int bucket) {
+        return rows.touch(bucket);
+    }
+
+    private static int swap(long[] words, int bucketAt, int entry, int slot) {
+        int at = bucketAt + 1 + (entry >> 1);
+        long old = words[at];
+        words[at] = (old & ~(SLOT_MASK << shift(entry))) | (long) slot << shift(entry);
+        return (int) (old >>> shift(entry));
+    }
+
+    private static int shift(int entry) {
+        return (entry & 1) * Integer.SIZE;
+    }
+
+    private static long zeroTags(long tags) {
+        return (tags - LOW_BITS) & ~tags & HIGH_BITS;
+    }
+
+    // The bucket comes from the low half of a hash, so these use the high half.
+
+    private static long tag(long hash) {
+        return 1 + (((hash >>> 48) * TAG_MASK) >>> 16);
+    }
+
+    private static long filterBit(long hash) {
+        return 1L << FILTER_SHIFT << (((hash >>> 32 & 0xFFFF) * (Long.SIZE - FILTER_SHIFT)) >>> 16);
+    }
+}

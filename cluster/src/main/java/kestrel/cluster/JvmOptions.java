@@ -7,7 +7,8 @@ final class JvmOptions {
     private JvmOptions() {}
 
     static String of(Role role) {
-        // Each GiB that the heap may reach costs 4 MiB of tables at once.
+        // Each GiB that the heap may reach costs 4 MiB of tables at once. These sizes hold all that funds' limits
+        // admit, even with every order on one shard and at a price of its own.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
         // A pause costs about a millisecond even when nothing survives it, so pauses should be rare.
         String youngSize = role == Role.FUNDS ? "64m" : "24m";
@@ -33,6 +34,6 @@ final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "16g" : "4g", youngSize, role == Role.SETTLEMENT ? "+" : "-");
+                """.formatted(holdsAccounts ? "20g" : "6g", youngSize, role == Role.SETTLEMENT ? "+" : "-");
     }
 }

@@ -152,7 +152,16 @@ final class Admission {
         if (backlog >= limits.shardBacklog()) {
             return Reason.OVERLOADED;
         }
-        return request.action == Action.NEW && state.orders.size() >= limits.openOrders() ? Reason.AT_CAPACITY : null;
+        return request.action == Action.NEW && !hasRoomFor(request) ? Reason.AT_CAPACITY : null;
+    }
+
+    /** A fill cannot be refused, so the balance that it would open counts now. */
+    private boolean hasRoomFor(Request order) {
+        return state.orders.size() < limits.openOrders()
+                && (state.balances.size() < limits.balances()
+                        || state.balances.find(
+                                        order.account, state.pair(order.pair).receivedAsset(order.side))
+                                != NONE);
     }
 
     /** The order on whose account a cancel gets in although it would be refused, or NONE. */

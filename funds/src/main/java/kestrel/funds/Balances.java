@@ -20,6 +20,9 @@ final class Balances {
 
     private static final int FIRST_BALANCE = 0;
 
+    static final int BALANCE_BYTES = RecordTable.bytesPerRecord(NEXT + 1);
+    static final int ACCOUNT_BYTES = RecordTable.bytesPerRecord(FIRST_BALANCE + 1);
+
     private final RecordTable balances;
     private final RecordTable accounts;
     private final LongArray netDeposits;
@@ -36,6 +39,14 @@ final class Balances {
 
     int size() {
         return balances.size();
+    }
+
+    /** Whether the balance exists, or may be opened. */
+    boolean hasRoomFor(long account, int asset, Limits limits) {
+        if (balances.size() >= limits.balances()) {
+            return find(account, asset) != NONE;
+        }
+        return accounts.size() < limits.accounts() || findAccount(account) != NONE;
     }
 
     int find(long account, int asset) {

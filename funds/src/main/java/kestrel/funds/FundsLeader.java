@@ -100,9 +100,10 @@ final class FundsLeader implements Leadership {
         List<Pair> known = current == null ? List.of() : current.listing().pairs();
         recorder.configure(venue);
         if (state.partition == 0) {
+            long salt = FundsState.saltOf(venue);
             for (Pair pair : venue.listing().pairs()) {
                 if (pair.id() >= known.size() || !pair.equals(known.get(pair.id()))) {
-                    recorder.announce(pair);
+                    recorder.announce(pair, salt);
                 }
             }
         }

@@ -55,7 +55,7 @@ public final class FundsMachine implements ReplicatedMachine {
     @Override
     public void load(Decoder in) {
         if (in.flag()) {
-            state.configure(Replayer.readVenue(in));
+            state.setVenue(Replayer.readVenue(in));
         }
     }
 

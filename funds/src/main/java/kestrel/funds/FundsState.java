@@ -2,7 +2,10 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.HexFormat;
+import java.util.stream.Collectors;
 import kestrel.protocol.Action;
+import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -24,10 +27,12 @@ final class FundsState {
     final TransferBatches batches;
     final Lanes lanes;
 
+    private final Memory memory;
     private @Nullable Venue venue;
     private Pair[] pairs = {};
 
     FundsState(Memory memory, int partition) {
+        this.memory = memory;
         this.partition = partition;
         balances = new Balances(memory);
         orders = new Orders(memory);
@@ -70,9 +75,23 @@ final class FundsState {
         return pairs[orders.pair(order)];
     }
 
-    void configure(Venue next) {
+    /** The same on every copy, and unknown to anyone who does not hold all of the venue's keys. */
+    static long saltOf(Venue venue) {
+        String secrets = venue.keys().stream().map(Key::secretHash).collect(Collectors.joining());
+        return HexFormat.fromHexDigitsToLong(Key.hash(secrets), 0, 16);
+    }
+
+    /** Leaves the memory alone, as a load must. */
+    void setVenue(Venue next) {
         venue = next;
         pairs = next.listing().pairs().toArray(Pair[]::new);
+    }
+
+    void configure(Venue next) {
+        if (venue == null) {
+            memory.salt(saltOf(next));
+        }
+        setVenue(next);
         if (owns(Listing.FEE_ACCOUNT)) {
             next.listing().assets().forEach(asset -> balances.open(Listing.FEE_ACCOUNT, asset.id()));
         }

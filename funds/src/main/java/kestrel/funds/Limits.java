@@ -3,9 +3,10 @@ package kestrel.funds;
 /**
  * The bounds that a leader enforces. They steer decisions only, so members of one group need not agree on them.
  *
- * @param balances (account, asset) rows, beyond which a deposit cannot open another
- * @param sessions beyond this the longest idle is evicted
- * @param rememberedAnswers over all sessions, beyond which the longest idle is evicted
+ * @param accounts beyond which a deposit cannot open another
+ * @param balances (account, asset) rows, beyond which a deposit, or an order that would need one, cannot open another
+ * @param sessions beyond this one is evicted
+ * @param rememberedAnswers over all sessions, beyond which one is evicted
  * @param transferRecords batches, and groups of 64 rows that hold a failure; both are kept for good
  * @param shardBacklog requests that a shard has not answered, beyond which its orders are refused. At twice this it
  *     gets only one cancel for each open order
@@ -14,6 +15,7 @@ package kestrel.funds;
  */
 public record Limits(
         int openOrders,
+        int accounts,
         int balances,
         int sessions,
         long rememberedAnswers,
@@ -21,12 +23,39 @@ public record Limits(
         int shardBacklog,
         int waitingRequests,
         long waitNanos) {
-    public static final Limits DEFAULT =
-            new Limits(50_000_000, 150_000_000, 1 << 16, 1L << 24, 1 << 22, 1 << 20, 1 << 19, 2_000_000_000L);
+    public static final Limits DEFAULT = new Limits(
+            32_000_000, 21_000_000, 105_000_000, 1 << 16, 1L << 24, 1 << 22, 1 << 20, 1 << 19, 2_000_000_000L);
+
+    /** The tables leave one part in this many of the heap to waiting requests, buffers and the rest of the process. */
+    private static final int SPARE_PART = 8;
 
     public Limits {
         if (sessions < 1 || sessions > Sessions.MAX_SLOT) {
             throw new IllegalArgumentException("sessions must be from 1 to " + Sessions.MAX_SLOT);
         }
+    }
+
+    /** These limits, with those of the large tables lowered in proportion if they would not fit the heap. */
+    public Limits fitting(long heapBytes) {
+        double scale = Math.min(1, (heapBytes - heapBytes / SPARE_PART) / (double) tableBytes());
+        return new Limits(
+                (int) (openOrders * scale),
+                (int) (accounts * scale),
+                (int) (balances * scale),
+                sessions,
+                (long) (rememberedAnswers * scale),
+                (int) (transferRecords * scale),
+                shardBacklog,
+                waitingRequests,
+                waitNanos);
+    }
+
+    /** With every table full. Each order may have a stake of its own, and may yet open a balance by trading. */
+    long tableBytes() {
+        return (long) openOrders * (Orders.BYTES + Balances.BALANCE_BYTES)
+                + (long) accounts * Balances.ACCOUNT_BYTES
+                + (long) balances * Balances.BALANCE_BYTES
+                + rememberedAnswers * Sessions.ANSWER_BYTES
+                + (long) transferRecords * TransferBatches.BYTES;
     }
 }

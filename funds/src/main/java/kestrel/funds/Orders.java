@@ -39,6 +39,9 @@ final class Orders {
 
     private static final int COUNT = 0;
 
+    /** At most, for an order and a stake. */
+    static final int BYTES = RecordTable.bytesPerRecord(ASKED_TOTAL + 1) + RecordTable.bytesPerRecord(COUNT + 1);
+
     private final RecordTable orders;
     private final RecordTable stakes;
 

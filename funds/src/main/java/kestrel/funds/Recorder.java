@@ -47,8 +47,8 @@ final class Recorder {
     }
 
     /** For the lanes alone. The state has the pair from the venue. */
-    void announce(Pair pair) {
-        slice(pair.shard()).pair(pair);
+    void announce(Pair pair, long salt) {
+        slice(pair.shard()).pair(pair, salt);
         slice(state.listing().transferLane()).pair(pair);
     }
 

@@ -52,7 +52,7 @@ final class SessionDesk {
             status = Status.UNKNOWN_SESSION;
         } else if (slot == NONE || attach.epoch() > sessions.epoch(slot)) {
             while (slot == NONE && sessions.size() >= limits.sessions()) {
-                evictLongestIdle();
+                evict(sessions.evictions.victimForSession(keyTag));
             }
             slot = recorder.attach(keyTag, attach.session(), attach.epoch());
             detach(slot);
@@ -92,7 +92,7 @@ final class SessionDesk {
             }
         }
         while (sessions.rememberedAnswers() > limits.rememberedAnswers()) {
-            evictLongestIdle();
+            evict(sessions.evictions.victimForAnswers(sender.keyTag()));
         }
     }
 
@@ -134,8 +134,7 @@ final class SessionDesk {
                 : null;
     }
 
-    private void evictLongestIdle() {
-        int slot = sessions.longestIdle();
+    private void evict(int slot) {
         detach(slot);
         recorder.evict(slot);
     }

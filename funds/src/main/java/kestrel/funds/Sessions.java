@@ -4,13 +4,12 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.RequestRun;
-import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
  * Each session's epoch and remembered answers. Answers are kept in blocks of consecutive numbers, so a quiet session
- * costs one block and a busy one a lookup per block. Sessions are listed from the longest idle, for eviction.
+ * costs one block and a busy one a lookup per block.
  *
  * <p>An answer is one long: the complement of {@code locked} if accepted, or the reason's ordinal plus one.
  */
@@ -30,19 +29,19 @@ final class Sessions {
 
     private static final int HIGHEST = 2;
     private static final int LAST_BLOCK = 3;
-    // A ring through the unused slot NONE, whose NEWER is the longest idle.
-    private static final int OLDER = 4;
-    private static final int NEWER = 5;
+
+    /** With its share of its block's key and bucket. */
+    static final int ANSWER_BYTES = Math.ceilDiv(RecordTable.bytesPerRecord(BLOCK_ANSWERS), BLOCK_ANSWERS);
+
+    final Evictions evictions;
 
     private final RecordTable sessions;
     private final RecordTable blocks;
-    /** Evictions from each slot. They keep a new session's short number apart from those in old shard logs. */
-    private final LongArray evictions;
 
     Sessions(Memory memory) {
-        sessions = memory.newTable(NEWER + 1);
+        sessions = memory.newTable(LAST_BLOCK + 1);
         blocks = memory.newTable(BLOCK_ANSWERS);
-        evictions = memory.newArray();
+        evictions = new Evictions(memory);
     }
 
     static long accepted(long locked) {
@@ -69,8 +68,9 @@ final class Sessions {
         return shortNumber & MAX_SLOT;
     }
 
+    /** Counting evictions keeps a new session's short number apart from those in old shard logs. */
     int shortNumber(int slot) {
-        return ((int) evictions.get(slot) << SLOT_BITS | slot) & Integer.MAX_VALUE;
+        return (evictions.count(slot) << SLOT_BITS | slot) & Integer.MAX_VALUE;
     }
 
     int size() {
@@ -83,10 +83,6 @@ final class Sessions {
 
     int find(long keyTag, long id) {
         return sessions.find(keyTag, id);
-    }
-
-    int longestIdle() {
-        return (int) sessions.get(NONE, NEWER);
     }
 
     long epoch(int slot) {
@@ -114,25 +110,25 @@ final class Sessions {
         int slot = find(keyTag, id);
         if (slot == NONE) {
             slot = sessions.insert(keyTag, id);
-            linkAfter(NONE, slot);
+            evictions.onCreated(slot);
         }
         sessions.set(slot, EPOCH, epoch);
-        markActive(slot);
+        evictions.onAttached(slot, keyTag);
         return slot;
     }
 
     void remember(int slot, long number, long answer) {
-        if (number > highest(slot)) {
-            if (!isForgotten(slot, number - RequestRun.WINDOW)) {
+        long[] words = sessions.edit(slot);
+        int at = sessions.offset(slot);
+        if (number > words[at + HIGHEST]) {
+            if (number - RequestRun.WINDOW > words[at + FLOOR]) {
                 forget(slot, number - RequestRun.WINDOW);
             }
-            sessions.set(slot, HIGHEST, number);
+            words[at + HIGHEST] = number;
         }
-        int block = (int) sessions.get(slot, LAST_BLOCK);
+        int block = (int) words[at + LAST_BLOCK];
         if (block == NONE || blocks.keyB(block) != number >> BLOCK_SHIFT) {
-            block = blocks.findOrInsert(slot, number >> BLOCK_SHIFT);
-            sessions.set(slot, LAST_BLOCK, block);
-            markActive(slot);
+            block = openBlock(slot, number >> BLOCK_SHIFT);
         }
         blocks.set(block, (int) number & (BLOCK_ANSWERS - 1), answer);
     }
@@ -146,19 +142,26 @@ final class Sessions {
     void close(int slot) {
         removeBlocksBelow(slot, Long.MAX_VALUE);
         sessions.set(slot, FLOOR, highest(slot));
-        unlink(slot);
-        linkAfter(NONE, slot);
+        evictions.onClosed(slot);
     }
 
     void evict(int slot) {
         removeBlocksBelow(slot, Long.MAX_VALUE);
-        unlink(slot);
+        evictions.onEvicted(slot);
         sessions.remove(slot);
-        evictions.add(slot, 1);
     }
 
     private static long blockAfter(long number) {
         return (number + 1) >> BLOCK_SHIFT;
+    }
+
+    private int openBlock(int slot, long index) {
+        int known = blocks.size();
+        int block = blocks.findOrInsert(slot, index);
+        sessions.set(slot, LAST_BLOCK, block);
+        evictions.addBlocks(slot, blocks.size() - known);
+        evictions.onActive(slot);
+        return block;
     }
 
     private void removeBlocksBelow(int slot, long limit) {
@@ -167,29 +170,11 @@ final class Sessions {
             int block = blocks.find(slot, index);
             if (block != NONE) {
                 blocks.remove(block);
+                evictions.addBlocks(slot, -1);
                 if (block == sessions.get(slot, LAST_BLOCK)) {
                     sessions.set(slot, LAST_BLOCK, NONE);
                 }
             }
         }
-    }
-
-    private void markActive(int slot) {
-        unlink(slot);
-        linkAfter((int) sessions.get(NONE, OLDER), slot);
-    }
-
-    private void unlink(int slot) {
-        join((int) sessions.get(slot, OLDER), (int) sessions.get(slot, NEWER));
-    }
-
-    private void linkAfter(int older, int slot) {
-        join(slot, (int) sessions.get(older, NEWER));
-        join(older, slot);
-    }
-
-    private void join(int older, int newer) {
-        sessions.set(older, NEWER, newer);
-        sessions.set(newer, OLDER, older);
     }
 }

@@ -18,6 +18,9 @@ final class TransferBatches {
     /** A record of failures has a byte for each of this many rows. */
     private static final int GROUP_ROWS = 64;
 
+    /** Of the larger kind of record. */
+    static final int BYTES = RecordTable.bytesPerRecord(GROUP_ROWS / Long.BYTES);
+
     private final RecordTable batches;
     private final RecordTable failures;
 

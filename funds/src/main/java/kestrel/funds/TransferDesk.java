@@ -101,8 +101,7 @@ final class TransferDesk {
         if (state.balances.netDeposits(row.asset()) > share - row.units()) {
             return Reason.OVERFLOW;
         }
-        boolean full = state.balances.size() >= limits.balances();
-        return full && state.balances.find(row.account(), row.asset()) == NONE ? Reason.AT_CAPACITY : null;
+        return state.balances.hasRoomFor(row.account(), row.asset(), limits) ? null : Reason.AT_CAPACITY;
     }
 
     private final class Chunk {

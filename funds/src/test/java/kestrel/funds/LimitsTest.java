@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class LimitsTest extends Story {
     LimitsTest() {
-        super(new Limits(4, 7, 2, 256, 2, 3, 4, Limits.DEFAULT.waitNanos()));
+        super(new Limits(4, 4, 7, 2, 256, 2, 3, 4, Limits.DEFAULT.waitNanos()));
     }
 
     @Test
@@ -47,6 +47,12 @@ class LimitsTest extends Story {
         Reply full = new Reply.Failed(1, Reason.AT_CAPACITY);
         assertThat(transfer("more", new Row(3, USD, 1), new Row(4, USD, 1))).isEqualTo(full);
         assertThat(transfer("third", new Row(ANN, USD, 1))).isEqualTo(full);
+    }
+
+    @Test
+    void withNoRoomForBalancesAnOrderWhoseFillWouldOpenOneIsRefused() {
+        transfer("more", new Row(ANN, FakeVenue.ETH, 1));
+        assertThat(answers(buy(1, BTC_USD, 1, 1), buy(2, ETH_USD, 1, 1))).containsExactly("at_capacity", "locked 1");
     }
 
     @Test

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class MatchingMachine implements DerivedMachine {
     private final SliceReader slice = new SliceReader();
     private final ResultWriter results = new ResultWriter();
+    private final Memory memory;
     private final PairRegistry pairs;
     private final Books books;
     private final Matcher matcher;
@@ -30,6 +31,7 @@ public final class MatchingMachine implements DerivedMachine {
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
 
     public MatchingMachine(Memory memory) {
+        this.memory = memory;
         pairs = new PairRegistry(memory);
         books = new Books(memory);
         matcher = new Matcher(pairs, books, results);
@@ -42,8 +44,7 @@ public final class MatchingMachine implements DerivedMachine {
         results.wrap(out);
         while (slice.hasNext()) {
             if (slice.isAtPair()) {
-                slice.next();
-                pairs.list(slice.pair());
+                listPair();
             } else {
                 for (int i = 0, count = readGroup(); i < count; i++) {
                     matcher.process(group[i]);
@@ -87,6 +88,14 @@ public final class MatchingMachine implements DerivedMachine {
     /** In no particular order. */
     public void forEachOrder(Consumer<OpenOrder> action) {
         books.forEach(order -> action.accept(describe(order)));
+    }
+
+    private void listPair() {
+        slice.next();
+        if (pairs.isEmpty()) {
+            memory.salt(slice.salt());
+        }
+        pairs.list(slice.pair());
     }
 
     private int readGroup() {

@@ -1,6 +1,7 @@
 package kestrel.node;
 
 import kestrel.funds.FundsMachine;
+import kestrel.funds.Limits;
 import kestrel.matching.MatchingMachine;
 import kestrel.matching.TransferLane;
 import kestrel.settlement.SettlementMachine;
@@ -13,7 +14,8 @@ public final class Machines {
     private Machines() {}
 
     public static ReplicatedMachine funds(Memory memory, int partition) {
-        return new FundsMachine(memory, partition);
+        return new FundsMachine(
+                memory, partition, Limits.DEFAULT.fitting(Runtime.getRuntime().maxMemory()));
     }
 
     /** The machine at a placement index: the shards, the transfer lane, then settlement. */

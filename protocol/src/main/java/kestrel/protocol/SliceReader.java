@@ -11,6 +11,7 @@ public final class SliceReader {
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Decoder in = new Decoder();
     private @Nullable Pair pair;
+    private long salt;
 
     public SliceReader wrap(Decoder slice) {
         in = slice;
@@ -38,10 +39,18 @@ public final class SliceReader {
         switch (kind) {
             case REQUEST -> codec.read(firstByte, in, into);
             case TRANSFER -> transfer.read(in);
-            case PAIR -> pair = Pair.read(in);
+            case PAIR -> {
+                salt = in.varint();
+                pair = Pair.read(in);
+            }
             default -> throw new MalformedException("a slice cannot hold " + kind);
         }
         return kind;
+    }
+
+    /** What came with {@link #pair}. */
+    public long salt() {
+        return salt;
     }
 
     public Pair pair() {

@@ -14,7 +14,12 @@ public final class SliceWriter {
     }
 
     public void pair(Pair pair) {
-        pair.write(output().u8(LaneRecord.PAIR.firstByte()));
+        pair(pair, 0);
+    }
+
+    /** A shard salts its hash tables with the value that comes with its first pair. */
+    public void pair(Pair pair, long salt) {
+        pair.write(output().u8(LaneRecord.PAIR.firstByte()).varint(salt));
     }
 
     public void transfer(Transfer transfer) {

@@ -43,6 +43,10 @@ public final class PairRegistry {
         return pair;
     }
 
+    public boolean isEmpty() {
+        return terms.length == 0;
+    }
+
     public List<Pair> all() {
         return Arrays.stream(terms).filter(Objects::nonNull).toList();
     }

@@ -42,6 +42,18 @@ class MemoryTest {
     }
 
     @Test
+    void editingARowHandsOverEveryPageThatItLiesOn() {
+        LongArray rows = memory.newArray(PAGE - 1);
+        rows.set(0, 0, 1);
+        rows.set(1, 1, 2);
+        startCapture();
+
+        rows.edit(1)[rows.offset(1) + 1] = 20;
+
+        assertThat(handedOver).containsExactly("0=1", "1=2");
+    }
+
+    @Test
     void pagesThatWereEmptyAtTheStartAreLeftOut() {
         array.set(0, 1);
         startCapture();

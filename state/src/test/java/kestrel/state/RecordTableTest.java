@@ -4,15 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
 
 class RecordTableTest {
+    /** A random hash puts four in a bucket on average just before it splits, and this many about never. */
+    private static final int MAX_IN_BUCKET = 25;
+
     private record Key(long a, long b) {}
 
     private record Row(int slot, long value) {}
@@ -65,9 +75,84 @@ class RecordTableTest {
         assertThatIllegalStateException().isThrownBy(() -> table.remove(slot));
     }
 
+    @Property(tries = 10)
+    void keysThatAllShareABucketStillWork(@ForAll long seed) {
+        RecordTable table = new Memory().newTable(2);
+        List<Key> keys = colliding(table);
+        Random random = new Random(seed);
+        Map<Key, Row> model = new HashMap<>();
+
+        churn(table, model, random, () -> keys.get(random.nextInt(keys.size())), 5_000);
+
+        assertThat(contents(table)).isEqualTo(model);
+    }
+
+    @Property(tries = 10)
+    void aSaltScattersKeysThatWerePickedToCollideAndSurvivesASnapshot(@ForAll @LongRange(min = 1) long salt) {
+        Memory memory = new Memory();
+        RecordTable table = memory.newTable(2);
+        List<Key> keys = colliding(table);
+        memory.salt(salt);
+        keys.forEach(key -> table.insert(key.a, key.b));
+        Memory reloaded = new Memory();
+        RecordTable copy = reloaded.newTable(2);
+        new MemoryImage(memory).restore(reloaded);
+
+        assertThat(fullestBucket(copy)).isLessThan(MAX_IN_BUCKET);
+        assertThat(keys).allMatch(key -> copy.find(key.a, key.b) != RecordTable.NONE);
+    }
+
+    @Property
+    void idsWithAnyStrideSpreadOut(@ForAll @IntRange(max = 48) int shift) {
+        RecordTable table = new Memory().newTable(0);
+        for (long id = 0; id < 20_000; id++) {
+            table.insert(1 + id % 3, id << shift);
+        }
+        assertThat(fullestBucket(table)).isLessThan(MAX_IN_BUCKET);
+    }
+
+    @Example
+    void aLookaheadTakesAnyKeysAndSlotsAndChangesNothing() {
+        RecordTable table = new Memory().newTable(2);
+        Map<Key, Row> model = new HashMap<>();
+        churn(table, model, new Random(1), 500, 2_000);
+        Lookahead lookahead = new Lookahead(table);
+
+        for (int i = 0; i < 10 * Lookahead.GROUP; i++) {
+            lookahead.addKey(i, 0);
+            lookahead.addSlot(i * 0x9E37_79B9);
+        }
+        int slots = lookahead.slotCount();
+        lookahead.fetchBuckets();
+        lookahead.fetchRecords();
+        lookahead.fetchForRemoval(slots);
+
+        assertThat(contents(table)).isEqualTo(model);
+    }
+
+    private static List<Key> colliding(RecordTable table) {
+        return LongStream.iterate(0, id -> id + 1)
+                .filter(id -> (table.hash(1, id) & 0xFF) == 0)
+                .limit(100)
+                .mapToObj(id -> new Key(1, id))
+                .toList();
+    }
+
+    private static long fullestBucket(RecordTable table) {
+        return Collections.max(IntStream.range(1, table.slotLimit())
+                .boxed()
+                .collect(Collectors.groupingBy(table::bucketHolding, Collectors.counting()))
+                .values());
+    }
+
     private static void churn(RecordTable table, Map<Key, Row> model, Random random, int keys, int steps) {
+        Supplier<Key> picks = () -> new Key(random.nextInt(keys) - 1L, random.nextBoolean() ? 0 : Long.MIN_VALUE);
+        churn(table, model, random, picks, steps);
+    }
+
+    private static void churn(RecordTable table, Map<Key, Row> model, Random random, Supplier<Key> picks, int steps) {
         for (int step = 0; step < steps; step++) {
-            Key key = new Key(random.nextInt(keys) - 1L, random.nextBoolean() ? 0 : Long.MIN_VALUE);
+            Key key = picks.get();
             Row row = model.get(key);
             assertThat(table.find(key.a, key.b)).isEqualTo(row == null ? RecordTable.NONE : row.slot);
             if (random.nextInt(3) > 0) {

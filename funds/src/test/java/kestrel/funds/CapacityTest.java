@@ -1,0 +1,94 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.Reply.Attached.Status;
+import org.junit.jupiter.api.Test;
+
+/** How four sessions and four blocks of answers are shared between keys, and how the tables fit the heap. */
+class CapacityTest extends Story {
+    private static final Key FLOODER = new Key("flooder", "", Key.Access.TRADE, ANN, ANN);
+    private static final long GIB = 1L << 30;
+
+    CapacityTest() {
+        super(new Limits(100, 3, 100, 4, 256, 100, 100, 100, Limits.DEFAULT.waitNanos()));
+    }
+
+    @Test
+    void aKeyThatOpensManySessionsEvictsOnlyItsOwn() {
+        FakeClient first = FakeClient.attached(venue, 0, FLOODER, 1);
+        for (int session = 2; session <= 20; session++) {
+            FakeClient.attached(venue, 0, FLOODER, session);
+        }
+        assertThat(resume(first)).isEqualTo(Status.UNKNOWN_SESSION);
+        assertThat(answers(buy(1, BTC_USD, 1, 1))).containsExactly("locked 1");
+    }
+
+    @Test
+    void aKeyThatHasFilledTheTableMakesRoomForOthers() {
+        FakeClient first = FakeClient.attached(venue, 0, FLOODER, 1);
+        FakeClient second = FakeClient.attached(venue, 0, FLOODER, 2);
+        FakeClient.attached(venue, 0, FLOODER, 3);
+        group.failOver();
+
+        FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1);
+
+        assertThat(resume(first)).isEqualTo(Status.UNKNOWN_SESSION);
+        assertThat(resume(second)).isEqualTo(Status.ATTACHED);
+        assertThat(resume(client)).isEqualTo(Status.ATTACHED);
+    }
+
+    @Test
+    void aClosedSessionGoesBeforeAnyOpenOne() {
+        FakeClient first = FakeClient.attached(venue, 0, FLOODER, 1);
+        FakeClient.attached(venue, 0, FLOODER, 2);
+        FakeClient closed = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1);
+        assertThat(SessionTest.status(closed.ask(new Call.Close(1, 1)))).isEqualTo(Status.CLOSED);
+
+        FakeClient.attached(venue, 0, FLOODER, 3);
+
+        assertThat(resume(closed)).isEqualTo(Status.UNKNOWN_SESSION);
+        assertThat(resume(first)).isEqualTo(Status.ATTACHED);
+    }
+
+    @Test
+    void theKeyThatHoardsAnswersPaysEvenWhenAnotherPassesTheLimit() {
+        FakeClient hoarder = FakeClient.attached(venue, 0, FLOODER, 1);
+        for (int id = 1; id <= 4; id++) {
+            hoarder.nextNumber = id * 100L;
+            hoarder.send(cancel(id, BTC_USD, 9));
+        }
+        venue.run();
+
+        assertThat(answers(buy(5, BTC_USD, 1, 1))).containsExactly("locked 1");
+
+        assertThat(resume(hoarder)).isEqualTo(Status.UNKNOWN_SESSION);
+        assertThat(resume(client)).isEqualTo(Status.ATTACHED);
+    }
+
+    @Test
+    void aDepositCannotOpenAnAccountBeyondTheLimit() {
+        assertThat(transfer("known", new Row(BOB, USD, 1))).isInstanceOf(Reply.Transferred.class);
+        assertThat(transfer("new", new Row(3, USD, 1))).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
+    }
+
+    @Test
+    void theDefaultLimitsFitTheDefaultHeapAndShrinkToFitASmallerOne() {
+        assertThat(Limits.DEFAULT.fitting(20 * GIB - (4 << 20))).isEqualTo(Limits.DEFAULT);
+        Limits small = Limits.DEFAULT.fitting(3 * GIB);
+        assertThat(small.tableBytes()).isLessThan(3 * GIB * 9 / 10);
+        assertThat(small.accounts()).isGreaterThan(2_000_000);
+        assertThat(small.balances()).isGreaterThan(10_000_000);
+    }
+
+    private static Status resume(FakeClient of) {
+        return SessionTest.status(of.ask(new Call.Attach(of.session, 9, true)));
+    }
+}

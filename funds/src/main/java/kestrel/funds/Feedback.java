@@ -38,6 +38,7 @@ final class Feedback {
     private static final class Effect {
         Kind kind = Kind.END;
         int lane;
+        int index;
         long account;
         long clientOrderId;
         int asset;
@@ -179,7 +180,7 @@ final class Feedback {
         effect.account = account;
         effect.clientOrderId = clientOrderId;
         effect.units = units;
-        prefetch.order(account, clientOrderId);
+        effect.index = prefetch.order(account, clientOrderId);
         return effect;
     }
 
@@ -230,7 +231,7 @@ final class Feedback {
     }
 
     private int order(Effect effect) {
-        int order = state.orders.find(effect.account, effect.clientOrderId);
+        int order = prefetch.findOrder(effect.index, effect.account, effect.clientOrderId);
         Invariant.check(order != NONE, "a shard reports only on open orders");
         return order;
     }

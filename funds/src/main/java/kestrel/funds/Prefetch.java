@@ -40,8 +40,12 @@ final class Prefetch {
     }
 
     /** An order, with its balance and its stake. */
-    void order(long account, long clientOrderId) {
-        orders.addKey(account, clientOrderId);
+    int order(long account, long clientOrderId) {
+        return orders.addKey(account, clientOrderId);
+    }
+
+    int findOrder(int index, long account, long clientOrderId) {
+        return orders.find(index, account, clientOrderId);
     }
 
     void order(int slot) {

@@ -38,7 +38,6 @@ final class Feedback {
     private static final class Effect {
         Kind kind = Kind.END;
         int lane;
-        int index;
         long account;
         long clientOrderId;
         int asset;
@@ -180,7 +179,7 @@ final class Feedback {
         effect.account = account;
         effect.clientOrderId = clientOrderId;
         effect.units = units;
-        effect.index = prefetch.order(account, clientOrderId);
+        prefetch.order(account, clientOrderId);
         return effect;
     }
 
@@ -231,7 +230,7 @@ final class Feedback {
     }
 
     private int order(Effect effect) {
-        int order = prefetch.findOrder(effect.index, effect.account, effect.clientOrderId);
+        int order = state.orders.find(effect.account, effect.clientOrderId);
         Invariant.check(order != NONE, "a shard reports only on open orders");
         return order;
     }

@@ -8,7 +8,6 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Invariant;
-import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -26,20 +25,17 @@ final class Orders {
     /** Its place among the requests that this partition has sent to the shard. */
     private static final int TICKET = 2;
 
-    // The terms that the shard last confirmed.
-    private static final int PRICE = 3;
-    private static final int TOTAL = 4;
-
-    // Most orders never trade and are never replaced, so these are in a side array, and valid only as the flags say.
-    private static final int FILLED = 0;
-    private static final int ASKED_PRICE = 1;
-    private static final int ASKED_TOTAL = 2;
+    private static final int FILLED = 3;
+    // The terms that the shard last confirmed, and those of the last accepted replace.
+    private static final int PRICE = 4;
+    private static final int TOTAL = 5;
+    private static final int ASKED_PRICE = 6;
+    private static final int ASKED_TOTAL = 7;
 
     private static final int SELL = 1;
     private static final int CAN_REST = 2;
     private static final int RESERVE_USED = 4;
-    private static final int HAS_FILLS = 8;
-    private static final int ONE_REPLACE = 16;
+    private static final int ONE_REPLACE = 8;
 
     private static final int COUNT = 0;
 
@@ -47,12 +43,10 @@ final class Orders {
     static final int BYTES = RecordTable.bytesPerRecord(ASKED_TOTAL + 1) + RecordTable.bytesPerRecord(COUNT + 1);
 
     private final RecordTable orders;
-    private final LongArray extras;
     private final RecordTable stakes;
 
     Orders(Memory memory) {
-        orders = memory.newTable(TOTAL + 1);
-        extras = memory.newArray(ASKED_TOTAL + 1);
+        orders = memory.newTable(ASKED_TOTAL + 1);
         stakes = memory.newTable(COUNT + 1);
     }
 
@@ -128,13 +122,12 @@ final class Orders {
     }
 
     OpenOrder describe(int slot) {
-        long open = orders.get(slot, TOTAL) - filled(slot);
+        long open = orders.get(slot, TOTAL) - orders.get(slot, FILLED);
         return new OpenOrder(account(slot), orders.keyB(slot), pair(slot), side(slot), orders.get(slot, PRICE), open);
     }
 
     void fill(int slot, long lots) {
-        extras.set(slot, FILLED, Math.addExact(filled(slot), lots));
-        orders.set(slot, KIND, orders.get(slot, KIND) | HAS_FILLS);
+        orders.add(slot, FILLED, lots);
     }
 
     /** What the rest of the order locks under its confirmed terms. */
@@ -145,15 +138,15 @@ final class Orders {
     /** What a replace must add to the lock, if those before it all succeed. */
     long extraNeed(int slot, Pair pair, Request replace) {
         long before = hasReplacesInFlight(slot)
-                ? need(slot, pair, extras.get(slot, ASKED_PRICE), extras.get(slot, ASKED_TOTAL))
+                ? need(slot, pair, orders.get(slot, ASKED_PRICE), orders.get(slot, ASKED_TOTAL))
                 : confirmedNeed(slot, pair);
         return Math.max(0, need(slot, pair, replace.price, replace.quantity) - before);
     }
 
     void startReplace(int slot, Request replace) {
         orders.add(slot, KIND, ONE_REPLACE);
-        extras.set(slot, ASKED_PRICE, replace.price);
-        extras.set(slot, ASKED_TOTAL, replace.quantity);
+        orders.set(slot, ASKED_PRICE, replace.price);
+        orders.set(slot, ASKED_TOTAL, replace.quantity);
         if (replace.locked > 0) {
             stakes.add(stake(slot), COUNT, 1);
         }
@@ -200,15 +193,11 @@ final class Orders {
     }
 
     private long need(int slot, Pair pair, long price, long total) {
-        return pair.paid(side(slot), price, Math.max(0, total - filled(slot)));
+        return pair.paid(side(slot), price, Math.max(0, total - orders.get(slot, FILLED)));
     }
 
     int stake(int slot) {
         return (int) orders.get(slot, SLOTS);
-    }
-
-    private long filled(int slot) {
-        return has(slot, HAS_FILLS) ? extras.get(slot, FILLED) : 0;
     }
 
     private boolean hasReplacesInFlight(int slot) {

@@ -40,12 +40,8 @@ final class Prefetch {
     }
 
     /** An order, with its balance and its stake. */
-    int order(long account, long clientOrderId) {
-        return orders.addKey(account, clientOrderId);
-    }
-
-    int findOrder(int index, long account, long clientOrderId) {
-        return orders.find(index, account, clientOrderId);
+    void order(long account, long clientOrderId) {
+        orders.addKey(account, clientOrderId);
     }
 
     void order(int slot) {

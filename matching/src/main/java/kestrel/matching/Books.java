@@ -146,7 +146,7 @@ final class Books {
         levels.addLots(level, -open(order));
         orders.remove(order);
         if (previous == NONE && next == NONE) {
-            levels.vacate(level);
+            levels.remove(level);
             return;
         }
         if (previous == NONE) {

@@ -13,8 +13,6 @@ import kestrel.state.RecordTable;
  * its price, negated for bids, so that the lowest rank is the best on either side.
  *
  * <p>A level is found by hashing. Each ladder is also an AVL tree, which is touched only when a level comes or goes.
- * Orders keep returning to the same prices, so a level that empties is <em>parked</em>: it stays until another needs its
- * parking place, or until it would be the best. The best level is never empty.
  */
 final class Levels {
     private static final int QUEUE = 0;
@@ -28,17 +26,12 @@ final class Levels {
     private static final int LADDER_LOTS = 2;
     private static final int LADDER_FIELDS = 3;
 
-    private static final int PARKING_PLACES = 64;
-
     private final RecordTable levels;
     private final LongArray ladders;
-    /** For each ladder, the level last parked in each place. It may have been used again, or removed, since. */
-    private final LongArray parked;
 
     Levels(Memory memory) {
         levels = memory.newTable(FIELDS);
         ladders = memory.newArray(LADDER_FIELDS);
-        parked = memory.newArray(PARKING_PLACES);
     }
 
     static int ladder(int pair, Side side) {
@@ -99,16 +92,8 @@ final class Levels {
         return (int) ladders.get(ladder, BEST);
     }
 
-    /** The next worse level of the same ladder that has an order, if any. */
+    /** The next worse level of the same ladder, if any. */
     int after(int level) {
-        int next = successor(level);
-        while (next != NONE && isEmpty(next)) {
-            next = successor(next);
-        }
-        return next;
-    }
-
-    private int successor(int level) {
         long rank = rank(level);
         int found = NONE;
         int node = root(ladderOf(level));
@@ -136,30 +121,6 @@ final class Levels {
             ladders.set(ladder, BEST, level);
         }
         return level;
-    }
-
-    /** For a level whose last order has left. */
-    void vacate(int level) {
-        setQueue(level, NONE, NONE);
-        int ladder = ladderOf(level);
-        if (level == best(ladder)) {
-            for (int best = level; best != NONE && isEmpty(best); best = best(ladder)) {
-                remove(best);
-            }
-            return;
-        }
-        int place = (int) rank(level) & (PARKING_PLACES - 1);
-        int previous = (int) parked.get(ladder, place);
-        if (previous != level) {
-            parked.set(ladder, place, level);
-            if (levels.inUse(previous) && isEmpty(previous)) {
-                remove(previous);
-            }
-        }
-    }
-
-    private boolean isEmpty(int level) {
-        return levels.get(level, QUEUE) == 0;
     }
 
     void remove(int level) {

@@ -80,20 +80,6 @@ public final class Decoder {
     }
 
     public long varint() {
-        // One load and no branch on the length, which is hard to predict. Bytes past the limit are loaded, never used.
-        if (offset <= bytes.length - Long.BYTES) {
-            long word = Bytes.getLong(bytes, offset);
-            long ends = ~word & Varints.MORE;
-            int end = offset + (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
-            if (ends != 0 && end <= limit) {
-                offset = end;
-                return Varints.gather(word & (ends ^ (ends - 1)));
-            }
-        }
-        return varintByBytes();
-    }
-
-    private long varintByBytes() {
         byte[] source = bytes;
         int at = offset;
         long value = 0;

@@ -81,18 +81,6 @@ public final class Encoder {
     /** Short for small values that are not negative. Any value survives the trip. */
     public Encoder varint(long value) {
         ensure(MAX_VARINT_BYTES);
-        if (value >>> (7 * Long.BYTES) != 0) {
-            return longVarint(value);
-        }
-        // One store and no branch on the length, which is hard to predict.
-        int extraBytes = ((Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8; // Divides by seven.
-        long more = Varints.MORE & ((1L << (extraBytes * Byte.SIZE)) - 1);
-        Bytes.putLong(bytes, size, Varints.spread(value) | more);
-        size += extraBytes + 1;
-        return this;
-    }
-
-    private Encoder longVarint(long value) {
         byte[] target = bytes;
         int at = size;
         long rest = value;

@@ -65,10 +65,7 @@ final class Balances {
         lookahead.fetchRecords();
         lookahead.clear();
         for (int i = 0; i < count; i++) {
-            int slot = lookahead.find(i, accounts[i], assets[i]);
-            if (slot == NONE) {
-                slot = table.insert(accounts[i], assets[i]);
-            }
+            int slot = table.findOrInsert(accounts[i], assets[i]);
             change(slot, FREE, freeChanges[i]);
             change(slot, LOCKED, lockedChanges[i]);
         }

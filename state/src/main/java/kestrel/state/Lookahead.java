@@ -21,7 +21,6 @@ public final class Lookahead {
     private final int[] slots = new int[2 * CAPACITY];
     private int keyCount;
     private int slotCount;
-    private int firstKeySlot;
 
     /** Keeps the compiler from dropping the loads. */
     long sum;
@@ -30,14 +29,12 @@ public final class Lookahead {
         this.table = table;
     }
 
-    /** Returns the key's index. */
-    public int addKey(long keyA, long keyB) {
+    public void addKey(long keyA, long keyB) {
         if (keyCount < CAPACITY) {
             long hash = table.hash(keyA, keyB);
             hashes[keyCount] = hash;
             buckets[keyCount++] = table.bucketOf(hash);
         }
-        return keyCount - 1;
     }
 
     public void addSlot(int slot) {
@@ -56,7 +53,6 @@ public final class Lookahead {
         for (int i = 0; i < keyCount; i++) {
             slots[slotCount + i] = table.likelySlot(buckets[i], hashes[i]);
         }
-        firstKeySlot = slotCount;
         slotCount += keyCount;
         keyCount = 0;
         long loaded = 0;
@@ -72,12 +68,6 @@ public final class Lookahead {
             buckets[i] = table.bucketHolding(slots[i]);
         }
         touchBuckets(count);
-    }
-
-    /** As {@link RecordTable#find}, but quicker if the key was added at this index before the last fetch. */
-    public int find(int index, long keyA, long keyB) {
-        int likely = slots[(firstKeySlot + index) & (slots.length - 1)];
-        return table.holds(likely, keyA, keyB) ? likely : table.find(keyA, keyB);
     }
 
     public int slotCount() {

@@ -70,18 +70,11 @@ public final class RecordTable {
         int bucket = bucketOf(hash);
         for (long matches = buckets.matches(bucket, hash); matches != 0; matches &= matches - 1) {
             int slot = buckets.slot(bucket, Buckets.firstEntry(matches));
-            if (holds(slot, keyA, keyB)) {
+            if (hasKey(slot, keyA, keyB)) {
                 return slot;
             }
         }
         return buckets.chainMayHold(bucket, hash) ? findInChain(bucket, keyA, keyB) : NONE;
-    }
-
-    /** Whether the slot is in use, by a record with this key. */
-    boolean holds(int slot, long keyA, long keyB) {
-        long[] words = records.read(slot);
-        int at = records.offset(slot);
-        return words[at + KEY_A] == keyA && words[at + KEY_B] == keyB && words[at + LINK] < 0;
     }
 
     public int findOrInsert(long keyA, long keyB) {
@@ -196,9 +189,15 @@ public final class RecordTable {
         saltB = in.i64();
     }
 
+    private boolean hasKey(int slot, long keyA, long keyB) {
+        long[] words = records.read(slot);
+        int at = records.offset(slot);
+        return words[at + KEY_A] == keyA && words[at + KEY_B] == keyB && slot != NONE;
+    }
+
     private int findInChain(int bucket, long keyA, long keyB) {
         int slot = buckets.slot(bucket, Buckets.CHAIN);
-        while (slot != NONE && !holds(slot, keyA, keyB)) {
+        while (slot != NONE && !hasKey(slot, keyA, keyB)) {
             slot = next(slot);
         }
         return slot;

@@ -137,7 +137,9 @@ public final class SnapshotWriter {
     private final class Output {
         private final Folder folder;
         private final String path;
-        private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
+        /** Made by the worker, since the first one unpacks and loads a native library. */
+        private @Nullable ZstdCompressCtx zstd;
+
         private @Nullable RecordFile file;
         private long syncedBytes;
 
@@ -147,6 +149,7 @@ public final class SnapshotWriter {
         }
 
         void begin(Encoder header, Encoder small) {
+            zstd = new ZstdCompressCtx().setLevel(1);
             file = RecordFile.create(folder, path);
             file.append(header.array(), header.size());
             file.append(small.array(), small.size());
@@ -154,7 +157,10 @@ public final class SnapshotWriter {
 
         void add(Group group) {
             RecordFile open = Objects.requireNonNull(file);
-            open.append(packed, zstd.compressByteArray(packed, 0, packed.length, group.bytes.array(), 0, group.size));
+            open.append(
+                    packed,
+                    Objects.requireNonNull(zstd)
+                            .compressByteArray(packed, 0, packed.length, group.bytes.array(), 0, group.size));
             if (open.offset() - syncedBytes >= SYNC_BYTES) {
                 open.sync();
                 syncedBytes = open.offset();
@@ -162,7 +168,7 @@ public final class SnapshotWriter {
         }
 
         void end(boolean whole) {
-            zstd.close();
+            Objects.requireNonNull(zstd).close();
             try (RecordFile open = Objects.requireNonNull(file)) {
                 if (whole) {
                     open.append(packed, 0);

@@ -9,15 +9,22 @@ import kestrel.protocol.Stamp;
 final class Backlog {
     static final int SMALL_BYTES = 1024;
     private static final int LARGE_BYTES = 32 * 1024;
-    private static final long PATIENCE_MICROS = 4000;
+    private static final long FEEDBACK_PATIENCE_MICROS = 8000;
+    private static final long LONG_REPLAY_BYTES = 2 << 20;
 
     private Backlog() {}
 
-    static boolean isOverdue(long nextStamp, long latestStamp) {
-        return Stamp.micros(latestStamp) - Stamp.micros(nextStamp) > PATIENCE_MICROS;
+    /** A leader's requests would otherwise outrun its feedback under a flood. */
+    static boolean isFeedbackOverdue(long nextStamp, long commitStamp) {
+        return Stamp.micros(commitStamp) - Stamp.micros(nextStamp) > FEEDBACK_PATIENCE_MICROS;
     }
 
-    static int bytesThisTurn(long nextStamp, long latestStamp) {
-        return isOverdue(nextStamp, latestStamp) ? LARGE_BYTES : SMALL_BYTES;
+    static int feedbackBytes(long nextStamp, long commitStamp) {
+        return isFeedbackOverdue(nextStamp, commitStamp) ? LARGE_BYTES / 4 : SMALL_BYTES;
+    }
+
+    /** A follower has little else to do, so small pieces keep up. Large ones only make a long replay cheaper. */
+    static int applyBytes(long behindBytes) {
+        return behindBytes > LONG_REPLAY_BYTES ? LARGE_BYTES : SMALL_BYTES;
     }
 }

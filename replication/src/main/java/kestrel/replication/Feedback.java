@@ -65,9 +65,9 @@ final class Feedback {
             int source = (first + i) % streams.length;
             Upstream stream = streams[source];
             if (isDue(stream, commitStamp)) {
-                if (allowance > 0 || Backlog.isOverdue(stream.stamp(), commitStamp)) {
+                if (allowance > 0 || Backlog.isFeedbackOverdue(stream.stamp(), commitStamp)) {
                     long from = stream.position();
-                    more |= take(source, from + Backlog.bytesThisTurn(stream.stamp(), commitStamp), commitStamp);
+                    more |= take(source, from + Backlog.feedbackBytes(stream.stamp(), commitStamp), commitStamp);
                     allowance -= stream.position() - from;
                     nextSource = source + 1;
                 } else {

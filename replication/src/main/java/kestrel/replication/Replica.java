@@ -229,7 +229,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         // A new leader's entries will all commit, unless it is replaced first.
         boolean leading = consensus.leader() != null;
         long limit = leading ? log.log.end() : log.commit();
-        if (!state.apply(log.log, limit, Backlog.bytesThisTurn(state.stamp(), log.lastStamp()))) {
+        if (!state.apply(log.log, limit, Backlog.applyBytes(limit - state.position()))) {
             long stuckAt = store.repairableFrom();
             if (state.position() < stuckAt) {
                 store.replaceWith(header -> header.output().position() >= stuckAt);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's machine at work: it takes requests and feedback, and cuts what the machine decides into batches. */
 final class Sequencer implements LeaderContext {
     private static final int FULL_BATCH_BYTES = 128 * 1024;
+    private static final int EARLY_BATCH_BYTES = 2 * 1024;
     /** Feedback alone waits this long for requests to share a batch with. */
     private static final long FEEDBACK_WAIT_NANOS = 2_000_000;
 
@@ -111,6 +112,17 @@ final class Sequencer implements LeaderContext {
 
     void onMessage(Link from, Decoder message) {
         leadership.onMessage(replies.origin(from), message);
+        // In a long turn, the followers and shards start on the first requests while the rest are being decided.
+        if (batch.sliceBytes() >= EARLY_BATCH_BYTES) {
+            long nowNanos = group.host.platform().nanos();
+            if (nowNanos >= sealedAt + gapNanos) {
+                leader.advanceCommit(nowNanos);
+                step(nowNanos);
+                leader.replicate(nowNanos);
+                group.host.mesh().flush();
+                log.log.flush();
+            }
+        }
     }
 
     void onLinkClosed(Link link) {

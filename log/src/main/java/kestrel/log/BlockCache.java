@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The end of a log in memory: every entry not yet durable, and as many before them as fit. */
+/** The end of a log in memory: every entry not yet in a file, and as many before them as fit. */
 final class BlockCache {
     private final LogOptions options;
     private final List<Block> blocks = new ArrayList<>();
@@ -40,13 +40,13 @@ final class BlockCache {
         return low < 0 ? null : blocks.get(low);
     }
 
-    /** Starts a block with room for {@code bytes}, and lets go of old ones that end at or before {@code durable}. */
-    Block extend(int bytes, long durable) {
+    /** Starts a block with room for {@code bytes}, and lets go of old ones that end at or before {@code stored}. */
+    Block extend(int bytes, long stored) {
         long end = last().end();
         int chain = last().chainAt(end);
         while (capacity > options.cacheBytes()
                 && !blocks.isEmpty()
-                && blocks.getFirst().end() <= durable) {
+                && blocks.getFirst().end() <= stored) {
             release(blocks.removeFirst());
         }
         Block block = bytes <= options.blockBytes() ? unused.poll() : null;

@@ -35,6 +35,7 @@ public final class Log {
     private long start;
     private long end;
     private long written;
+    private long stored;
     private long durable;
     private boolean writing;
     private boolean preparing;
@@ -54,6 +55,7 @@ public final class Log {
         start = segments.starts().first();
         end = tail.position();
         written = end;
+        stored = end;
         durable = end;
         preparedAt = end;
         openSegments.add(new Cursor(segments.starts().last(), 0));
@@ -113,6 +115,11 @@ public final class Log {
         return durable;
     }
 
+    /** Everything before this position can be read from the files. */
+    public long stored() {
+        return stored;
+    }
+
     public long diskBytes() {
         return end - start + (spares.count() + 1L) * options.segmentBytes() * Integer.signum(options.spareSegments());
     }
@@ -121,7 +128,7 @@ public final class Log {
         return options;
     }
 
-    /** For workers that read below {@link #durable}. */
+    /** For workers that read below {@link #stored}. */
     public Segments segments() {
         return segments;
     }
@@ -134,24 +141,38 @@ public final class Log {
         if (newSegment) {
             openSegments.add(new Cursor(end, endChain()));
         }
-        Block block = newSegment || cache.last().room() < needed ? cache.extend(needed, durable) : cache.last();
+        Block block = newSegment || cache.last().room() < needed ? cache.extend(needed, stored) : cache.last();
         block.append(stamp, payload.array(), payload.offset(), payload.remaining());
         end = block.end();
     }
 
     /** Starts to write and sync what has been appended, unless a write is under way. */
     public void flush() {
-        if (writing || written == end) {
+        if (durable < end) {
+            write(true);
+        }
+    }
+
+    /** As {@link #flush} without the sync, which holds up every other log on the device. */
+    public void spill() {
+        if (written < end) {
+            write(false);
+        }
+    }
+
+    private void write(boolean sync) {
+        if (writing) {
             return;
         }
         List<SegmentWriter.Piece> pieces = takeUnwritten();
         long target = end;
         int startedIn = generation;
         writing = true;
-        writeWorker.submit(() -> writer.writeAndSync(pieces), () -> {
+        writeWorker.submit(() -> writer.write(pieces, sync), () -> {
             if (startedIn == generation) {
                 writing = false;
-                durable = target;
+                stored = target;
+                durable = sync ? target : durable;
             }
         });
         if (!preparing
@@ -179,7 +200,7 @@ public final class Log {
             return block;
         }
         if (recent.holds(position)
-                || segments.readAfter(new Cursor(position, chain), durable, options.blockBytes(), recent)) {
+                || segments.readAfter(new Cursor(position, chain), stored, options.blockBytes(), recent)) {
             return recent;
         }
         recent.reset(0, 0);
@@ -193,8 +214,9 @@ public final class Log {
         cache.cut(newEnd);
         recent.reset(0, 0);
         end = newEnd.position();
-        durable = Math.min(durable, end);
-        written = durable;
+        stored = Math.min(stored, end);
+        durable = stored;
+        written = stored;
         // What was in flight is written again, which is simpler than working out how much of it stands.
         openSegments.removeIf(
                 segment -> segment.position() > end || segments.starts().contains(segment.position()));

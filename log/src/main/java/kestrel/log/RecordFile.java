@@ -10,20 +10,27 @@ import org.jspecify.annotations.Nullable;
 /** A file written once: a preamble, then records of length, bytes and a checksum chained to the record before. */
 public final class RecordFile implements AutoCloseable {
     private static final String PARTIAL = ".partial";
+    /** A log's sync can wait behind one such write. */
+    private static final int PIECE_BYTES = 64 * 1024;
 
     private final DiskFile file;
     private final Encoder buffer = new Encoder();
+    private final DiskFile direct;
+    private final Encoder unwritten = new Encoder();
     private long offset = Preamble.BYTES;
     private int chain;
 
-    private RecordFile(DiskFile file) {
+    private RecordFile(DiskFile file, DiskFile direct) {
         this.file = file;
+        this.direct = direct;
     }
 
     static RecordFile create(Folder folder, String path) {
-        DiskFile file = folder.disk().create(path);
-        file.write(0, Preamble.write(folder).array(), 0, Preamble.BYTES);
-        return new RecordFile(file);
+        RecordFile created =
+                new RecordFile(folder.disk().create(path), folder.disk().openForAppends(path));
+        created.offset = 0;
+        created.unwritten.raw(Preamble.write(folder));
+        return created;
     }
 
     /** Throws {@link MalformedException} here or from {@link #next} if the file is damaged. */
@@ -33,7 +40,7 @@ public final class RecordFile implements AutoCloseable {
             file.close();
             throw new MalformedException("its preamble is damaged");
         }
-        return new RecordFile(file);
+        return new RecordFile(file, file);
     }
 
     /** Durably and atomically replaces a file of one record. */
@@ -62,8 +69,9 @@ public final class RecordFile implements AutoCloseable {
         buffer.clear().i32(chain).i32(length).raw(bytes, 0, length);
         chain = Bytes.crc32c(buffer.array(), 0, buffer.size());
         buffer.i32(chain);
-        file.write(offset, buffer.array(), Integer.BYTES, buffer.size() - Integer.BYTES);
-        offset += buffer.size() - Integer.BYTES;
+        unwritten.raw(buffer.array(), Integer.BYTES, buffer.size() - Integer.BYTES);
+        // Whole pieces need no padding, so the file's size stays exact.
+        write(direct, unwritten.size() / PIECE_BYTES * PIECE_BYTES);
     }
 
     /** The next record, valid until the next call. */
@@ -79,17 +87,28 @@ public final class RecordFile implements AutoCloseable {
         return new Decoder().wrap(buffer.array(), start, length);
     }
 
-    long offset() {
-        return offset;
-    }
-
+    /** Ends the writing. */
     void sync() {
+        write(file, unwritten.size());
         file.sync();
     }
 
     @Override
     public void close() {
-        file.close();
+        try (file) {
+            if (!direct.equals(file)) {
+                direct.close();
+            }
+        }
+    }
+
+    private void write(DiskFile to, int length) {
+        if (length > 0) {
+            to.write(offset, unwritten.array(), 0, length);
+            offset += length;
+            System.arraycopy(unwritten.array(), length, unwritten.array(), 0, unwritten.size() - length);
+            unwritten.rewind(unwritten.size() - length);
+        }
     }
 
     private int take(int length) {

@@ -25,17 +25,21 @@ final class SegmentWriter {
         this.spares = spares;
     }
 
-    void writeAndSync(List<Piece> pieces) {
+    void write(List<Piece> pieces, boolean thenSync) {
         for (Piece piece : pieces) {
             long offset =
                     Segments.HEADER_BYTES + piece.position() - piece.segment().position();
             fileFor(piece.segment()).write(offset, piece.bytes(), piece.offset(), piece.length());
         }
-        sync();
+        if (thenSync) {
+            sync();
+        }
     }
 
+    /** Syncs first, so that nothing written is left in doubt. */
     void close() {
         if (file != null) {
+            sync();
             file.close();
             file = null;
         }
@@ -43,7 +47,6 @@ final class SegmentWriter {
 
     private DiskFile fileFor(Cursor segment) {
         if (file == null || fileStart != segment.position()) {
-            sync();
             close();
             fileStart = segment.position();
             fileIsNew = !segments.starts().contains(fileStart);

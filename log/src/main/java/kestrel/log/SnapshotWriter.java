@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotWriter {
     private static final int PAGES_PER_TURN = 240;
     private static final int MAX_QUEUED_GROUPS = 16;
-    /** A log's sync can wait behind this much, so it is small. */
-    private static final int SYNC_BYTES = 64 * 1024;
 
     private final Worker worker;
     private final ArrayDeque<Group> unused = new ArrayDeque<>();
@@ -141,7 +139,6 @@ public final class SnapshotWriter {
         private @Nullable ZstdCompressCtx zstd;
 
         private @Nullable RecordFile file;
-        private long syncedBytes;
 
         Output(Folder folder, String path) {
             this.folder = folder;
@@ -161,10 +158,6 @@ public final class SnapshotWriter {
                     packed,
                     Objects.requireNonNull(zstd)
                             .compressByteArray(packed, 0, packed.length, group.bytes.array(), 0, group.size));
-            if (open.offset() - syncedBytes >= SYNC_BYTES) {
-                open.sync();
-                syncedBytes = open.offset();
-            }
         }
 
         void end(boolean whole) {

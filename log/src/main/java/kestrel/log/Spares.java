@@ -69,9 +69,11 @@ final class Spares {
             do {
                 int length = (int) Math.min(ZEROS.length, size - preparedBytes);
                 file.write(preparedBytes, ZEROS, 0, length);
-                file.sync();
                 preparedBytes += length;
             } while (preparedBytes < wanted);
+            if (preparedBytes == size) {
+                file.sync();
+            }
         }
         if (preparedBytes == size) {
             preparedBytes = 0;

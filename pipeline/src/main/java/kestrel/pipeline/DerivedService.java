@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DerivedService implements Agent, Source, Store.Owner<DerivedMachine> {
     private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
-    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
+    private static final long SPILL_BYTES = 48 * 1024;
     private static final long TICK_NANOS = 50_000_000;
-    private static final long FLUSH_NANOS = 5_000_000_000L;
+    private static final long FLUSH_NANOS = 2_000_000_000L;
 
     private final Host host;
     private final int index;
@@ -213,6 +214,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         boolean live;
         long tickAt;
         long flushAt;
+        long endAtFlush;
 
         Run(Log log, Restored<DerivedMachine> state) {
             this.log = log;
@@ -233,7 +235,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         long step(long nowNanos) {
             long limit = appliedBytes + INPUT_BYTES_PER_TURN;
-            while (appliedBytes < limit && log.end() - log.durable() < MAX_UNSYNCED_BYTES) {
+            while (appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {
                 long next = merge.nextStamp();
                 if (next == Merge.NOT_YET) {
                     break;
@@ -243,10 +245,17 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 appliedBytes += merge.take(next, this);
             }
             watermark = Math.max(watermark, merge.watermark());
-            // The output can be recomputed, so it is published at once and synced in bulk.
-            if (log.end() - log.durable() >= log.options().blockBytes() || nowNanos >= flushAt) {
-                flushAt = nowNanos + FLUSH_NANOS;
-                log.flush();
+            // The output can be recomputed, so it is published at once, and synced only for a snapshot or in a lull.
+            if (nowNanos >= flushAt) {
+                flushAt = nowNanos + FLUSH_NANOS / 2 + host.platform().random().nextLong(FLUSH_NANOS);
+                if (log.stored() == log.end() && log.end() == endAtFlush) {
+                    log.flush();
+                }
+                endAtFlush = log.end();
+                log.spill();
+            } else if (log.end() - log.stored()
+                    >= Math.min(SPILL_BYTES, log.options().blockBytes())) {
+                log.spill();
             }
             if (!live) {
                 checkLive();

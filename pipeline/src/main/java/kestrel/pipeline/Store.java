@@ -288,7 +288,7 @@ public final class Store<M extends StateMachine> {
     /** Reads entries that have left memory, from the log's files or the archive. */
     public void read(Cursor cursor, long limit, Block into, Consumer<Boolean> done) {
         Log current = Objects.requireNonNull(log);
-        long end = Math.min(limit, current.durable());
+        long end = Math.min(limit, current.stored());
         if (archiver != null && cursor.position() < current.start()) {
             archiver.read(cursor, end, options.blockBytes(), into, done);
             return;

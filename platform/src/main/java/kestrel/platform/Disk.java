@@ -12,7 +12,8 @@ public interface Disk {
     DiskFile open(String path);
 
     /**
-     * Opens a file that exists, for one thread that syncs after every write. A write may zero up to 4 KiB after it.
+     * Opens a file that exists, for one thread that appends to it. A write may zero what follows it, up to the next multiple
+     * of 4 KiB.
      */
     default DiskFile openForAppends(String path) {
         return open(path);

@@ -11,14 +11,14 @@ import java.util.Arrays;
 import kestrel.platform.DiskFile;
 
 /**
- * A log segment being appended to, past the page cache: each write returns once it is durable. Direct writes cover
- * whole blocks, so the last block is kept here and written again with what follows it.
+ * A file being appended to past the page cache, so that its bytes reach the device as they are written and never in a
+ * burst. Direct writes cover whole blocks, so the last block is kept here and written again with what follows it.
  */
 final class DirectFile implements DiskFile {
     private static final int BLOCK_BYTES = 4096;
     private static final int BUFFER_BYTES = 512 * 1024;
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
-    /** One thread appends to one such file at a time. */
+
     private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
@@ -47,7 +47,7 @@ final class DirectFile implements DiskFile {
     static DiskFile over(Path path, DiskFile buffered) {
         try {
 
-            FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC, direct());
+            FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE, direct());
             return new DirectFile(path, channel, buffered);
         } catch (IOException | ReflectiveOperationException | UnsupportedOperationException _) {
             return buffered;
@@ -91,9 +91,11 @@ final class DirectFile implements DiskFile {
         }
     }
 
-    /** Every write already is. */
+    /** Syncing any descriptor of a file syncs the file. */
     @Override
-    public void sync() {}
+    public void sync() {
+        buffered.sync();
+    }
 
     @Override
     public void close() {

@@ -36,3 +36,20 @@ Two more were found by reading those traces, and fixed without a seed of their o
 - Once retired twins kept their files, seeds 26084203 and 26087359 spoiled a placed twin's disk and then, before it was
   repaired, the disk of the retired twin that held the good copy. That is two bad disks at a time, and the cluster rightly
   stayed degraded or down. The simulator now counts a retired twin's files as a copy.
+- Seed 4103183106 lost a commit because two members' copies of it were damaged in the same instant. The first damage lay
+  just past what that member knew to be committed, so the simulator took the copy for sound. A spoiled copy must now verify
+  as far as it had written.
+
+## Planted bugs
+
+Each was a one-line change, run against the 250 seeds of `SeedsTest`.
+
+| Planted | Seeds that failed | Among the causes |
+|---|---|---|
+| Log writes are never synced | 147 | Copies of the funds log differ; no progress |
+| A restarted member votes without catching up | 27 | Copies of the funds log differ; a broken invariant |
+| Trimming ignores the consumers' pins | 38 | No progress |
+| One trade is written to the ledger twice | 148 | Funds' reconciliation with the ledger |
+| One refund stays locked | 86 | The checker's balance reads |
+| A balance read skips the barrier | 183 | The checker's balance reads |
+| The merge does not wait for watermarks | 237 | Twins' logs differ |

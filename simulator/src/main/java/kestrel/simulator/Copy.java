@@ -29,6 +29,15 @@ record Copy(String service, Machine machine) {
         return false;
     }
 
+    /** Zero while its process is down. */
+    long logEnd() {
+        return machine.sources().stream()
+                .filter(source -> source.store().service().equals(service))
+                .map(source -> source.store().log())
+                .mapToLong(log -> log == null ? 0 : log.end())
+                .sum();
+    }
+
     @Override
     public String toString() {
         return service + " on " + machine;

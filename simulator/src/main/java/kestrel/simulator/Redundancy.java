@@ -34,7 +34,8 @@ final class Redundancy {
     }
 
     void spoiled(Machine machine) {
-        copiesOn(machine).forEach(this::weaken);
+        // Damage can lie in entries that have yet to commit, so the copy must verify as far as it has written.
+        copiesOn(machine).forEach(copy -> weak.put(copy, Math.max(copy.logEnd(), cluster.logs.end(copy.service()))));
         bad.addAll(copiesOn(machine));
     }
 

@@ -7,6 +7,8 @@ import kestrel.platform.DiskFile;
  * and throws {@code UncheckedIOException} while the archive cannot be reached.
  */
 public final class Archive {
+    private static final int PROBE_BYTES = 4096;
+
     private final Folder folder;
     private final String partialName;
     private final String patchName;
@@ -43,7 +45,7 @@ public final class Archive {
     public void patch(Cursor first, Block entries) {
         boolean begins = entries.start() == first.position();
         String path = folder.file(patchName);
-        try (DiskFile file = begins ? folder.disk().create(path) : folder.disk().open(path)) {
+        try (DiskFile file = begins ? createAfresh(path) : folder.disk().open(path)) {
             if (begins) {
                 segments().writeHeader(file, first);
             }
@@ -51,9 +53,9 @@ public final class Archive {
         }
     }
 
-    /** From {@code first} on, the patch takes the place of whatever file held those entries. */
+    /** From {@code first} on, the patch takes the place of a file in which those entries cannot be read. */
     public void keep(Cursor first) {
-        folder.disk().rename(folder.file(patchName), segments().path(first.position()));
+        publish(folder.file(patchName), first);
         folder.sync();
     }
 
@@ -67,7 +69,7 @@ public final class Archive {
         Cursor missing = stored.scan(first, end, scratch);
         if (missing.position() < end) {
             Cursor cursor = missing;
-            try (DiskFile file = folder.disk().create(folder.file(partialName))) {
+            try (DiskFile file = createAfresh(folder.file(partialName))) {
                 stored.writeHeader(file, missing);
                 while (cursor.position() < end) {
                     if (!from.readAfter(cursor, end, scratch.capacity(), scratch)) {
@@ -77,11 +79,36 @@ public final class Archive {
                     cursor = scratch.endCursor();
                 }
             }
-            folder.disk().rename(folder.file(partialName), stored.path(missing.position()));
+            if (!publish(folder.file(partialName), missing)) {
+                return store(from, start, end, scratch);
+            }
         }
         // Also when the other twin stored it, whose rename may not be durable yet.
         folder.sync();
         return new Segments(folder).scan(first, end, scratch).position() == end;
+    }
+
+    /** A file left under this name may also be linked into the archive, so it must not be emptied. */
+    private DiskFile createAfresh(String path) {
+        folder.disk().delete(path);
+        return folder.disk().create(path);
+    }
+
+    /**
+     * Returns false, and drops the file, if the twin has meanwhile stored one that starts there. That one may be longer,
+     * and the twin may already have trimmed its log by it.
+     */
+    private boolean publish(String path, Cursor first) {
+        String name = segments().path(first.position());
+        if (folder.disk().renameIfAbsent(path, name)) {
+            return true;
+        }
+        if (readAfter(first, Long.MAX_VALUE, PROBE_BYTES, new Block(PROBE_BYTES))) {
+            folder.disk().delete(path);
+            return false;
+        }
+        folder.disk().rename(path, name);
+        return true;
     }
 
     private static void append(DiskFile file, Cursor first, Block entries) {

@@ -2,11 +2,17 @@ package kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import kestrel.platform.Disk;
 import kestrel.simworld.Halt;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveTest {
     private final TestLog source = new TestLog(1);
@@ -55,6 +61,36 @@ class ArchiveTest {
         store(0);
         disk.flipBit(new Segments(folder).path(0), 300, 0);
         assertThat(readable()).isEqualTo(192);
+
+        assertThat(store(0)).isTrue();
+        assertThat(readable()).isEqualTo(512);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"256, 512", "512, 256"})
+    void twinsThatStoreTheSameStartAtOnceKeepTheLongerEnd(long ownEnd, long twinEnd) {
+        AtomicBoolean raced = new AtomicBoolean();
+        InvocationHandler twinGetsInFirst = (_, method, arguments) -> {
+            if (method.getName().startsWith("rename") && !raced.getAndSet(true)) {
+                assertThat(archive.store(source.log.segments(), 0, twinEnd, new Block(128)))
+                        .isTrue();
+            }
+            return method.invoke(disk, arguments);
+        };
+        Disk shared = (Disk)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, twinGetsInFirst);
+        Archive own = new Archive(new Folder(shared, "ledger", TestLog.CLUSTER), "settlement-1");
+
+        assertThat(own.store(source.log.segments(), 0, ownEnd, scratch)).isTrue();
+        assertThat(raced).isTrue();
+        assertThat(readable()).isEqualTo(512);
+    }
+
+    @Test
+    void replacesAFileThatIsDamagedFromItsStart() {
+        store(0);
+        disk.flipBit(new Segments(folder).path(0), 70, 0);
+        assertThat(readable()).isZero();
 
         assertThat(store(0)).isTrue();
         assertThat(readable()).isEqualTo(512);

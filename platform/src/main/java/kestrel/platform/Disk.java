@@ -30,6 +30,18 @@ public interface Disk {
     /** Atomically replaces {@code to}, in the same folder. */
     void rename(String from, String to);
 
+    /**
+     * As {@link #rename}, unless {@code to} exists; returns whether it did it. A disk that several processes share must
+     * decide that atomically. If it is interrupted, the file may be left with both names.
+     */
+    default boolean renameIfAbsent(String from, String to) {
+        if (exists(to)) {
+            return false;
+        }
+        rename(from, to);
+        return true;
+    }
+
     /** Deletes a file or an empty folder, if it exists. An open file stays readable. */
     void delete(String path);
 

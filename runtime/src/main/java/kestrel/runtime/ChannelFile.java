@@ -71,6 +71,7 @@ final class ChannelFile implements DiskFile {
         try {
             channel.force(false);
         } catch (IOException e) {
+            PageCache.drop(path);
             throw FolderDisk.failed("sync", path, e);
         }
     }

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -85,6 +86,20 @@ public final class FolderDisk implements Disk {
         } catch (IOException e) {
             throw failed("rename", resolve(from), e);
         }
+    }
+
+    @Override
+    public boolean renameIfAbsent(String from, String to) {
+        try {
+            Files.createLink(resolve(to), resolve(from));
+        } catch (FileAlreadyExistsException _) {
+            return false;
+        } catch (IOException | UnsupportedOperationException _) {
+            // Some file systems have no hard links. Any other cause fails the rename too.
+            return Disk.super.renameIfAbsent(from, to);
+        }
+        delete(from);
+        return true;
     }
 
     @Override

@@ -2,8 +2,13 @@ package kestrel.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -24,6 +29,42 @@ class FolderDiskTest {
             assertThat(file.size()).isEqualTo(bytes.length + 10L);
             assertThat(file.read(10, read, 0, read.length)).isEqualTo(bytes.length);
             assertThat(Arrays.copyOf(read, bytes.length)).isEqualTo(bytes);
+        }
+    }
+
+    @Test
+    void aRenameCanLeaveAnExistingFileAlone(@TempDir Path folder) throws IOException {
+        Disk disk = new FolderDisk(folder);
+        Files.writeString(folder.resolve("a"), "first");
+        Files.writeString(folder.resolve("b"), "second");
+
+        assertThat(disk.renameIfAbsent("a", "c")).isTrue();
+        assertThat(disk.renameIfAbsent("b", "c")).isFalse();
+        assertThat(disk.list("")).containsExactly("b", "c");
+        assertThat(folder.resolve("c")).hasContent("first");
+    }
+
+    @Test
+    void aFailedSyncDropsTheFilesCachedPages(@TempDir Path folder) throws IOException {
+        assumeThat(Files.getFileStore(folder).type())
+                .as("a file system with a device")
+                .isIn("ext4", "xfs", "btrfs");
+        DiskFile file = new FolderDisk(folder).create("a");
+        file.write(0, new byte[65_536], 0, 65_536);
+        file.sync();
+        assertThat(isCached(folder.resolve("a"))).isTrue();
+
+        // Closing it is the one way to make a sync fail without a faulty device.
+        file.close();
+        assertThatThrownBy(file::sync).isInstanceOf(UncheckedIOException.class);
+        assertThat(isCached(folder.resolve("a"))).isFalse();
+    }
+
+    private static boolean isCached(Path file) throws IOException {
+        try (Arena arena = Arena.ofConfined();
+                FileChannel channel = FileChannel.open(file)) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .isLoaded();
         }
     }
 

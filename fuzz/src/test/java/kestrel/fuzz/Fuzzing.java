@@ -1,6 +1,7 @@
 package kestrel.fuzz;
 
 import com.sun.management.ThreadMXBean;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,6 +16,7 @@ final class Fuzzing {
     static final String SEEDS = "kestrel.fuzz.Fuzzing#seeds";
     static final String DURATION = "30s";
 
+    private static final ClassLoadingMXBean CLASSES = ManagementFactory.getClassLoadingMXBean();
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     /** A snapshot's farthest page takes an index of four million chunks. */
     private static final long MOST_BYTES = 40 << 20;
@@ -40,9 +42,11 @@ final class Fuzzing {
     }
 
     static void decode(byte[] input, Consumer<Decoder> decoder) {
+        long classesBefore = CLASSES.getTotalLoadedClassCount();
         boolean suspect = allocatedBy(input, decoder) > MOST_BYTES;
-        // That run may also have loaded and instrumented classes.
-        if (suspect && allocatedBy(input, decoder) > MOST_BYTES) {
+        // Instrumenting a class allocates too. Only that earns a second try, in which a grown buffer would go unseen.
+        boolean loadedClasses = CLASSES.getTotalLoadedClassCount() > classesBefore;
+        if (suspect && (!loadedClasses || allocatedBy(input, decoder) > MOST_BYTES)) {
             throw new AssertionError(input.length + " bytes of input allocated more than " + MOST_BYTES);
         }
     }

@@ -31,12 +31,13 @@ class UpstreamTest {
         twins.recordAndTake(100);
         // Time to settle on the preferred copy, whichever answered first.
         twins.rig.runMillis(1000);
+        long switchesBefore = twins.switches();
         twins.rig.world.host("a").pause(Duration.ofSeconds(10));
         twins.record(200);
         twins.rig.runMillis(300);
 
         assertThat(twins.taken).hasSize(200);
-        assertThat(twins.rig.world.rarePaths()).containsKey(RarePath.STREAM_SWITCHED);
+        assertThat(twins.switches()).isGreaterThan(switchesBefore);
     }
 
     @Test
@@ -99,6 +100,10 @@ class UpstreamTest {
             b = rig.tape("b", "tape");
             upstreams = rig.tool(this::take);
             stream = upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+        }
+
+        long switches() {
+            return rig.world.rarePaths().getOrDefault(RarePath.STREAM_SWITCHED, 0L);
         }
 
         void record(long upTo) {

@@ -29,6 +29,9 @@ final class SimCommand implements Runnable {
     @Option(names = "--clients", description = "Add every request and report to a single run's trace.")
     boolean withClients;
 
+    @Option(names = "--until-failure", description = "Start no more runs once one has failed.")
+    boolean untilFailure;
+
     @Override
     public void run() {
         if (runs < 1 || threads < 1) {
@@ -59,7 +62,7 @@ final class SimCommand implements Runnable {
     private Batch runMany() {
         Progress progress = new Progress("runs", runs);
         AtomicLong done = new AtomicLong();
-        return Batch.run(seed, runs, machines, Math.min(threads, runs), result -> {
+        return Batch.run(seed, runs, machines, Math.min(threads, runs), untilFailure, result -> {
             tellIfFailed(result);
             progress.update(done.incrementAndGet());
         });

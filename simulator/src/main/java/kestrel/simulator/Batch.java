@@ -37,11 +37,21 @@ public final class Batch {
 
     /** {@code finished} hears of each run as it ends, on one thread at a time. */
     public static Batch run(long firstSeed, int runs, int machines, int threads, Consumer<Result> finished) {
+        return run(firstSeed, runs, machines, threads, false, finished);
+    }
+
+    /** With {@code untilFailure} no run starts after one has failed. The lowest failing seed is still found. */
+    public static Batch run(
+            long firstSeed, int runs, int machines, int threads, boolean untilFailure, Consumer<Result> finished) {
         Batch batch = new Batch();
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long i = taken.getAndIncrement(); i < runs; i = taken.getAndIncrement()) {
-                batch.add(Run.of(firstSeed + i, machines, null), finished);
+                Result result = Run.of(firstSeed + i, machines, null);
+                if (untilFailure && result.failed()) {
+                    taken.set(runs);
+                }
+                batch.add(result, finished);
             }
         };
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {

@@ -4,6 +4,7 @@ import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.client.ReportCursor;
 
 /** What a restarted client needs: the session id, the cursor and the open requests. It holds no secret. */
 public final class Checkpoint {
@@ -29,6 +30,13 @@ public final class Checkpoint {
 
     public byte[] toBytes() {
         return bytes.clone();
+    }
+
+    /** How far the reports had been taken from each shard's log. */
+    public ReportCursor cursor() {
+        Decoder in = body();
+        in.i64();
+        return ReportCursor.read(in);
     }
 
     static Checkpoint of(Encoder body) {

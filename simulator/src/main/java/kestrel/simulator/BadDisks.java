@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import kestrel.log.Folder;
@@ -15,13 +16,15 @@ import kestrel.simworld.World;
 
 /** The faults that take away what a disk had safely stored. */
 final class BadDisks {
+    private record Backup(SimDisk.Image image, boolean foreign) {}
+
     private final World world;
     private final Cluster cluster;
     private final Redundancy redundancy;
     private final boolean beyondRepair;
     private final RandomGenerator random;
     private final Vandal vandal;
-    private final Map<Machine, SimDisk.Image> backups = new HashMap<>();
+    private final Map<Machine, Backup> backups = new HashMap<>();
 
     BadDisks(World world, Cluster cluster, Redundancy redundancy, boolean beyondRepair) {
         this.world = world;
@@ -34,7 +37,7 @@ final class BadDisks {
     }
 
     void backUp(Machine machine) {
-        backups.put(machine, machine.host.disk().image());
+        backups.put(machine, new Backup(machine.host.disk().image(), machine.holdsForeignData()));
     }
 
     /**
@@ -42,18 +45,21 @@ final class BadDisks {
      * disks: no design can tell that a commit once existed if both of its copies are silently rolled back.
      */
     boolean strike(Fault wanted, Machine machine, Duration outage) {
-        if (machine.isGateway() || !(beyondRepair || redundancy.canSpare(machine))) {
+        if (machine.isGateway()) {
             return false;
+        }
+        if (!redundancy.canSpare(machine)) {
+            if (!beyondRepair) {
+                return false;
+            }
+            cluster.markBeyondRepair();
         }
         redundancy.spoiled(machine);
         switch (beyondRepair && machine.isFunds() ? Fault.EMPTY_DISK : wanted) {
             case DAMAGED_TAIL -> damage(machine, outage, vandal::damageTail);
             case DAMAGED_LOG -> damage(machine, outage, vandal::damageLog);
             case DAMAGED_SNAPSHOT -> damage(machine, outage, vandal::damageSnapshots);
-            case OLD_DISK ->
-                swap(machine, outage, "an old disk")
-                        .restore(backups.computeIfAbsent(
-                                machine, _ -> machine.host.disk().image()));
+            case OLD_DISK -> restore(machine, outage, Objects.requireNonNull(backups.get(machine)));
             case EMPTY_DISK -> swap(machine, outage, "an empty disk").wipe();
             case FOREIGN_DISK -> plantForeignLogs(machine, outage);
             default -> throw new IllegalArgumentException(wanted + " spoils no disk");
@@ -69,8 +75,14 @@ final class BadDisks {
         world.note(machine.name(), "* damage: " + harm.apply(machine.host.disk()));
     }
 
+    private void restore(Machine machine, Duration outage, Backup backup) {
+        swap(machine, outage, "an old disk").restore(backup.image());
+        machine.holdsForeignData(backup.foreign());
+    }
+
     private SimDisk swap(Machine machine, Duration outage, String what) {
         machine.stop(true, outage);
+        machine.holdsForeignData(false);
         world.note(machine.name(), "* gets " + what);
         return machine.host.disk();
     }
@@ -86,6 +98,6 @@ final class BadDisks {
                     disk, Store.logPath(service), cluster.blueprint.spec().id() + 1);
             Log.create(folder, 1, new Encoder().text("another history"));
         }
-        machine.expectForeignData();
+        machine.holdsForeignData(!services.isEmpty());
     }
 }

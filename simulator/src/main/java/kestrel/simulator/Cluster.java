@@ -26,8 +26,9 @@ final class Cluster {
     final Inspector inspector;
     final LogAgreement logs = new LogAgreement();
     private final World world;
+    private boolean beyondRepair;
 
-    Cluster(World world, Scenario scenario, Blueprint blueprint) {
+    Cluster(World world, Blueprint blueprint) {
         this.world = world;
         this.blueprint = blueprint;
         archive = new SimDisk(world.newRandom());
@@ -37,7 +38,7 @@ final class Cluster {
                     world,
                     process,
                     platform -> new Node(blueprint.spec(), process.name(), platform, disk, archive),
-                    scenario.beyondRepair());
+                    this::isBeyondRepair);
             if (machine.isFunds()) {
                 Node.init(blueprint.spec(), process.name(), disk, blueprint.venue(), GENESIS_MICROS);
             }
@@ -76,6 +77,15 @@ final class Cluster {
                 .toList();
     }
 
+    /** Whether a service has in fact had two bad copies at once. Only that excuses staying down. */
+    boolean isBeyondRepair() {
+        return beyondRepair;
+    }
+
+    void markBeyondRepair() {
+        beyondRepair = true;
+    }
+
     boolean isLive() {
         return machines.stream().allMatch(machine -> machine.isDestroyed() || machine.isLive());
     }
@@ -94,7 +104,7 @@ final class Cluster {
     private void makeRound() {
         for (Machine machine : machines) {
             machine.startIfDue();
-            machine.sources().forEach(source -> logs.check(machine.name(), source));
+            machine.sources().forEach(source -> logs.check(machine.name(), source, world.nanos()));
         }
         world.after(ROUND.toNanos(), this::makeRound);
     }

@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,7 +12,7 @@ import kestrel.pipeline.Source;
 
 /** Checks that whatever any copy of a log has ever let out is the same in every copy, for ever after. */
 final class LogAgreement {
-    private record Seen(long start, int chain, String process) {}
+    private record Seen(long start, int chain, String process, long nanos) {}
 
     private record Reader(Log log, long position) {}
 
@@ -22,7 +23,7 @@ final class LogAgreement {
     private final Block scratch = new Block(0);
     private final Entry entry = new Entry();
 
-    void check(String process, Source source) {
+    void check(String process, Source source, long nowNanos) {
         Log log = source.store().log();
         if (log == null) {
             return;
@@ -48,7 +49,7 @@ final class LogAgreement {
             }
             for (; position < Math.min(block.end(), source.visible()); position = entry.end()) {
                 entry.read(block, position);
-                compare(service, entry.end(), new Seen(position, entry.chain(), process));
+                compare(service, entry.end(), new Seen(position, entry.chain(), process, nowNanos));
             }
         }
         readers.put(copy, new Reader(log, position));
@@ -58,6 +59,13 @@ final class LogAgreement {
     long end(String service) {
         NavigableMap<Long, Seen> seen = entries.get(service);
         return seen == null ? 0 : seen.lastKey();
+    }
+
+    /** When the entry after a position was first seen, or {@code Long.MAX_VALUE} if none has been. */
+    long seenAtNanos(String service, long position) {
+        Map.Entry<Long, Seen> next =
+                entries.getOrDefault(service, Collections.emptyNavigableMap()).higherEntry(position);
+        return next == null ? Long.MAX_VALUE : next.getValue().nanos;
     }
 
     private void compare(String service, long end, Seen now) {

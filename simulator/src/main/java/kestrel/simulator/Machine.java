@@ -3,6 +3,7 @@ package kestrel.simulator;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import kestrel.log.ForeignDataException;
 import kestrel.node.Node;
@@ -21,14 +22,14 @@ final class Machine {
     final Host host;
     private final World world;
     private final Function<Platform, Node> program;
-    private final boolean mayGiveUp;
+    private final BooleanSupplier mayGiveUp;
     private @Nullable Node node;
     private long downUntilNanos;
     private boolean damaged;
     private boolean foreign;
 
-    /** {@code mayGiveUp} is for runs beyond repair, in which stopping on a broken invariant is the right answer. */
-    Machine(World world, ProcessSpec process, Function<Platform, Node> program, boolean mayGiveUp) {
+    /** {@code mayGiveUp} holds once a run is beyond repair, when stopping on a broken invariant is the right answer. */
+    Machine(World world, ProcessSpec process, Function<Platform, Node> program, BooleanSupplier mayGiveUp) {
         this.world = world;
         this.process = process;
         this.program = program;
@@ -91,9 +92,13 @@ final class Machine {
         damaged = true;
     }
 
-    /** The node must refuse the folder, which the operator then empties. */
-    void expectForeignData() {
-        foreign = true;
+    /** While the disk is another cluster's, the node may refuse it, and the operator then empties it. */
+    void holdsForeignData(boolean holds) {
+        foreign = holds;
+    }
+
+    boolean holdsForeignData() {
+        return foreign;
     }
 
     @Override
@@ -123,11 +128,11 @@ final class Machine {
     private void onCrash(RuntimeException cause) {
         String message = String.valueOf(cause.getMessage());
         if (cause instanceof ForeignDataException && foreign) {
-
+            foreign = false;
             host.disk().wipe();
         } else if (!DiskFault.caused(cause)
                 && !(damaged && message.endsWith("start the process again") && message.contains("damaged"))
-                && !(mayGiveUp && message.startsWith("broken invariant"))) {
+                && !(mayGiveUp.getAsBoolean() && message.startsWith("broken invariant"))) {
             throw new Failure(name() + " stopped: " + cause, cause);
         }
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import kestrel.pipeline.Store;
 
 /** Keeps a run within what the design survives: one bad copy of a service at a time, until that has caught up. */
 final class Redundancy {
@@ -23,14 +24,18 @@ final class Redundancy {
 
     boolean canSpare(Machine machine) {
         review();
-        // A retired twin's files are the good copy for as long as a placed twin's are bad.
-        List<String> kept = machine.host.disk().list("log");
         return copiesOn(machine).stream()
                         .noneMatch(own -> weak.keySet().stream()
                                 .anyMatch(other -> other.service().equals(own.service()) && !other.equals(own)))
-                && bad.stream()
-                        .noneMatch(other -> kept.contains(other.service())
-                                && !other.machine().equals(machine));
+                && bad.stream().noneMatch(other -> isLastResort(machine, other));
+    }
+
+    /** A retired twin's files are the good copy while one placed twin is bad and the other is not yet sound. */
+    private boolean isLastResort(Machine machine, Copy badCopy) {
+        String service = badCopy.service();
+        return !badCopy.machine().equals(machine)
+                && !machine.host.disk().list(Store.logPath(service)).isEmpty()
+                && cluster.holders(service).stream().allMatch(holder -> weak.containsKey(new Copy(service, holder)));
     }
 
     void spoiled(Machine machine) {

@@ -64,12 +64,13 @@ public final class Run {
             trace.lines().accept(scenario.toString());
         }
         Blueprint blueprint = Blueprint.draw(scenario, random);
-        cluster = new Cluster(world, scenario, blueprint);
+        cluster = new Cluster(world, blueprint);
         redundancy = new Redundancy(cluster);
         evidence = new Evidence(world, blueprint.listing(), trace != null && trace.withClients());
         treasurer = new Treasurer(world, scenario, blueprint, evidence);
+        Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
-                .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, index))
+                .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, grace, index))
                 .toList();
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
     }
@@ -94,7 +95,7 @@ public final class Run {
             String state = "no progress: waited in vain for " + stuck.getMessage() + cluster.describe() + "\n  "
                     + traders + "\n  weak copies: " + redundancy.weakCopies();
             world.note("run", state);
-            return scenario.beyondRepair()
+            return cluster.isBeyondRepair()
                     ? result(Result.Ending.STAYED_DOWN, "")
                     : result(Result.Ending.FAILED, state);
         } catch (RuntimeException failure) {
@@ -224,7 +225,7 @@ public final class Run {
     }
 
     private long deadlineNanos() {
-        return world.nanos() + (scenario.beyondRepair() ? PATIENCE_BEYOND_REPAIR : PATIENCE).toNanos();
+        return world.nanos() + (cluster.isBeyondRepair() ? PATIENCE_BEYOND_REPAIR : PATIENCE).toNanos();
     }
 
     private void requireTime(long deadlineNanos, String goal) {

@@ -13,6 +13,8 @@ import kestrel.simworld.World;
 
 /** Strikes the cluster with a scenario's faults, at random times, until it is stopped. Every fault ends by itself. */
 final class Storm {
+    static final double FASTEST_CLOCK = 1.25;
+
     private static final double MONTH_MILLIS = 30 * 86_400_000.0;
     private static final Duration USUAL_SYNC = Duration.ofNanos(400_000);
     private static final List<Fault> SPOILERS =
@@ -110,7 +112,7 @@ final class Storm {
             case FULL_DISK -> inside.forEach(host -> fillDisk(host, duration));
             case FAILED_SYNC -> inside.forEach(host -> host.disk().failNextSync());
             case CLOCK_JUMP -> withAClient(inside).forEach(this::jumpClock);
-            case CLOCK_DRIFT -> inside.forEach(host -> host.driftClocks(random.nextDouble(0.8, 1.25)));
+            case CLOCK_DRIFT -> inside.forEach(host -> host.driftClocks(random.nextDouble(0.8, FASTEST_CLOCK)));
             case CLIENT_RESTART -> Dice.pick(random, traders).restart(duration.dividedBy(3), random.nextBoolean());
             case DAMAGED_TAIL, DAMAGED_LOG, DAMAGED_SNAPSHOT, OLD_DISK, EMPTY_DISK, FOREIGN_DISK -> {
                 return spoil(fault, victims, duration);

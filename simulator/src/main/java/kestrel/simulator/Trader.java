@@ -28,6 +28,7 @@ final class Trader {
     private final Host host;
     private final Blueprint blueprint;
     private final Evidence evidence;
+    private final Grace grace;
     private final RandomGenerator random;
     private final Accounts accounts;
     private final RequestMix mix;
@@ -36,7 +37,8 @@ final class Trader {
     private @Nullable Checkpoint checkpoint;
     private boolean trading;
 
-    Trader(World world, Scenario scenario, Blueprint blueprint, Evidence evidence, int index) {
+    Trader(World world, Scenario scenario, Blueprint blueprint, Evidence evidence, Grace grace, int index) {
+        this.grace = grace;
         this.world = world;
         this.blueprint = blueprint;
         this.evidence = evidence;
@@ -151,6 +153,7 @@ final class Trader {
             if (!failure.code().equals("cursor_expired")) {
                 throw failure;
             }
+            grace.requireOver(host.name(), client.checkpoint().cursor(), failure);
             evidence.missedReports();
             world.after(0, () -> {
                 checkpoint = null;

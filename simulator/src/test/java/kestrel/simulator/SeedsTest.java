@@ -18,6 +18,7 @@ class SeedsTest {
         assertThat(batch.failures()).isEmpty();
         assertThat(batch.missedPaths()).isEmpty();
         assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(RUNS * 8 / 10);
+        assertThat(batch.count(Result.Ending.CURSOR_EXPIRED)).isLessThan(RUNS / 25);
     }
 
     /** Each seed found a bug in journal/bugs-simulator.md. */

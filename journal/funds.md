@@ -38,5 +38,4 @@ Cache misses in hash lookups take most of the time. Looking keys up in groups of
 
 The last two must decode their input twice and gained nothing measurable, so only the first two keep it. Without transparent
 huge pages a deposit took 1,040 ns. The leader reaches about 1.7 million requests a second, short of the 4 million aimed at.
-Next to try: hash bits in the bucket word so that a miss reads no record, tables that keep an account's consecutive ids
-together, and an order handle that the shard echoes so that feedback needs no lookup.
+[state-machine-speed.md](state-machine-speed.md) has what came next.

@@ -51,8 +51,8 @@ the first touch of one takes milliseconds; only settlement, for which no client 
 Serial was kept for its memory and its lack of barriers and background threads. Its cost is that garbage which is
 promoted, as in a large deposit, stays until the heap is full. ZGC is the alternative if that comes to matter.
 
-Each GiB of heap limit costs about 4 MiB of tables from the start, so matching processes are limited to 4 GiB. An idle
-one in `venue` then holds 100 MiB.
+Each GiB of heap limit costs about 4 MiB of tables from the start, so matching processes are limited to 6 GiB, which
+holds the most orders that funds admits. With 4 GiB an idle one in `venue` held 100 MiB.
 
 ## Starting
 

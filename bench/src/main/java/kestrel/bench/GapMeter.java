@@ -5,6 +5,7 @@ public final class GapMeter {
     private final int[] waiting;
     private final long[] sinceNanos;
     private long longestNanos;
+    private long recentNanos;
 
     public GapMeter(int pairs) {
         waiting = new int[pairs];
@@ -20,7 +21,7 @@ public final class GapMeter {
 
     /** A request got its first matching event. */
     public void result(int pair, long nowNanos) {
-        longestNanos = Math.max(longestNanos, nowNanos - sinceNanos[pair]);
+        ended(nowNanos - sinceNanos[pair]);
         sinceNanos[pair] = nowNanos;
         waiting[pair]--;
     }
@@ -28,8 +29,15 @@ public final class GapMeter {
     /** A request will get no result, as when it is rejected. That ends the gap only if nothing else waits. */
     public void dropped(int pair, long nowNanos) {
         if (--waiting[pair] == 0) {
-            longestNanos = Math.max(longestNanos, nowNanos - sinceNanos[pair]);
+            ended(nowNanos - sinceNanos[pair]);
         }
+    }
+
+    /** The longest gap that has ended since the last call. */
+    public long takeRecentNanos() {
+        long recent = recentNanos;
+        recentNanos = 0;
+        return recent;
     }
 
     /** Includes the gaps that are still open. */
@@ -41,5 +49,10 @@ public final class GapMeter {
             }
         }
         return longest;
+    }
+
+    private void ended(long gapNanos) {
+        longestNanos = Math.max(longestNanos, gapNanos);
+        recentNanos = Math.max(recentNanos, gapNanos);
     }
 }

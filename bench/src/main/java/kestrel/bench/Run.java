@@ -229,11 +229,12 @@ public final class Run implements AutoCloseable {
             long results = load.results();
             Progress.say(String.format(
                     Locale.ROOT,
-                    "%6.0f s: %,.0f results a second, %,d waiting, %,d refused, %,d violations",
+                    "%6.0f s: %,.0f results a second, %,d waiting, %,d refused, gap %,d ms, %,d violations",
                     (nowNanos - measureFromNanos) / 1e9,
                     (results - reportedResults) * 1e9 / (nowNanos - reportedNanos),
                     load.inFlight(),
                     load.refusals(),
+load.takeRecentGapNanos() / 1_000_000,
                     summary.violations + checker.violationCount()));
             reportedNanos = nowNanos;
             reportedResults = results;

@@ -147,6 +147,11 @@ public final class Load implements AutoCloseable {
         return sum(sender -> sender.meter.refusals());
     }
 
+    /** The longest gap that has ended since the last call. */
+    public long takeRecentGapNanos() {
+        return lanes.stream().mapToLong(lane -> lane.thread().call(lane.sender().meter::takeRecentGapNanos)).max().orElse(0);
+    }
+
     public long inFlight() {
         return sum(Sender::inFlight);
     }

@@ -82,6 +82,10 @@ final class Meter {
         }
     }
 
+    long takeRecentGapNanos() {
+        return gaps.takeRecentNanos();
+    }
+
     long refusals() {
         return summary.refused;
     }

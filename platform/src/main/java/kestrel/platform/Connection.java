@@ -5,10 +5,10 @@ public interface Connection {
     /** The largest frame that a new connection accepts, until its peer has authenticated. */
     int FIRST_FRAME_LIMIT = 4096;
 
-    /** Copies one frame, to leave at the end of the turn. Does nothing unless the connection is open. */
+    /** Copies one frame, to leave at the end of the turn, or soon after on a paced link. Does nothing unless the connection is open. */
     void send(byte[] bytes, int offset, int length);
 
-    /** Sends what is queued now, ahead of the rest of the turn's work. */
+    /** Sends what is queued now, ahead of the rest of the turn's work, unless the link's pace holds it back. */
     void flush();
 
     /** Bytes that the peer's slowness keeps queued here. The sender must bound them. */

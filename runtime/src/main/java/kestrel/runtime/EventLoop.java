@@ -213,8 +213,8 @@ public final class EventLoop implements Platform, AutoCloseable {
                 return;
             }
             dueNanos = agent.step(nowNanos);
-            if (isDelivering() && network.flush()) {
-                dueNanos = nowNanos;
+            if (isDelivering()) {
+                dueNanos = Math.min(dueNanos, network.flush());
             }
         }
     }

@@ -21,6 +21,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     /** No sender's bound on unsent bytes is below this. */
     private static final int MUCH_BYTES = 16 * 1024;
 
+    /** Holding back more than this would save no packet. */
+    private static final int FULL_PACKET_BYTES = 56 * 1024;
+
+    private static final int WRITES_PER_SAMPLE = 256;
+
     private enum State {
         CONNECTING,
         OPEN,
@@ -40,6 +45,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private @Nullable ByteBuf filling;
     private int nextBufferBytes = MIN_BUFFER_BYTES;
     private long bytesThisTurn;
+    private long unwrittenBytes;
+    private long leastGapNanos;
+    private long dueNanos;
+    private int pacedWrites;
 
     SocketConnection(
             EventLoop loop,
@@ -73,6 +82,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             network.flushLater(this);
         }
         bytesThisTurn += Integer.BYTES + (long) length;
+        unwrittenBytes += Integer.BYTES + (long) length;
         room(Integer.BYTES).writeIntLE(length);
         for (int copied = 0; copied < length; ) {
             int piece = Math.min(length - copied, MAX_BUFFER_BYTES);
@@ -84,7 +94,27 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void flush() {
+        if (filling != null
+                && (leastGapNanos == 0 || unwrittenBytes >= FULL_PACKET_BYTES || loop.nanos() >= dueNanos)) {
+            write();
+        }
+    }
+
+    /** When what is being held back leaves. */
+    long dueNanos() {
+        return dueNanos;
+    }
+
+    boolean isHoldingBack() {
+        return filling != null && loop.isDelivering();
+    }
+
+    private void write() {
         if (filling != null && loop.isDelivering()) {
+            unwrittenBytes = 0;
+            if (leastGapNanos > 0) {
+                pace();
+            }
             // Sized by the last write, so that a slow peer's queue holds little more than it counts.
             nextBufferBytes = Math.clamp(2L * filling.readableBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
             queueFilling();
@@ -95,6 +125,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     /** Returns whether much was sent this turn. */
     boolean endTurn() {
         flush();
+        if (isHoldingBack()) {
+            return false;
+        }
         boolean much = bytesThisTurn >= MUCH_BYTES;
         bytesThisTurn = 0;
         return much;
@@ -122,7 +155,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public void close() {
         if (state != State.CLOSED) {
-            flush();
+            write();
             release();
         }
     }
@@ -183,6 +216,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         try {
             if (state == State.CONNECTING && loop.isDelivering()) {
                 state = State.OPEN;
+                leastGapNanos = Pacer.leastGapNanos(Transport.roundTripNanos(socket()));
                 listener.onOpen(this);
             }
         } catch (RuntimeException | Error e) {
@@ -217,7 +251,15 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         }
         closeCause =
                 cause.getCause() instanceof SSLException failure ? describe(failure) : SocketNetwork.describe(cause);
-        var _ = context.close();
+        SocketNetwork.shut(context.channel());
+    }
+
+    /** Queues only ever lengthen a round trip, so the shortest one seen counts. */
+    private void pace() {
+        if (++pacedWrites % WRITES_PER_SAMPLE == 0) {
+            leastGapNanos = Math.min(leastGapNanos, Pacer.leastGapNanos(Transport.roundTripNanos(socket())));
+        }
+        dueNanos = network.pacer().onWrite(loop.nanos(), leastGapNanos);
     }
 
     private Channel socket() {
@@ -250,7 +292,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             filling = null;
         }
         if (channel != null) {
-            var _ = channel.close();
+            SocketNetwork.shut(channel);
         }
     }
 }

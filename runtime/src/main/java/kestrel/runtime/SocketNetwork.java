@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
+import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Network;
 import kestrel.platform.Tls;
@@ -64,6 +65,7 @@ final class SocketNetwork implements Network {
     private final Set<Channel> channels = new HashSet<>();
     private final List<SocketConnection> unflushed = new ArrayList<>();
     private final Map<Tls, Network> secured = new HashMap<>();
+    private final Pacer pacer = new Pacer();
     private @Nullable Worker resolver;
     private long noteAtNanos;
 
@@ -137,20 +139,45 @@ final class SocketNetwork implements Network {
         unflushed.add(connection);
     }
 
-    /** Returns whether so much left that a sender which was holding back should have another turn. */
-    boolean flush() {
-        boolean madeRoom = false;
+    Pacer pacer() {
+        return pacer;
+    }
+
+    /**
+     * Ends a turn, and returns when another is needed: when a paced write is due, or at once if so much left that a
+     * sender may have been waiting for room.
+     */
+    long flush() {
+        long dueNanos = Agent.IDLE;
+        int kept = 0;
         for (int i = 0; i < unflushed.size(); i++) {
-            madeRoom |= unflushed.get(i).endTurn();
+            SocketConnection connection = unflushed.get(i);
+            if (connection.endTurn()) {
+                dueNanos = 0;
+            } else if (connection.isHoldingBack()) {
+                dueNanos = Math.min(dueNanos, connection.dueNanos());
+                unflushed.set(kept++, connection);
+            }
         }
-        unflushed.clear();
-        return madeRoom;
+        while (unflushed.size() > kept) {
+            unflushed.removeLast();
+        }
+        return dueNanos;
     }
 
     void close() {
-        List.copyOf(channels).forEach(channel -> {
+        List.copyOf(channels).forEach(SocketNetwork::shut);
+    }
+
+    /** Closes at once. Left to itself, TLS would wait for a slow peer to take its farewell. */
+    static void shut(Channel channel) {
+        ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+        if (tls == null) {
             var _ = channel.close();
-        });
+        } else {
+            var _ = ((SslHandler) tls.handler()).closeOutbound();
+            var _ = tls.close();
+        }
     }
 
     /** Netty's native errors start with the system call and its code. */

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** TLS 1.3 for one identity. Netty uses BoringSSL if that is on the class path, and otherwise the JDK. */
 final class TlsContext {
     private static final String PROTOCOL = "TLSv1.3";
-    /** A close waits for no peer. Zero would mean for ever. */
-    private static final long CLOSE_MILLIS = 1;
 
     private final SslContext dialling;
     private final @Nullable SslContext listening;
@@ -40,11 +38,11 @@ final class TlsContext {
     }
 
     SslHandler dial(ByteBufAllocator buffers, Address peer) {
-        return impatient(dialling.newHandler(buffers, peer.host(), peer.port()));
+        return dialling.newHandler(buffers, peer.host(), peer.port());
     }
 
     SslHandler accept(ByteBufAllocator buffers) {
-        return impatient(Objects.requireNonNull(listening).newHandler(buffers));
+        return Objects.requireNonNull(listening).newHandler(buffers);
     }
 
     private static SslContext listening(String identity) throws SSLException {
@@ -55,10 +53,5 @@ final class TlsContext {
                 .trustManager(chain)
                 .protocols(PROTOCOL)
                 .build();
-    }
-
-    private static SslHandler impatient(SslHandler handler) {
-        handler.setCloseNotifyFlushTimeoutMillis(CLOSE_MILLIS);
-        return handler;
     }
 }

@@ -1,6 +1,7 @@
 package kestrel.runtime;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
@@ -10,6 +11,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.concurrent.TimeUnit;
 
 /** How sockets are polled. */
 public enum Transport {
@@ -21,6 +23,19 @@ public enum Transport {
 
     public static Transport best() {
         return Epoll.isAvailable() ? EPOLL : NIO;
+    }
+
+    /** The kernel's smoothed estimate, or zero on loopback and where it does not tell. */
+    static long roundTripNanos(Channel socket) {
+        try {
+            return socket instanceof EpollSocketChannel tcp
+                            && tcp.isActive()
+                            && !tcp.remoteAddress().getAddress().isLoopbackAddress()
+                    ? TimeUnit.MICROSECONDS.toNanos(tcp.tcpInfo().rtt())
+                    : 0;
+        } catch (ChannelException _) {
+            return 0;
+        }
     }
 
     IoHandlerFactory handlers() {

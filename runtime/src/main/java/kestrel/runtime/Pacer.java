@@ -1,0 +1,42 @@
+package kestrel.runtime;
+
+/**
+ * Spaces one process's writes. On small virtual machines a packet costs far more than its bytes, and a long round trip
+ * to a near peer is the sign of that. So a busy link is written at most a few times in its round trip, and less often
+ * still while many links are busy. A link that was idle is written at once, and so is one with a short round trip.
+ */
+final class Pacer {
+    private static final int WRITES_PER_ROUND_TRIP = 4;
+    /** Timers are no finer than this, and such a network's packets are cheap. */
+    private static final long LEAST_GAP_NANOS = 50_000;
+    /** A longer round trip is distance, not cost. */
+    private static final long LONGEST_GAP_NANOS = 400_000;
+    /** The links that a process can afford to write at their full pace. */
+    private static final double FULL_PACE_LINKS = 3;
+
+    private static final double MAX_STRETCH = 25;
+    private static final long REVIEW_NANOS = 20_000_000;
+
+    private double stretch = 1;
+    private long reviewedAtNanos;
+    private long spentNanos;
+
+    /** The gap for a link that is alone in being busy, or zero for one that is never held back. */
+    static long leastGapNanos(long roundTripNanos) {
+        long gapNanos = Math.min(roundTripNanos / WRITES_PER_ROUND_TRIP, LONGEST_GAP_NANOS);
+        return gapNanos < LEAST_GAP_NANOS ? 0 : gapNanos;
+    }
+
+    /** Counts a write, and returns when the link may have its next. */
+    long onWrite(long nowNanos, long leastGapNanos) {
+        spentNanos += leastGapNanos;
+        if (nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
+            double load = spentNanos / (FULL_PACE_LINKS * (nowNanos - reviewedAtNanos));
+            // The root damps it.
+            stretch = Math.clamp(stretch * Math.sqrt(load), 1, MAX_STRETCH);
+            reviewedAtNanos = nowNanos;
+            spentNanos = 0;
+        }
+        return nowNanos + (long) (leastGapNanos * stretch);
+    }
+}

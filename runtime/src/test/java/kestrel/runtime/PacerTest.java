@@ -1,0 +1,42 @@
+package kestrel.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.PriorityQueue;
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+    private static final long SECOND = 1_000_000_000;
+    private static final long GAP = Pacer.leastGapNanos(1_200_000);
+
+    private final Pacer pacer = new Pacer();
+
+    @Test
+    void aFastNetworkIsNotPacedAndAFarPeerNoMoreThanASlowNetwork() {
+        assertThat(Pacer.leastGapNanos(100_000)).isZero();
+        assertThat(Pacer.leastGapNanos(80_000_000)).isBetween(GAP, 500_000L);
+    }
+
+    @Test
+    void manyBusyLinksCostNoMoreWritesThanAFewAndTheGapShrinksAgainAfterwards() {
+        long alone = writesInTheLaterSecond(1, 0);
+        long few = writesInTheLaterSecond(5, 2 * SECOND);
+        assertThat(alone).isBetween(SECOND / GAP - 1, SECOND / GAP + 1);
+        assertThat(writesInTheLaterSecond(40, 4 * SECOND)).isBetween(few * 9 / 10, few * 11 / 10);
+        assertThat(writesInTheLaterSecond(1, 6 * SECOND)).isBetween(alone - 1, alone + 1);
+    }
+
+    /** Links that always have something to send, for two seconds. */
+    private long writesInTheLaterSecond(int links, long startNanos) {
+        PriorityQueue<Long> due = new PriorityQueue<>();
+        for (int link = 0; link < links; link++) {
+            due.add(startNanos + link);
+        }
+        long writes = 0;
+        for (long now = due.remove(); now < startNanos + 2 * SECOND; now = due.remove()) {
+            writes += now >= startNanos + SECOND ? 1 : 0;
+            due.add(pacer.onWrite(now, GAP));
+        }
+        return writes;
+    }
+}

@@ -234,7 +234,7 @@ public final class Run implements AutoCloseable {
                     (results - reportedResults) * 1e9 / (nowNanos - reportedNanos),
                     load.inFlight(),
                     load.refusals(),
-load.takeRecentGapNanos() / 1_000_000,
+                    load.takeRecentGapNanos() / 1_000_000,
                     summary.violations + checker.violationCount()));
             reportedNanos = nowNanos;
             reportedResults = results;

@@ -14,6 +14,7 @@ import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.StreamSpec;
 import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Upstreams;
+import kestrel.pipeline.Wiring;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
@@ -34,6 +35,8 @@ final class MeshBackend implements Backend {
     private final Map<Link, Pulse> pulses = new HashMap<>();
     private final List<Stream> streams = new ArrayList<>();
     private @Nullable Listener listener;
+    private List<List<String>> copies = List.of();
+    private long copiesVersion = -1;
     private long placedVersion;
     private long checkNanos;
 
@@ -134,7 +137,11 @@ final class MeshBackend implements Backend {
 
     private List<String> twins(int shard) {
         Venue venue = Objects.requireNonNull(leaders.venue());
-        return Upstreams.preferring(venue.placement().twins().get(shard), turn);
+        if (venue.version() != copiesVersion) {
+            copiesVersion = venue.version();
+            copies = new Wiring(mesh.spec(), venue).laneCopies(turn);
+        }
+        return copies.get(shard);
     }
 
     private final class Stream implements ShardStream {

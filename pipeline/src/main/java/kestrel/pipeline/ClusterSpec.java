@@ -42,6 +42,15 @@ public record ClusterSpec(
                 .orElseThrow(() -> new IllegalArgumentException("the cluster has no process named " + name));
     }
 
+    /** Whether the processes are on several hosts, so that packets are dear. */
+    public boolean isSpread() {
+        return processes.stream()
+                        .map(process -> process.address().host())
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
     public int partitions() {
         return partitions(processes);
     }

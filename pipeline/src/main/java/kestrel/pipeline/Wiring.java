@@ -33,17 +33,25 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         int turn = spec.processes().indexOf(spec.process(process));
         if (isSettlement(index)) {
             long pace = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
+            List<List<String>> copies = laneCopies(turn);
             return IntStream.rangeClosed(0, shards())
-                    .mapToObj(lane -> derivedInput(lane, pace, pace, turn))
+                    .mapToObj(lane -> derivedInput(lane, pace, pace, copies.get(lane)))
                     .toList();
         }
         // With several partitions, one's progress releases another's orders.
         long progress = spec.partitions() > 1 ? MARK_NANOS : spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
         return IntStream.range(0, spec.partitions())
                 .mapToObj(partition -> new Input(
-                        new StreamSpec(ServiceNames.funds(partition), index, 0, progress),
-                        Upstreams.preferring(spec.members(partition), turn)))
+                        new StreamSpec(ServiceNames.funds(partition), index, 0, progress), members(partition, turn)))
                 .toList();
+    }
+
+    /** Each lane's twins, with the one first that the {@code turn}th consumer prefers. */
+    public List<List<String>> laneCopies(int turn) {
+        List<List<String>> lanes = venue.placement().twins().subList(0, shards() + 1);
+        return spec.isSpread()
+                ? Suppliers.few(lanes, turn)
+                : lanes.stream().map(twins -> Upstreams.preferring(twins, turn)).toList();
     }
 
     /** The input that comes first within a stamp: deposits go before the orders that spend them. */
@@ -53,14 +61,18 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** What a funds leader follows: each shard's log, and last the ledger. */
     public List<Input> feedback(int partition) {
-        long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US);
+        List<List<String>> copies = laneCopies(partition);
+        long suppliers =
+                spec.isSpread() ? copies.stream().map(List::getFirst).distinct().count() : 0;
+        long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US) * Math.max(1, suppliers / 2);
         long slow = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
         long progress = spec.partitions() > 1 ? pace : StreamSpec.TIP_NANOS;
         List<Input> inputs = new ArrayList<>();
         for (int shard = 0; shard < shards(); shard++) {
-            inputs.add(derivedInput(shard, pace, progress, partition));
+            inputs.add(derivedInput(shard, pace, progress, copies.get(shard)));
         }
-        inputs.add(derivedInput(venue.placement().settlementIndex(), slow, StreamSpec.TIP_NANOS, partition));
+        int ledger = venue.placement().settlementIndex();
+        inputs.add(derivedInput(ledger, slow, StreamSpec.TIP_NANOS, Upstreams.preferring(twins(ledger), partition)));
         return inputs;
     }
 
@@ -84,10 +96,14 @@ public record Wiring(ClusterSpec spec, Venue venue) {
                 .toList();
     }
 
-    private Input derivedInput(int index, long paceNanos, long progressNanos, int turn) {
-        return new Input(
-                new StreamSpec(service(index), StreamSpec.WHOLE, paceNanos, progressNanos),
-                Upstreams.preferring(twins(index), turn));
+    /** Consumers pass over the leader, and those who would prefer it must split evenly between the followers. */
+    private List<String> members(int partition, int turn) {
+        List<String> members = spec.members(partition);
+        return Upstreams.preferring(turn / members.size() % 2 == 0 ? members : members.reversed(), turn);
+    }
+
+    private Input derivedInput(int index, long paceNanos, long progressNanos, List<String> copies) {
+        return new Input(new StreamSpec(service(index), StreamSpec.WHOLE, paceNanos, progressNanos), copies);
     }
 
     private List<String> twinNames(int index) {

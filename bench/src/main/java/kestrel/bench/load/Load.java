@@ -149,7 +149,10 @@ public final class Load implements AutoCloseable {
 
     /** The longest gap that has ended since the last call. */
     public long takeRecentGapNanos() {
-        return lanes.stream().mapToLong(lane -> lane.thread().call(lane.sender().meter::takeRecentGapNanos)).max().orElse(0);
+        return lanes.stream()
+                .mapToLong(lane -> lane.thread().call(lane.sender().meter::takeRecentGapNanos))
+                .max()
+                .orElse(0);
     }
 
     public long inFlight() {

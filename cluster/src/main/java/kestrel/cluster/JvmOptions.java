@@ -10,8 +10,6 @@ final class JvmOptions {
         // Each GiB that the heap may reach costs 4 MiB of tables at once. These sizes hold all that funds' limits
         // admit, even with every order on one shard and at a price of its own.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
-        // A pause costs about a millisecond even when nothing survives it, so pauses should be rare.
-        String youngSize = role == Role.FUNDS ? "64m" : "24m";
         return """
                 # State lives for ever in large arrays, and little else is allocated. So the heap is reserved at its full
                 # size, which costs nothing until it is touched, large arrays go straight to the old generation, and only
@@ -20,7 +18,8 @@ final class JvmOptions {
                 -XX:InitialRAMPercentage=75
                 -XX:MaxRAMPercentage=75
                 -XX:ErgoHeapSizeLimit=%s
-                -Xmn%s
+                # A pause costs about a millisecond even when nothing survives it, so pauses should be rare.
+                -Xmn24m
                 -XX:PretenureSizeThreshold=64k
                 -XX:TLABSize=64k
                 -XX:-ResizeTLAB
@@ -34,6 +33,6 @@ final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "20g" : "6g", youngSize, role == Role.SETTLEMENT ? "+" : "-");
+                """.formatted(holdsAccounts ? "20g" : "6g", role == Role.SETTLEMENT ? "+" : "-");
     }
 }

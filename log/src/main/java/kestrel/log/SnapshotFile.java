@@ -20,7 +20,8 @@ import kestrel.state.StateMachine;
  */
 public final class SnapshotFile {
     static final int PAGE_BYTES = 2 * Integer.BYTES + LongArray.PAGE_WORDS * Long.BYTES;
-    static final int GROUP_BYTES = 120 * PAGE_BYTES;
+    /** Just over 64 KiB, so that the JVM puts these buffers where no collection copies them. */
+    static final int GROUP_BYTES = 128 * PAGE_BYTES;
 
     private SnapshotFile() {}
 

@@ -34,3 +34,4 @@ two did not lower `send_lag_us` at 300,000 a second on a busy host (p99 3.9 ms a
 | No result for 14 to 30 s, through up to a dozen elections. A new leader spent 152 ms on one turn of resent requests and was replaced. It reloaded its state, won the next election while still replaying, and met the same backlog | `bench` at full size on a busy host; then a 1 s pause of the leader, with turns timed | A turn reads 64 KiB from a connection, not 256, and a member that is replaying does not stand. The gap after a pause became 281 ms |
 | A second run on one cluster reported gaps in the ledger's `trade_seq`: bench renumbered the trade object that the ledger's reader decodes the next one from | The test that runs bench twice | It is renumbered only for the call |
 | The first snapshot of every process stopped it for 300 to 600 ms, long enough to cost a leader its place: the compressor loaded its native library on the process's thread | `snapshot-stall`, whose `stall_us` was as large for a tiny book as for 3 million orders | The worker makes the compressor. The stall of a small run fell from 412 ms to 4 ms |
+| Gaps of 16 and 45 s that were not the cluster's: on a crowded host, two checker threads fell 256 MiB behind at 300,000 a second, and stopped the senders | `settlement-lag` on `venue`, where bench's own progress lines stopped too | One checker thread for each 50,000 a second, and `generator_stall_ms` in the report |

@@ -59,8 +59,9 @@ public final class Settings {
         return connections != 0 ? connections : usual;
     }
 
+    /** Generous, since a checker that falls far behind stops the senders, and idle threads cost little. */
     int checkerThreadCount() {
-        return checkerThreads > 0 ? checkerThreads : Math.clamp(rate / 400_000, 2, Math.max(2, cores() / 4));
+        return checkerThreads > 0 ? checkerThreads : Math.clamp(rate / 50_000, 2, Math.max(2, cores() / 2));
     }
 
     private static int cores() {

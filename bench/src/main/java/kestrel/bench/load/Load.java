@@ -165,6 +165,11 @@ public final class Load implements AutoCloseable {
         summary.figure("withdrawn", sum(sender -> sender.meter.withdrawn()));
         summary.figure("reconnects", sum(sender -> sender.connections.reconnects()));
         summary.figure("failed_reads", sum(Sender::failedReads));
+        long stallNanos = lanes.stream()
+                .mapToLong(lane -> lane.thread.call(lane.sender.meter::longestStallNanos))
+                .max()
+                .orElseThrow();
+        summary.figure("generator_stall_ms", Math.round(stallNanos / 1e5) / 10.0);
         return summary;
     }
 

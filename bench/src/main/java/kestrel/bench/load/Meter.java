@@ -13,6 +13,7 @@ final class Meter {
     private long fromNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
     private long withdrawn;
+    private long longestStallNanos;
     private @Nullable Latency phase;
 
     Meter(int pairs) {
@@ -26,6 +27,17 @@ final class Meter {
 
     void beginPhase(String name) {
         phase = summary.latency("result_" + name);
+    }
+
+    /** A sender that runs later than it meant to was held up on its own side, whatever the cluster did. */
+    void woke(long plannedNanos, long nowNanos) {
+        if (plannedNanos >= fromNanos && plannedNanos < nowNanos) {
+            longestStallNanos = Math.max(longestStallNanos, nowNanos - plannedNanos);
+        }
+    }
+
+    long longestStallNanos() {
+        return longestStallNanos;
     }
 
     void sent(Flight flight, long nowNanos) {

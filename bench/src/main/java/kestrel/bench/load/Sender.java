@@ -48,6 +48,7 @@ final class Sender implements Agent {
     private long startNanos = NEVER;
     private long stopNanos = NEVER;
     private long nextReadNanos = NEVER;
+    private long wakeNanos = NEVER;
     private int reads;
     private long failedReads;
     private long results;
@@ -111,7 +112,8 @@ final class Sender implements Agent {
     @Override
     public long step(long loopNanos) {
         long nowNanos = System.nanoTime();
-        long wakeNanos = send(nowNanos);
+        meter.woke(wakeNanos, nowNanos);
+        wakeNanos = send(nowNanos);
         if (whenIdle != null && chores == null && dueNanos() == NEVER && flights.size() + reads == 0) {
             whenIdle.complete(null);
             whenIdle = null;

@@ -191,7 +191,7 @@ final class MeshBackend implements Backend {
 
         @Override
         public boolean isExpired() {
-            return upstream.isTrimmed() || upstream.isUnreadable() || (!isLive && upstream.isDiverged());
+            return upstream.isTrimmed() || upstream.isUnreadableEverywhere() || (!isLive && upstream.isDiverged());
         }
 
         @Override

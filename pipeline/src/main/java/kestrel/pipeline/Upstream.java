@@ -118,6 +118,11 @@ public final class Upstream {
         return isEnded(StreamEnd.UNREADABLE);
     }
 
+    /** As {@link #isUnreadable}, but it waits for a copy that is away, since the one that answers may be damaged. */
+    public boolean isUnreadableEverywhere() {
+        return isUnreadable() && copies.stream().allMatch(copy -> copy.ended == StreamEnd.UNREADABLE);
+    }
+
     /** Whether a copy has another history than the one taken so far. A service must then stop. */
     public boolean isDiverged() {
         for (int i = 0; i < copies.size(); i++) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import kestrel.log.Cursor;
+import kestrel.log.Segments;
 import kestrel.platform.RarePath;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -62,6 +63,33 @@ class UpstreamTest {
         assertThat(late.hasNext()).isFalse();
     }
 
+    @Test
+    void waitsForAnAbsentCopyWhenTheOtherIsDamaged() {
+        Twins twins = new Twins(1);
+        twins.recordUntilTheStartIsOnlyOnDisk();
+        twins.rig.world.host("b").kill();
+        twins.damageFirstEntry("a");
+
+        Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+        twins.rig.await(late::isUnreadable);
+        twins.rig.runMillis(5000);
+        assertThat(late.isUnreadableEverywhere()).isFalse();
+
+        twins.rig.tape("b", "tape");
+        twins.rig.await(late::hasNext);
+        assertThat(late.stamp()).isEqualTo(1);
+    }
+
+    @Test
+    void saysSoWhenNoCopyCanReadItsPosition() {
+        Twins twins = new Twins(1);
+        twins.recordUntilTheStartIsOnlyOnDisk();
+
+        Upstream lost = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), new Cursor(3, 7));
+        twins.rig.await(lost::isUnreadableEverywhere);
+        assertThat(lost.hasNext()).isFalse();
+    }
+
     @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
     void givesEveryEntryOnceAndInOrderThroughAnyFaults(@ForAll long seed) {
         Twins twins = new Twins(seed);
@@ -100,6 +128,18 @@ class UpstreamTest {
             b = rig.tape("b", "tape");
             upstreams = rig.tool(this::take);
             stream = upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+        }
+
+        void recordUntilTheStartIsOnlyOnDisk() {
+            for (int upTo = 100; upTo <= 300; upTo += 100) {
+                recordAndTake(upTo);
+                rig.runMillis(300);
+            }
+        }
+
+        void damageFirstEntry(String copy) {
+            var disk = rig.world.host(copy).disk();
+            disk.flipBit(disk.files(Store.logPath("tape")).getFirst(), Segments.HEADER_BYTES + 2, 0);
         }
 
         long switches() {

@@ -11,7 +11,7 @@ time. A log is a byte with one bit for each entry, which makes prefixes and comp
 | Bounding restarts makes the search smaller | The counters multiply the states. Four restarts and three bad disks took 4.7 million; no bound at all takes 1.4 million |
 | One size can cover everything | Two terms with unbounded restarts did not finish in 100 s, nor did two restarts with a whole membership cycle in 70 s. Several sizes each stress one thing |
 | The commit rules can be inlined in every step | The C compiler took over 20 s for each size. As one shared step it takes about 5 s |
-| A follower may commit anything that its leader once synced | That gave a false counterexample, in which the entry came by a pull. The code commits only what came over the leader's connection |
+| A follower may commit anything that its leader once synced | That gave a false counterexample, in which the entry came by a pull. The code commits only what an append on the leader's connection has carried or named |
 
 ## Bugs
 
@@ -31,10 +31,6 @@ The last three need a true checksum over wrong contents, so only a faulty writer
 
 ## Known gaps
 
-- After a failed sync Linux may keep the pages in its cache as if they were written. The process stops, but the next one reads
-  them, syncs without error and vouches for them. Until the machine has restarted, that disk counts as the one bad disk.
-- Twins whose segments end at different positions can archive the same start at the same moment, and the shorter file can
-  replace the longer. The missing part then has one copy, on that twin, until it archives its next segment.
 - Repair takes only entries that the other member knows to be committed, and recovery pulls from the end of what it knows to be
   committed. If the best log is damaged just between two members' known commits while both others recover, they may wait
   until that member is restarted. This comes from reading the code; no run has shown it.

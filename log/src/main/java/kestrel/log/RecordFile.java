@@ -16,18 +16,24 @@ public final class RecordFile implements AutoCloseable {
     private final DiskFile file;
     private final Encoder buffer = new Encoder();
     private final DiskFile direct;
-    private final Encoder unwritten = new Encoder();
+    private final Encoder unwritten;
     private long offset = Preamble.BYTES;
     private int chain;
 
-    private RecordFile(DiskFile file, DiskFile direct) {
+    private RecordFile(DiskFile file, DiskFile direct, Encoder unwritten) {
+        this.unwritten = unwritten;
         this.file = file;
         this.direct = direct;
     }
 
     static RecordFile create(Folder folder, String path) {
+        return create(folder, path, new Encoder());
+    }
+
+    /** A writer of many large files brings its own buffer, since large garbage stays until the heap is full. */
+    static RecordFile create(Folder folder, String path, Encoder buffer) {
         RecordFile created =
-                new RecordFile(folder.disk().create(path), folder.disk().openForAppends(path));
+                new RecordFile(folder.disk().create(path), folder.disk().openForAppends(path), buffer.clear());
         created.offset = 0;
         created.unwritten.raw(Preamble.write(folder));
         return created;
@@ -40,7 +46,7 @@ public final class RecordFile implements AutoCloseable {
             file.close();
             throw new MalformedException("its preamble is damaged");
         }
-        return new RecordFile(file, file);
+        return new RecordFile(file, file, new Encoder(0));
     }
 
     /** Durably and atomically replaces a file of one record. */

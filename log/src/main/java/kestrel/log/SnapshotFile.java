@@ -5,6 +5,8 @@ import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -22,6 +24,9 @@ public final class SnapshotFile {
     static final int PAGE_BYTES = 2 * Integer.BYTES + LongArray.PAGE_WORDS * Long.BYTES;
     /** Just over 64 KiB, so that the JVM puts these buffers where no collection copies them. */
     static final int GROUP_BYTES = 128 * PAGE_BYTES;
+
+    private static final int SHARES = 8;
+    private static final int SHARE_BYTES = 900 * 1024;
 
     private SnapshotFile() {}
 
@@ -47,19 +52,66 @@ public final class SnapshotFile {
             Decoder small = Decoder.of(new Encoder().raw(file.next()).toArray());
             Memory memory = new Memory();
             M machine = factory.apply(memory);
-            ByteBuffer group = ByteBuffer.allocate(GROUP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            LongBuffer words = group.asLongBuffer();
-            for (Decoder packed = file.next(); packed.hasRemaining(); packed = file.next()) {
-                int size = unpack(packed, group.array());
-                for (int at = 0; at + PAGE_BYTES <= size; at += PAGE_BYTES) {
-                    memory.loadPage(
-                            group.getInt(at), group.getInt(at + Integer.BYTES), words.position(at / Long.BYTES + 1));
-                }
-            }
+            loadPages(file, memory);
             small.skip(1);
             memory.loadCounters(small);
             machine.load(small);
             return new Restored<>(machine, memory, header);
+        }
+    }
+
+    /** Decompressing and touching new memory take most of the time, so a large file's groups are loaded side by side. */
+    private static void loadPages(RecordFile file, Memory memory) {
+        List<Share> shares = new ArrayList<>();
+        for (boolean ended = false; !ended; ) {
+            int filled = 0;
+            while (!ended && filled < SHARES) {
+                if (filled == shares.size()) {
+                    shares.add(new Share(memory));
+                }
+                ended = !shares.get(filled++).fill(file);
+            }
+            if (filled == 1) {
+                shares.getFirst().load();
+            } else {
+                shares.subList(0, filled).parallelStream().forEach(Share::load);
+            }
+        }
+    }
+
+    /** Consecutive groups for one thread to load. */
+    private static final class Share {
+        private final Memory.Loader loader;
+        private final Encoder packed = new Encoder();
+        private final ByteBuffer group = ByteBuffer.allocate(GROUP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+
+        Share(Memory memory) {
+            loader = memory.new Loader();
+        }
+
+        /** Returns false at the end of the file. */
+        boolean fill(RecordFile file) {
+            packed.clear();
+            while (packed.size() < SHARE_BYTES) {
+                Decoder next = file.next();
+                if (!next.hasRemaining()) {
+                    return false;
+                }
+                packed.varint(next.remaining()).raw(next);
+            }
+            return true;
+        }
+
+        void load() {
+            LongBuffer words = group.asLongBuffer();
+            Decoder groups = new Decoder().wrap(packed);
+            while (groups.hasRemaining()) {
+                int size = unpack(groups.blob(new Decoder()), group.array());
+                for (int at = 0; at + PAGE_BYTES <= size; at += PAGE_BYTES) {
+                    loader.loadPage(
+                            group.getInt(at), group.getInt(at + Integer.BYTES), words.position(at / Long.BYTES + 1));
+                }
+            }
         }
     }
 

@@ -24,6 +24,7 @@ public final class SnapshotWriter {
     private final Worker worker;
     private final ArrayDeque<Group> unused = new ArrayDeque<>();
     private final byte[] packed = new byte[SnapshotFile.GROUP_BYTES + SnapshotFile.GROUP_BYTES / 64 + 1024];
+    private final Encoder unwritten = new Encoder();
     private @Nullable Job job;
     private int queuedGroups;
 
@@ -147,7 +148,7 @@ public final class SnapshotWriter {
 
         void begin(Encoder header, Encoder small) {
             zstd = new ZstdCompressCtx().setLevel(1);
-            file = RecordFile.create(folder, path);
+            file = RecordFile.create(folder, path, unwritten);
             file.append(header.array(), header.size());
             file.append(small.array(), small.size());
         }

@@ -66,7 +66,7 @@ final class Services implements Agent {
                 .map(source -> source.store().status(source))
                 .toList();
         return new ProcessStatus(
-                live, replica != null && replica.leads(), host.diskBytes(), host.snapshotStallNanos(), services);
+                live, replica != null && replica.leads(), host.measureDisk(), host.snapshotStallNanos(), services);
     }
 
     /** What requests wait for comes first, and is sent before the rest is begun. */
@@ -90,7 +90,7 @@ final class Services implements Agent {
 
     private void reportHealth() {
         Tuning tuning = host.tuning();
-        boolean diskShort = host.diskBytes() > tuning.get(Setting.DISK_BUDGET_BYTES) / 4 * 3
+        boolean diskShort = host.measureDisk() > tuning.get(Setting.DISK_BUDGET_BYTES) / 4 * 3
                 || disk.freeBytes() < tuning.get(Setting.DISK_RESERVE_BYTES);
         boolean heardOfShortage = replica != null ? replica.isAnyDiskShort(diskShort) : leaders.isShortOfDisk();
         host.setShortOfDisk(diskShort || heardOfShortage);

@@ -37,6 +37,7 @@ public final class Host {
     final SnapshotWriter snapshotWriter;
     final SequencedSet<SnapshotSchedule> snapshotQueue = new LinkedHashSet<>();
     private int loads;
+    private long diskBytes;
     private long scrubAt;
     private long snapshotStallNanos;
     private boolean shortOfDisk;
@@ -92,10 +93,16 @@ public final class Host {
         shortOfDisk = value;
     }
 
+    /** As last measured. */
     public long diskBytes() {
-        return sources.values().stream()
+        return diskBytes;
+    }
+
+    public long measureDisk() {
+        diskBytes = sources.values().stream()
                 .mapToLong(source -> source.store().diskBytes())
                 .sum();
+        return diskBytes;
     }
 
     /** Sends consumers what the services produced in this turn. */

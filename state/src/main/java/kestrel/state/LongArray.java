@@ -1,6 +1,5 @@
 package kestrel.state;
 
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -106,8 +105,21 @@ public final class LongArray {
         return (long) chunkCount * chunkPages * PAGE_WORDS * Long.BYTES;
     }
 
-    void loadPage(int page, LongBuffer words) {
-        words.get(allocated(page / chunkPages), page % chunkPages * PAGE_WORDS, PAGE_WORDS);
+    int chunkPages() {
+        return chunkPages;
+    }
+
+    /** Several threads may load at once. The slow part, touching new memory, is outside the lock. */
+    long[] chunkToLoad(int chunk) {
+        synchronized (this) {
+            if (chunk < chunks.length && isWritten(chunks[chunk])) {
+                return chunks[chunk];
+            }
+        }
+        long[] fresh = new long[chunkPages * PAGE_WORDS];
+        synchronized (this) {
+            return install(chunk, fresh);
+        }
     }
 
     void startCapture(PageSink newSink) {
@@ -162,6 +174,12 @@ public final class LongArray {
     }
 
     private long[] allocated(int chunk) {
+        return chunk < chunks.length && isWritten(chunks[chunk])
+                ? chunks[chunk]
+                : install(chunk, new long[chunkPages * PAGE_WORDS]);
+    }
+
+    private long[] install(int chunk, long[] fresh) {
         if (chunk >= chunks.length) {
             int known = chunks.length;
             chunks = Arrays.copyOf(chunks, Math.max(chunk + 1, known * 2));
@@ -169,7 +187,7 @@ public final class LongArray {
         }
         if (!isWritten(chunks[chunk])) {
             chunkCount++;
-            chunks[chunk] = new long[chunkPages * PAGE_WORDS];
+            chunks[chunk] = fresh;
         }
         return chunks[chunk];
     }

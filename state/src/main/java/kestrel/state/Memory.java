@@ -72,9 +72,26 @@ public final class Memory {
     }
 
     public void loadPage(int array, int page, LongBuffer words) {
-        if (array < 0 || array >= arrays.size() || page < 0) {
-            throw new MalformedException("the machine has no page " + page + " of array " + array);
+        new Loader().loadPage(array, page, words);
+    }
+
+    /** Loads pages on one thread. Other threads may use loaders of their own at the same time. */
+    public final class Loader {
+        private int lastArray = -1;
+        private int lastChunk;
+        private long[] chunkWords = {};
+
+        public void loadPage(int array, int page, LongBuffer words) {
+            if (array < 0 || array >= arrays.size() || page < 0) {
+                throw new MalformedException("the machine has no page " + page + " of array " + array);
+            }
+            int chunkPages = arrays.get(array).chunkPages();
+            if (array != lastArray || page / chunkPages != lastChunk) {
+                lastArray = array;
+                lastChunk = page / chunkPages;
+                chunkWords = arrays.get(array).chunkToLoad(lastChunk);
+            }
+            words.get(chunkWords, page % chunkPages * LongArray.PAGE_WORDS, LongArray.PAGE_WORDS);
         }
-        arrays.get(array).loadPage(page, words);
     }
 }

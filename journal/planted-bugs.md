@@ -43,3 +43,10 @@ stop with "start the process again" for the rest of its run.
 | With one twin damaged and the other away for 500 ms, a gateway told a client for good that its cursor had expired | Reading why cursors expire; `UpstreamTest` shows the stream's part. No seed has shown it | A cursor is unreadable only when every copy says so. So a false cursor also waits for an absent twin |
 | Twins whose segments end at different positions archived the same start at once, and the shorter file replaced the longer | A known gap; `ArchiveTest` stages the race | A file is published by a hard link, which cannot replace one. Only a file that is unreadable from its start is replaced. A file system without hard links keeps a narrow race |
 | After a failed sync, the next process could read pages that the device never got, and vouch for them | A known gap. Direct writes closed it for appends, but not for segment headers, repairs, or file systems without direct I/O | A failed sync drops the file's cached pages. The test shows the drop, but no faulty device was tried. A kill between the failure and the drop still leaves the gap |
+
+## An open failure
+
+At commit 498e80f, `kestrel sim --seed 329085537573` fails within the fault model: `the funds-0 log differs at position
+6185`. A leader loses power with its log ending at 6284, and is damaged below its snapshot. Another member leads. The old
+leader returns, repairs its log, and is then seen with another entry than its successor's in what was its tail. The cause
+is not known.

@@ -165,7 +165,8 @@ public final class Store<M extends StateMachine> {
             // Aligned, so that a process with many services wakes once for them all.
             tickAt = (nowNanos / TICK_NANOS + 1) * TICK_NANOS;
             considerSnapshot(nowNanos, snapshots);
-            if (archiver != null) {
+            // A log that is still being filled in would look like a failure of the archive.
+            if (archiver != null && scrubber.isWhole()) {
                 archiver.step(nowNanos, log, scrubber::suspect);
             }
             trim(nowNanos, log, snapshots.fallback());

@@ -1,14 +1,12 @@
 package kestrel.cli;
 
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cluster.ClusterPlan;
-import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
 import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that shape a new cluster, for commands to take as a {@code @Mixin}. */
@@ -24,50 +22,17 @@ final class PlanOptions {
     @Nullable
     Path assets;
 
-    @Option(
-            names = "--base-port",
-            paramLabel = "N",
-            description = "The first of the cluster's ports. Default: a free run.")
-    int basePort;
-
-    @Option(names = "--partitions", paramLabel = "K", description = "Funds partitions. Default: 1.")
-    int partitions = 1;
-
-    @Option(names = "--shards", paramLabel = "N", description = "Matching shards. Default: 40.")
-    int shards = ClusterPlan.DEFAULT_SHARDS;
-
-    @Option(names = "--matching", paramLabel = "N", description = "Matching processes. Default: the layout's.")
-    @Nullable
-    Integer matching;
-
-    @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
-    int gateways = 2;
-
-    @Option(names = "--spin", description = "Keep a core busy for each process, for lower latency.")
-    boolean spin;
-
-    @Option(names = "--set", paramLabel = "NAME=N", description = "Changes a setting. May be repeated.")
-    Map<String, Long> settings = new LinkedHashMap<>();
+    @Mixin
+    ShapeOptions shape = new ShapeOptions();
 
     ClusterPlan plan() {
-        ClusterPlan plan = new ClusterPlan(layout);
-        plan.basePort = basePort;
-        plan.gateways = gateways;
-        plan.spin = spin;
-        if (matching != null) {
-            plan.matching = matching;
-        }
-        try {
-            settings.forEach((name, value) -> plan.tuning = plan.tuning.with(name, value));
-        } catch (IllegalArgumentException e) {
-            throw new CommandException("--set: " + e.getMessage(), e);
-        }
-        return plan;
+        return shape.plan(layout);
     }
 
     Listing listing() {
         return assets == null && pairs == null
-                ? ListingFiles.standard(ListingFiles.STANDARD_PAIRS, partitions, ClusterPlan.checkShards(shards))
-                : ListingFiles.read(assets, pairs, partitions, ClusterPlan.checkShards(shards));
+                ? ListingFiles.standard(
+                        ListingFiles.STANDARD_PAIRS, shape.partitions, ClusterPlan.checkShards(shape.shards))
+                : ListingFiles.read(assets, pairs, shape.partitions, ClusterPlan.checkShards(shape.shards));
     }
 }

@@ -2,8 +2,6 @@ package kestrel.cli;
 
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Function;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
@@ -17,6 +15,7 @@ import kestrel.cluster.Progress;
 import kestrel.cluster.ScratchCluster;
 import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What {@code bench} and {@code chaos} share, as a {@code @Mixin}: the traffic, their own cluster, and the report. */
@@ -60,27 +59,8 @@ final class RunOptions {
     @Option(names = "--checker-threads", paramLabel = "N", description = "Default: by the rate.")
     int checkerThreads;
 
-    @Option(names = "--spin", description = "Keep a core busy for each process and sending thread.")
-    boolean spin;
-
-    @Option(names = "--partitions", paramLabel = "K", description = "Funds partitions. Default: 1.")
-    int partitions = 1;
-
-    @Option(names = "--shards", paramLabel = "N", description = "Matching shards. Default: 40.")
-    int shards = ClusterPlan.DEFAULT_SHARDS;
-
-    @Option(names = "--matching", paramLabel = "N", description = "Matching processes. Default: the layout's.")
-    @Nullable
-    Integer matching;
-
-    @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
-    int gateways = 2;
-
-    @Option(names = "--base-port", paramLabel = "N", description = "The cluster's first port. Default: a free run.")
-    int basePort;
-
-    @Option(names = "--set", paramLabel = "NAME=N", description = "Changes a cluster setting. May be repeated.")
-    Map<String, Long> tuning = new LinkedHashMap<>();
+    @Mixin
+    ShapeOptions shape = new ShapeOptions();
 
     @Option(names = "--keep", description = "Keep the cluster's folder if the run fails.")
     boolean keep;
@@ -110,27 +90,22 @@ final class RunOptions {
         settings.connections = connections;
         settings.threads = threads;
         settings.checkerThreads = checkerThreads;
-        settings.spin = spin;
+        settings.spin = shape.spin;
         settings.validate();
         return settings;
     }
 
     ClusterPlan plan(Layout otherwise) {
-        PlanOptions options = new PlanOptions();
-        options.layout = layout == null ? otherwise : layout;
-        options.basePort = basePort;
-        options.matching = matching;
-        options.gateways = gateways;
-        options.spin = spin;
-        options.settings = tuning;
-        return options.plan();
+        return shape.plan(layout == null ? otherwise : layout);
     }
 
     /** Starts a cluster, and stops and deletes it however the run ends. */
     Summary onOwnCluster(ClusterPlan plan, Function<Target, Summary> run) {
         Listing listing = ListingFiles.standard(
-                pairs > 0 ? pairs : ListingFiles.STANDARD_PAIRS, partitions, ClusterPlan.checkShards(shards));
-        plan.checkPortsAreFree(partitions);
+                pairs > 0 ? pairs : ListingFiles.STANDARD_PAIRS,
+                shape.partitions,
+                ClusterPlan.checkShards(shape.shards));
+        plan.checkPortsAreFree(shape.partitions);
         try (ScratchCluster scratch = new ScratchCluster(plan, listing)) {
             boolean passed = false;
             try {

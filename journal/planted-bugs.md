@@ -44,9 +44,10 @@ stop with "start the process again" for the rest of its run.
 | Twins whose segments end at different positions archived the same start at once, and the shorter file replaced the longer | A known gap; `ArchiveTest` stages the race | A file is published by a hard link, which cannot replace one. Only a file that is unreadable from its start is replaced. A file system without hard links keeps a narrow race |
 | After a failed sync, the next process could read pages that the device never got, and vouch for them | A known gap. Direct writes closed it for appends, but not for segment headers, repairs, or file systems without direct I/O | A failed sync drops the file's cached pages. The test shows the drop, but no faulty device was tried. A kill between the failure and the drop still leaves the gap |
 
-## An open failure
+## A failure that was the simulator's own
 
-At commit 498e80f, `kestrel sim --seed 329085537573` fails within the fault model: `the funds-0 log differs at position
-6185`. A leader loses power with its log ending at 6284, and is damaged below its snapshot. Another member leads. The old
-leader returns, repairs its log, and is then seen with another entry than its successor's in what was its tail. The cause
-is not known.
+At commit 498e80f, `kestrel sim --seed 329085537573` failed with `the funds-0 log differs at position 6185`. No copy ever
+had a committed entry there. The check that compares copies met damage, skipped to the next segment, and remembered that
+place. That segment began among uncommitted entries, which were then dropped, so the check later read from the middle of
+an entry. It now skips only to a segment that starts within what is committed, and otherwise tries the damaged place
+again. With only that change the seed passes at that commit.

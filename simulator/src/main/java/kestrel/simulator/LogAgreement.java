@@ -41,7 +41,8 @@ final class LogAgreement {
             if (!block.holds(position)) {
                 // Damage or a hole, which the copy has yet to repair.
                 Long nextSegment = log.segments().starts().higher(position);
-                if (nextSegment == null) {
+                // A segment that starts among uncommitted entries may be dropped, and then no entry need start there.
+                if (nextSegment == null || nextSegment > source.visible()) {
                     break;
                 }
                 position = nextSegment;

@@ -47,7 +47,8 @@ class SeedsTest {
         "2489022383, a member waits for entries that the others have trimmed",
         "2489017481, a service never gets the snapshot writer",
         "2489018615, a service never gets the snapshot writer",
-        "2489019743, a service never gets the snapshot writer"
+        "2489019743, a service never gets the snapshot writer",
+        "329085537573, the comparison of copies resumes in the middle of an entry"
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
         assertThat(Run.of(seed, 0, null).failure()).as(bug).isEmpty();

@@ -69,9 +69,9 @@ final class SnapshotSchedule {
         Tuning tuning = host.tuning();
         // Tiny limits are for tests, which want snapshots whatever the state's size.
         long state = tuning.overrides().containsKey(Setting.SNAPSHOT_REPLAY_BYTES) ? 0 : progress.stateBytes();
-        double replay = Math.max(tuning.get(Setting.SNAPSHOT_REPLAY_BYTES), state / 8);
-        // Upstream keeps two rounds of log, which must not fill its budget even when nothing lags.
+        // Upstream's log and the service's own keep two rounds each, which must leave room for the snapshots.
         long affordable = tuning.get(Setting.DISK_BUDGET_BYTES) / 8;
+        double replay = Math.min(Math.max(tuning.get(Setting.SNAPSHOT_REPLAY_BYTES), state / 8), affordable);
         double pinned = Math.min(Math.max(tuning.get(Setting.SNAPSHOT_PINNED_BYTES), state), affordable);
         return Math.max((progress.replayBytes() - replayBase) / replay, (progress.pinnedBytes() - pinnedBase) / pinned)
                 / scale;

@@ -35,6 +35,9 @@ does not mean snapshots back to back, a service rests for six times as long as i
 ## Recovery
 
 On a crowded machine, a funds member took 3 s to load a snapshot of 182 MB on one thread and 10 s to replay 216 MB of log.
-Settlement replayed 281 MB of results, about 10 million requests, in 6.8 s. Loading now uses several threads. Replay is
-bound by cache misses in small batches, since entries that were cut for latency are too short for group prefetching.
-Looking ahead across entries is the next thing to try.
+Settlement replayed 281 MB of results, about 10 million requests, in 6.8 s. Loading now uses several threads.
+
+Entries that were cut for latency hold one or two requests, too few for their cache misses to overlap. So settlement's
+changes were gathered across entries. Taking turns in one JVM, that gave 176 to 245 ns a request against 219 to 310,
+with the ranges overlapping, and was dropped. The machine is only about a third of replay's 680 ns a request; the frame's
+cost for each entry is the next thing to profile.

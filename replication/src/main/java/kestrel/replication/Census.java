@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import kestrel.pipeline.Health;
 import kestrel.pipeline.Host;
@@ -76,8 +77,15 @@ final class Census {
         return true;
     }
 
+    private boolean isShortOfDisk(String process) {
+        Health health = present.get(process);
+        return health != null && health.shortOfDisk();
+    }
+
     private void count(long nowNanos) {
-        boolean wasShort = shortOfDisk;
+        List<String> wasShort = shortOfDisk
+                ? present.keySet().stream().filter(this::isShortOfDisk).toList()
+                : List.of();
         live.clear();
         present.clear();
         shortOfDisk = false;
@@ -86,7 +94,7 @@ final class Census {
                 present.put(link.peer(), health);
                 seenAt.put(link.peer(), nowNanos);
                 health.liveServices().forEach(live::set);
-                if (health.shortOfDisk() && !wasShort && !shortOfDisk) {
+                if (health.shortOfDisk() && !wasShort.contains(link.peer())) {
                     host.platform().note(link.peer() + " is short of disk; new orders are refused until it has room");
                 }
                 shortOfDisk |= health.shortOfDisk();

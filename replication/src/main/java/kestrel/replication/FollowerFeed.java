@@ -135,6 +135,10 @@ final class FollowerFeed {
             store.read(wanted, Long.MAX_VALUE, fromDisk, found -> {
                 if (!found && log.log.equals(store.log())) {
                     log.requireReadableEnd(wanted);
+                    // The follower may hold the damaged entries, but serves them only once it knows they committed.
+                    if (next == wanted.position() && next < log.commit()) {
+                        restart(log.commitCursor());
+                    }
                 }
                 reading = false;
                 readAt = found ? 0 : group.host.platform().nanos() + RETRY_NANOS;

@@ -19,6 +19,8 @@ another story. So the lasting protection is a large batch of fresh seeds, and th
 | The check for a damaged uncommitted end read a block left in memory, not the disk. | A leader that neither sent the entry nor stopped. | The check reads the disk. | 2489016726, 2489023149 | 5,000 |
 | A member reloaded its state from before a damaged entry that the others had trimmed, and was elected. | A leader that never took a request. | It takes another member's snapshot. | 2489022383 | about 65,000 |
 | A process's services all asked for its one snapshot writer at the same tick, and busy shards always won. | The transfer lane never snapshotted. This showed only once being whole needed a snapshot. | They queue for it. | 2489017481, 2489018615, 2489019743 | 3,000 |
+| A restarted follower missed the leader's first append, whose chain would have shown that it held the last committed entry. It asked for that entry again, and the leader's copy was damaged. | A leader that never committed, and could not be repaired. | After a failed read below its commit, the leader sends from its commit again. | 910018123762 | 10,000 |
+| Both placed twins had just taken a retired twin's snapshot, and were filling in their logs. Both called an older position unreadable. | A client's cursor expired within the grace period. | A copy that is not whole says that it is repairing, and the gateway waits. | 910018125898 | 10,000 |
 
 Two more were found by reading those traces, and fixed without a seed of their own:
 

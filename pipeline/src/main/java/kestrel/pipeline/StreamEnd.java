@@ -7,5 +7,7 @@ enum StreamEnd {
     TRIMMED,
     /** The copy is damaged there, or the cursor is not one of this log's. */
     UNREADABLE,
-    DIVERGED
+    DIVERGED,
+    /** Unreadable for now: the copy is not whole, and may yet get those entries, also from a retired twin. */
+    REPAIRING
 }

@@ -211,7 +211,8 @@ final class Subscription {
                 releaseBlock();
             }
             if (!found && !ended) {
-                end(isTrimmed() ? StreamEnd.TRIMMED : StreamEnd.UNREADABLE);
+                StreamEnd failure = source.store().isWhole() ? StreamEnd.UNREADABLE : StreamEnd.REPAIRING;
+                end(isTrimmed() ? StreamEnd.TRIMMED : failure);
             }
         });
     }

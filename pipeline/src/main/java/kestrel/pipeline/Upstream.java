@@ -118,9 +118,10 @@ public final class Upstream {
         return isEnded(StreamEnd.UNREADABLE);
     }
 
-    /** As {@link #isUnreadable}, but it waits for a copy that is away, since the one that answers may be damaged. */
+    /** As {@link #isUnreadable}, but it waits for a copy that is away or is repairing its log. */
     public boolean isUnreadableEverywhere() {
-        return isUnreadable() && copies.stream().allMatch(copy -> copy.ended == StreamEnd.UNREADABLE);
+        return isUnreadable()
+                && copies.stream().allMatch(copy -> copy.ended == StreamEnd.UNREADABLE && !copy.repairing);
     }
 
     /** Whether a copy has another history than the one taken so far. A service must then stop. */

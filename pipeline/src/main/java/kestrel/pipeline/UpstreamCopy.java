@@ -18,6 +18,7 @@ final class UpstreamCopy {
     boolean answered;
     boolean live;
     boolean busy;
+    boolean repairing;
 
     @Nullable
     StreamEnd ended;
@@ -118,7 +119,8 @@ final class UpstreamCopy {
     void onEnd(StreamEnd why, long nowNanos) {
         serial = 0;
         answered = false;
-        ended = why;
+        repairing = why == StreamEnd.REPAIRING;
+        ended = repairing ? StreamEnd.UNREADABLE : why;
         retryAt = nowNanos + RETRY_NANOS;
     }
 }

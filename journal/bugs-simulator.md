@@ -56,11 +56,10 @@ Each was a one-line change, run against the 250 seeds of `SeedsTest`.
 | A balance read skips the barrier | 183 | The checker's balance reads |
 | The merge does not wait for watermarks | 237 | Twins' logs differ |
 
-## An open failure
+## The same header damaged on both twins
 
-At commit dd210f8, and at d562721 before it, `kestrel sim --seed 912331532296` waits in vain for both settlement twins to
-be repaired. A bit flips in the header of one running twin's newest segment, which holds no entry yet. `Redundancy` asks
-only that a spoiled copy verify as far as it has written, so it counts that twin as sound at once. A second later it
-allows damage to the same header on the other twin, before the first one's next scrub. Both then lack the same entries,
-which is beyond the design, and no wrong answer is seen. This is read from the trace. The likely fix is for the simulator
-to count a copy as sound only if its last segment's header is.
+At commit dd210f8, `kestrel sim --seed 912331532296` waited in vain for both settlement twins to be repaired. A bit had
+flipped in the header of the same segment on each, a second apart, so neither would serve it to the other. The entries
+were intact. The first thought was that the simulator had gone beyond one bad disk at a time, and should be changed. But
+nothing was lost: entries whose chain leads to the next segment's header are proved by it. A copy now writes such a
+header again by itself, and the simulator is unchanged.

@@ -276,6 +276,11 @@ public final class Log {
         upkeepWorker.submit(() -> SegmentRepair.overwrite(segments, options, block, below), done);
     }
 
+    /** For damage at a segment's start that no other copy can supply. It changes nothing unless only the header is bad. */
+    public void mendHeader(long segment, Runnable done) {
+        upkeepWorker.submit(() -> SegmentRepair.mendHeader(segments, options, segment), done);
+    }
+
     /** Blocks until the workers have finished with the files. */
     public void close() {
         quiesce();

@@ -48,6 +48,7 @@ class SeedsTest {
         "2489017481, a service never gets the snapshot writer",
         "2489018615, a service never gets the snapshot writer",
         "2489019743, a service never gets the snapshot writer",
+        "912331532296, both twins have a damaged header on the same intact segment",
         "329085537573, the comparison of copies resumes in the middle of an entry",
         "910018123762, a follower that missed the first append asks for entries that the leader cannot read",
         "910018125898, a cursor expires while both new twins are filling in their logs"

@@ -63,3 +63,6 @@ flipped in the header of the same segment on each, a second apart, so neither wo
 were intact. The first thought was that the simulator had gone beyond one bad disk at a time, and should be changed. But
 nothing was lost: entries whose chain leads to the next segment's header are proved by it. A copy now writes such a
 header again by itself, and the simulator is unchanged.
+
+It does not yet mend the copy of the chain in a header's last four bytes, the newest segment's header, or two damaged
+headers in a row. On both twins at once, those still leave neither whole.

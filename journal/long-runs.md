@@ -1,0 +1,24 @@
+# Long runs
+
+Both ran at once on `small`, at full size, on a 32-core virtual machine at a load average of 30 to 80. They show
+correctness and growth, and their latencies mean little.
+
+## An hour at 300,000 messages a second
+
+`bench --seconds 3600`, commit `5c744c2`, seed 966520169: 1,079,950,289 requests, no violation, no refusal and no election.
+
+| | After 2 minutes | After 60 |
+|---|---|---|
+| A funds member: memory; disk | 1,405 MiB; 867 MiB | 1,433 MiB; 1,130 MiB |
+| Settlement | 845 MiB; 276 MiB | 874 MiB; 342 MiB |
+| A matching process with 27 shards | 294 MiB; 499 MiB | **721 MiB**; 416 MiB |
+| A gateway | 138 MiB | 140 MiB |
+
+Open files stayed level. The matching process's growth was the [snapshot buffers](snapshots.md). After that fix, a run of
+270 s with 200,000 accounts took it from 276 to 278 MiB. The hour has not been repeated.
+
+## Half an hour of random faults
+
+`chaos random --seconds 1800`, commit `d71ec39`, seed 55403057: 399 faults, 522,811,227 requests and 549,428 reads checked,
+and no violation. It answered 284,703 a second of the 300,000 offered. Outages came faster than the crowded machine could
+clear their backlog, so the senders ran up to 150 s late, and what was overdue at the end was not sent.

@@ -5,8 +5,8 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import kestrel.cli.input.Step;
+import kestrel.client.Step;
+import kestrel.client.TextBuffer;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvOutput implements AutoCloseable {
     private static final int FLUSH_BYTES = 64 * 1024;
-    private static final int MAX_DIGITS = 19;
 
     private final OutputStream out;
     private final String name;
-    private final byte[] digits = new byte[MAX_DIGITS];
-    private byte[] buffer = new byte[2 * FLUSH_BYTES];
-    private int size;
+    private final TextBuffer buffer = new TextBuffer(2 * FLUSH_BYTES);
     private boolean inRow;
     private long rows = -1;
     private @Nullable Progress progress;
@@ -80,47 +77,20 @@ final class CsvOutput implements AutoCloseable {
     /** Writes {@code unscaled / 10^scale}, with no exponent and no trailing zeros. */
     CsvOutput decimal(long unscaled, int scale) {
         empty();
-        if (unscaled == 0) {
-            put('0');
-            return this;
-        }
-        if (unscaled < 0) {
-            put('-');
-        }
-        int count = 0;
-        int places = scale;
-        for (long rest = unscaled; rest != 0; rest /= 10) {
-            int digit = (int) Math.abs(rest % 10);
-            if (digit == 0 && count == 0 && places > 0) {
-                places--;
-            } else {
-                digits[count++] = (byte) digit;
-            }
-        }
-        for (int place = Math.max(count - 1, places); place >= 0; place--) {
-            put(place < count ? '0' + digits[place] : '0');
-            if (place == places && place > 0) {
-                put('.');
-            }
-        }
-        for (int zero = places; zero < 0; zero++) {
-            put('0');
-        }
+        buffer.decimal(unscaled, scale);
         return this;
     }
 
     /** Writes a number of ticks, lots or units as the amount that it stands for. */
     CsvOutput multiple(long count, Step step) {
-        long unscaled = count * step.unscaled();
-        if (step.unscaled() != 0 && Math.multiplyHigh(count, step.unscaled()) == unscaled >> 63) {
-            return decimal(unscaled, step.scale());
-        }
-        return decimal(step.size().multiply(BigDecimal.valueOf(count)));
+        empty();
+        buffer.multiple(count, step);
+        return this;
     }
 
     CsvOutput decimal(BigDecimal value) {
         empty();
-        value.stripTrailingZeros().toPlainString().chars().forEach(this::put);
+        buffer.decimal(value);
         return this;
     }
 
@@ -128,7 +98,7 @@ final class CsvOutput implements AutoCloseable {
         put('\n');
         inRow = false;
         rows++;
-        if (size >= FLUSH_BYTES) {
+        if (buffer.size() >= FLUSH_BYTES) {
             flush();
             if (progress != null) {
                 progress.update(rows);
@@ -138,11 +108,11 @@ final class CsvOutput implements AutoCloseable {
 
     void flush() {
         try {
-            out.write(buffer, 0, size);
+            out.write(buffer.array(), 0, buffer.size());
         } catch (IOException e) {
             throw CommandException.cannot("write", name, e);
         } finally {
-            size = 0;
+            buffer.clear();
         }
     }
 
@@ -156,10 +126,7 @@ final class CsvOutput implements AutoCloseable {
     }
 
     private void put(int character) {
-        if (size == buffer.length) {
-            buffer = Arrays.copyOf(buffer, 2 * size);
-        }
-        buffer[size++] = (byte) character;
+        buffer.put(character);
     }
 
     /** Stays open, and does not hide a full disk or a closed pipe as {@code PrintStream} does. */

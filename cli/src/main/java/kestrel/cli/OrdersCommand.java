@@ -1,8 +1,8 @@
 package kestrel.cli;
 
 import java.util.List;
-import kestrel.cli.input.Step;
 import kestrel.client.BlockingClient;
+import kestrel.client.Step;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Listing;

@@ -2,7 +2,7 @@ package kestrel.cli;
 
 import java.util.List;
 import kestrel.audit.Ledger;
-import kestrel.cli.input.Step;
+import kestrel.client.Step;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;

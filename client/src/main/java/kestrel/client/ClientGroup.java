@@ -37,7 +37,7 @@ public final class ClientGroup implements Agent {
         this.platform = platform;
     }
 
-    /** A new client, which the group steps from now on. */
+    /** A new client, which the group steps until it stops. */
     public Client add(ClientOptions options, ReportListener listener) {
         Member member = new Member(options, listener);
         members.add(member);
@@ -66,6 +66,7 @@ public final class ClientGroup implements Agent {
     private void sweep(long nowNanos) {
         nextSweepNanos = nowNanos + MIN_SWEEP_NANOS;
         earliestNanos = IDLE;
+        members.removeIf(member -> member.client.failure() != null);
         for (int i = 0; i < members.size(); i++) {
             Member member = members.get(i);
             if (member.dueNanos <= nowNanos) {

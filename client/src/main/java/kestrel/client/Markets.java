@@ -1,10 +1,8 @@
 package kestrel.client;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -16,21 +14,22 @@ import kestrel.protocol.Reason;
  * {@link NumberFormatException}.
  */
 public final class Markets {
-    private static final Pattern DECIMAL = Pattern.compile("[-+]?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
     private static final int MAX_NUMBER_CHARS = 100;
 
     private final Listing listing;
     private final Map<String, Pair> pairs = new HashMap<>();
     private final Map<String, Asset> assets = new HashMap<>();
-    private final BigDecimal[] tickSizes;
-    private final BigDecimal[] lotSizes;
+    private final List<Step> tickSizes;
+    private final List<Step> lotSizes;
+    private final List<Step> unitSizes;
 
     public Markets(Listing listing) {
         this.listing = listing;
         listing.pairs().forEach(pair -> pairs.put(pair.name(), pair));
         listing.assets().forEach(asset -> assets.put(asset.name(), asset));
-        tickSizes = listing.pairs().stream().map(listing::tickSize).toArray(BigDecimal[]::new);
-        lotSizes = listing.pairs().stream().map(listing::lotSize).toArray(BigDecimal[]::new);
+        tickSizes = Step.ticks(listing);
+        lotSizes = Step.lots(listing);
+        unitSizes = Step.units(listing);
     }
 
     public Listing listing() {
@@ -61,29 +60,41 @@ public final class Markets {
         return asset;
     }
 
-    public long ticks(int pair, String price) {
-        return steps(price, tickSizes[pair], Reason.BAD_PRICE, Reason.OFF_TICK);
+    public Step tickSize(int pair) {
+        return tickSizes.get(pair);
     }
 
-    public long lots(int pair, String quantity) {
-        return steps(quantity, lotSizes[pair], Reason.BAD_QUANTITY, Reason.OFF_LOT);
+    public Step lotSize(int pair) {
+        return lotSizes.get(pair);
+    }
+
+    public Step unitSize(int asset) {
+        return unitSizes.get(asset);
+    }
+
+    public long ticks(int pair, CharSequence price) {
+        return steps(price, tickSize(pair), Reason.BAD_PRICE, Reason.OFF_TICK);
+    }
+
+    public long lots(int pair, CharSequence quantity) {
+        return steps(quantity, lotSize(pair), Reason.BAD_QUANTITY, Reason.OFF_LOT);
     }
 
     /** A positive amount of an asset. */
-    public long units(int asset, String amount) {
-        return steps(amount, asset(asset).amount(1), Reason.BAD_AMOUNT, Reason.BAD_AMOUNT);
+    public long units(int asset, CharSequence amount) {
+        return steps(amount, unitSize(asset), Reason.BAD_AMOUNT, Reason.BAD_AMOUNT);
     }
 
     public String priceText(int pair, long ticks) {
-        return text(tickSizes[pair].multiply(BigDecimal.valueOf(ticks)));
+        return text(ticks, tickSize(pair));
     }
 
     public String quantityText(int pair, long lots) {
-        return text(lotSizes[pair].multiply(BigDecimal.valueOf(lots)));
+        return text(lots, lotSize(pair));
     }
 
     public String amountText(int asset, long units) {
-        return text(asset(asset).amount(units));
+        return text(units, unitSize(asset));
     }
 
     public String feeText(Report fill) {
@@ -98,26 +109,25 @@ public final class Markets {
         return accepted.side == null ? "" : amountText(pair(accepted.pair).paidAsset(accepted.side), accepted.locked);
     }
 
-    private static long steps(String text, BigDecimal step, Reason notPositive, Reason offGrid) {
-        if (text.length() > MAX_NUMBER_CHARS || !DECIMAL.matcher(text).matches()) {
+    private static long steps(CharSequence text, Step step, Reason notPositive, Reason offGrid) {
+        char sign = text.isEmpty() ? ' ' : text.charAt(0);
+        Amount amount = new Amount();
+        if (text.length() > MAX_NUMBER_CHARS
+                || !amount.parsePlain(sign == '-' || sign == '+' ? text.subSequence(1, text.length()) : text)) {
             throw new NumberFormatException("not a decimal number: " + text);
         }
-        BigDecimal value = new BigDecimal(text);
-        if (value.signum() <= 0) {
+        long count = sign == '-' ? Amount.NOT_POSITIVE : amount.count(step);
+        if (count == Amount.NOT_POSITIVE) {
             throw new ClientException(notPositive, text + " is not positive");
-        }
-        BigDecimal whole = value.divide(step, 0, RoundingMode.DOWN);
-        if (whole.multiply(step).compareTo(value) != 0) {
-            throw new ClientException(offGrid, text + " is not a multiple of " + text(step));
-        }
-        try {
-            return whole.longValueExact();
-        } catch (ArithmeticException _) {
+        } else if (count == Amount.OFF_GRID) {
+            throw new ClientException(offGrid, text + " is not a multiple of " + text(1, step));
+        } else if (count == Amount.TOO_LARGE) {
             throw new ClientException(Reason.OVERFLOW, text + " is too large");
         }
+        return count;
     }
 
-    private static String text(BigDecimal value) {
-        return value.stripTrailingZeros().toPlainString();
+    private static String text(long count, Step step) {
+        return new TextBuffer(Long.SIZE).multiple(count, step).toString();
     }
 }

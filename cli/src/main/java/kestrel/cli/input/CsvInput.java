@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import kestrel.client.Amount;
+import kestrel.client.Step;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Words;

@@ -2,6 +2,7 @@ package kestrel.cli.input;
 
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import kestrel.client.Amount;
 import kestrel.cluster.CommandException;
 import org.jspecify.annotations.Nullable;
 

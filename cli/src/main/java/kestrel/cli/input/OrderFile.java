@@ -3,6 +3,8 @@ package kestrel.cli.input;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import kestrel.client.Amount;
+import kestrel.client.Step;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;

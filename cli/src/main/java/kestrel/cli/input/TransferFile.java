@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
+import kestrel.client.Amount;
+import kestrel.client.Step;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.funds.Call;

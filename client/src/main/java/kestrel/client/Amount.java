@@ -1,17 +1,17 @@
-package kestrel.cli.input;
+package kestrel.client;
 
 import java.math.BigDecimal;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An exact decimal number. Mutable, and in a long where it fits, since files have tens of millions. */
-final class Amount {
+public final class Amount {
     /** What {@link #count} returns for zero or less. */
-    static final long NOT_POSITIVE = 0;
+    public static final long NOT_POSITIVE = 0;
     /** What {@link #count} returns for a fraction of a step. */
-    static final long OFF_GRID = -1;
+    public static final long OFF_GRID = -1;
     /** What {@link #count} returns beyond 63 bits. */
-    static final long TOO_LARGE = -2;
+    public static final long TOO_LARGE = -2;
 
     private static final int LONG_DIGITS = 18;
     private static final long[] POWERS_OF_TEN =
@@ -22,7 +22,7 @@ final class Amount {
     private @Nullable BigDecimal large;
 
     /** Reads digits with at most one point among them. Returns false for anything else. */
-    boolean parsePlain(String text) {
+    public boolean parsePlain(CharSequence text) {
         long value = 0;
         int point = -1;
         for (int i = 0; i < text.length(); i++) {
@@ -38,20 +38,20 @@ final class Amount {
         int digits = text.length() - (point < 0 ? 0 : 1);
         unscaled = value;
         scale = point < 0 ? 0 : digits - point;
-        large = digits > LONG_DIGITS ? new BigDecimal(text) : null;
+        large = digits > LONG_DIGITS ? new BigDecimal(text.toString()) : null;
         return digits > 0;
     }
 
-    void negate() {
+    public void negate() {
         large = value().negate();
     }
 
-    BigDecimal value() {
+    public BigDecimal value() {
         return large != null ? large : BigDecimal.valueOf(unscaled, scale);
     }
 
     /** How many steps make this amount, or one of the constants above. */
-    long count(Step step) {
+    public long count(Step step) {
         int shift = step.scale() - scale;
         if (large == null && step.unscaled() != 0 && shift >= 0 && shift <= LONG_DIGITS) {
             long scaled = unscaled * POWERS_OF_TEN[shift];

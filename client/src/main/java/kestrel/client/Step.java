@@ -1,4 +1,4 @@
-package kestrel.cli.input;
+package kestrel.client;
 
 import java.math.BigDecimal;
 import java.util.List;

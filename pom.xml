@@ -28,6 +28,8 @@
     <module>gateway</module>
     <module>node</module>
     <module>cluster</module>
+    <module>doors</module>
+    <module>web</module>
     <module>audit</module>
     <module>checker</module>
     <module>witness</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-web</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
       <artifactId>kestrel-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessLock;
+import kestrel.node.Node;
 import kestrel.pipeline.Role;
 import kestrel.runtime.EventLoop;
 import picocli.CommandLine.Command;
@@ -34,6 +35,10 @@ final class NodeCommand implements Runnable {
         boolean spin = folder.file().spin() && role != Role.SETTLEMENT && role != Role.SPARE;
         EventLoop loop = new EventLoop(EventLoop.Options.defaults().withSpin(spin));
         loop.note(name + " starts as pid " + ProcessHandle.current().pid());
-        loop.run(folder.newNode(name, loop));
+        Node node = folder.newNode(name, loop);
+        if (role == Role.GATEWAY) {
+            node.onVenue(GatewayDoors.open(folder, name, loop)::onVenue);
+        }
+        loop.run(node);
     }
 }

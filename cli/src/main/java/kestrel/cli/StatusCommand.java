@@ -1,11 +1,16 @@
 package kestrel.cli;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessState;
 import kestrel.node.ProcessStatus;
+import kestrel.pipeline.Endpoints;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
 import kestrel.pipeline.ServiceStatus;
 import kestrel.protocol.Words;
 import picocli.CommandLine.Command;
@@ -29,13 +34,37 @@ final class StatusCommand implements Runnable {
     public void run() {
         try (Cluster cluster = new Cluster(dir.open())) {
             List<ProcessState> states = cluster.status();
-            System.out.println(json ? json(cluster.folder(), states) : table(states));
+            System.out.println(json ? json(cluster.folder(), states) : table(states) + doors(cluster.folder()));
         }
     }
 
     static String table(List<ProcessState> states) {
         return ROW.formatted("NAME", "ROLE", "STATE", "PID", "ADDRESS", "RUNS") + "\n"
                 + states.stream().map(StatusCommand::row).collect(Collectors.joining("\n"));
+    }
+
+    private static String doors(ClusterFolder folder) {
+        StringBuilder lines = new StringBuilder("\n");
+        for (ProcessSpec gateway : folder.members(Role.GATEWAY)) {
+            lines.append("\n").append(gateway.name()).append("  binary ").append(gateway.clientAddress());
+            endpoints(folder, gateway).forEach((name, endpoint) -> lines.append("  " + name + " " + endpoint));
+        }
+        return lines.toString();
+    }
+
+    private static Map<String, String> endpoints(ClusterFolder folder, ProcessSpec process) {
+        Endpoints endpoints = process.endpoints();
+        Map<String, String> named = new LinkedHashMap<>();
+        if (endpoints.fix() != null) {
+            named.put("fix", endpoints.fix().toString());
+        }
+        if (endpoints.http() != null) {
+            named.put("http", folder.url(endpoints.http()));
+        }
+        if (endpoints.metrics() != null) {
+            named.put("metrics", folder.url(endpoints.metrics()) + "/metrics");
+        }
+        return named;
     }
 
     private static String row(ProcessState state) {
@@ -70,6 +99,7 @@ final class StatusCommand implements Runnable {
             if (state.spec().clientAddress() != null) {
                 process.put("client_address", state.spec().clientAddress().toString());
             }
+            endpoints(folder, state.spec()).forEach(process.putObject("endpoints")::put);
             ProcessStatus status = state.status();
             if (status != null) {
                 ArrayNode services =

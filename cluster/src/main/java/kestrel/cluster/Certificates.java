@@ -28,9 +28,13 @@ final class Certificates {
     }
 
     String identity(String host) {
-        return read(hostFile(host), pem -> {
-            var _ = Pem.key(pem);
-        });
+        return readIdentity(hostFile(host));
+    }
+
+    /** Firms' tools trust public authorities, so an operator may give the doors a certificate of their own. */
+    String doorIdentity(String host) {
+        Path own = folder.resolve("doors-" + host + ".pem");
+        return readIdentity(Files.exists(own) ? own : hostFile(host));
     }
 
     Path hostFile(String host) {
@@ -51,6 +55,12 @@ final class Certificates {
             replace(hostFile(host), authority.certify(names.apply(host)), "rw-------");
         }
         new FolderDisk(folder).syncFolder("");
+    }
+
+    private static String readIdentity(Path file) {
+        return read(file, pem -> {
+            var _ = Pem.key(pem);
+        });
     }
 
     private static void replace(Path file, String text, String permissions) throws IOException {

@@ -5,11 +5,13 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Endpoints;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code cluster.toml} holds: the processes and their settings. The listing, keys and placement are not here,
@@ -28,6 +30,10 @@ public record ClusterFile(
             }
             if ((member.role() == Role.GATEWAY) != (member.clientAddress() != null)) {
                 throw new CommandException(member.name() + ": gateways, and only gateways, have a client_address");
+            }
+            if (member.role() != Role.GATEWAY
+                    && (member.endpoints().fix() != null || member.endpoints().http() != null)) {
+                throw new CommandException(member.name() + ": only gateways have fix and http");
             }
         }
         // The spec checks the funds partitions and that names differ.
@@ -57,9 +63,8 @@ public record ClusterFile(
 
     static boolean leavesLoopback(List<ProcessSpec> members) {
         return members.stream()
-                .anyMatch(member -> !member.address().isLoopback()
-                        || (member.clientAddress() != null
-                                && !member.clientAddress().isLoopback()));
+                .flatMap(member -> member.addresses().stream())
+                .anyMatch(address -> !address.isLoopback());
     }
 
     /** Every value has been checked to need no escaping. */
@@ -86,15 +91,24 @@ public record ClusterFile(
             if (!member.zone().equals(member.address().host())) {
                 toml.append("zone = \"" + member.zone() + "\"\n");
             }
-            if (member.clientAddress() != null) {
-                toml.append("client_address = \"" + member.clientAddress() + "\"\n");
-            }
+            toml.append(line("client_address", member.clientAddress()))
+                    .append(line("fix", member.endpoints().fix()))
+                    .append(line("http", member.endpoints().http()))
+                    .append(line("metrics", member.endpoints().metrics()));
         }
         return toml.toString();
     }
 
+    private static String line(String key, @Nullable Address address) {
+        return address == null ? "" : key + " = \"" + address + "\"\n";
+    }
+
+    private static @Nullable Address optionalAddress(TomlFile toml, String key) {
+        return toml.has(key) ? Address.parse(toml.text(key)) : null;
+    }
+
     private static ProcessSpec readMember(TomlFile toml) {
-        toml.only("name", "role", "partition", "address", "zone", "client_address");
+        toml.only("name", "role", "partition", "address", "zone", "client_address", "fix", "http", "metrics");
         Role role = Arrays.stream(Role.values())
                 .filter(candidate -> Words.of(candidate).equals(toml.text("role")))
                 .findFirst()
@@ -105,7 +119,9 @@ public record ClusterFile(
                 role,
                 address,
                 role == Role.FUNDS ? toml.count("partition") : 0,
-                toml.has("client_address") ? Address.parse(toml.text("client_address")) : null,
-                toml.has("zone") ? toml.text("zone") : address.host());
+                optionalAddress(toml, "client_address"),
+                toml.has("zone") ? toml.text("zone") : address.host(),
+                new Endpoints(
+                        optionalAddress(toml, "fix"), optionalAddress(toml, "http"), optionalAddress(toml, "metrics")));
     }
 }

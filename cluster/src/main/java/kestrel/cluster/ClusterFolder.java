@@ -209,6 +209,17 @@ public final class ClusterFolder {
         return crowding == 1 ? options : options.silence(SILENCE_PER_CROWDING.multipliedBy(crowding));
     }
 
+    /** What a process presents on its {@link ProcessSpec#endpoints}, as PEM, or null if the cluster has no TLS. */
+    public @Nullable String doorIdentity(String name) {
+        return file.tls() ? certificates().doorIdentity(member(name).address().host()) : null;
+    }
+
+    /** The URL of an HTTP endpoint, with no final slash. */
+    public String url(Address endpoint) {
+        String host = endpoint.host().contains(":") ? "[" + endpoint.host() + "]" : endpoint.host();
+        return (file.tls() ? "https://" : "http://") + host + ":" + endpoint.port();
+    }
+
     /** Claims a process's name and data for this JVM. */
     public ProcessLock lock(String name) {
         createRunFolder();
@@ -247,7 +258,7 @@ public final class ClusterFolder {
     private List<String> namesOf(String host) {
         Stream<String> forClients = members().stream()
                 .filter(member -> member.address().host().equals(host))
-                .flatMap(member -> Stream.ofNullable(member.clientAddress()))
+                .flatMap(member -> member.addresses().stream())
                 .map(Address::host);
         return Stream.concat(Stream.of(host), forClients).distinct().toList();
     }

@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Endpoints;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.Tuning;
@@ -86,12 +86,15 @@ public final class ClusterPlan {
         counts.put(Role.GATEWAY, gateways);
         counts.put(Role.SPARE, spares);
         int processes = counts.values().stream().mapToInt(Integer::intValue).sum();
-        int ports = processes + gateways;
+        int ports = 2 * processes + 3 * gateways;
         int first = basePort == 0 ? findFreePorts(ports) : basePort;
         require(
                 first > 0 && first <= MAX_PORT + 1 - ports,
                 "the base port must be from 1 to " + (MAX_PORT + 1 - ports));
 
+        int firstHttp = first + gateways + processes;
+        int firstFix = firstHttp + gateways;
+        int firstMetrics = firstFix + gateways;
         Map<String, String> chosen = chooseHosts(counts);
         List<ProcessSpec> members = new ArrayList<>();
         counts.forEach((role, count) -> {
@@ -106,7 +109,11 @@ public final class ClusterPlan {
                         new Address(host, first + gateways + members.size()),
                         role == Role.FUNDS ? i / ClusterSpec.MEMBERS : 0,
                         role == Role.GATEWAY ? new Address(host, first + i) : null,
-                        zone(host)));
+                        zone(host),
+                        new Endpoints(
+                                role == Role.GATEWAY ? new Address(host, firstFix + i) : null,
+                                role == Role.GATEWAY ? new Address(host, firstHttp + i) : null,
+                                new Address(host, firstMetrics + members.size()))));
             }
         });
         for (String name : hostOf.keySet()) {
@@ -118,8 +125,7 @@ public final class ClusterPlan {
     /** Fails unless this machine can give a cluster the ports that it asks for. */
     public void checkPortsAreFree(int partitions) {
         members(partitions).stream()
-                .flatMap(
-                        member -> Stream.concat(Stream.of(member.address()), Stream.ofNullable(member.clientAddress())))
+                .flatMap(member -> member.addresses().stream())
                 .mapToInt(Address::port)
                 .filter(port -> !isFree(port))
                 .min()

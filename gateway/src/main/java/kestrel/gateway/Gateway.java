@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.function.Consumer;
 import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Mesh;
 import kestrel.platform.Address;
@@ -20,6 +21,7 @@ public final class Gateway implements Agent {
     private @Nullable Services services;
     private long graceEndNanos;
     private boolean live;
+    private Consumer<Venue> venueListener = _ -> {};
 
     /** Listens for clients at once. It takes the mesh's stream and desk messages, and its owner steps the mesh. */
     public Gateway(Platform platform, Mesh mesh, Leaders leaders, Address address) {
@@ -37,6 +39,11 @@ public final class Gateway implements Agent {
         return live;
     }
 
+    /** The listener hears the venue when the gateway goes live, and at each change from then on. */
+    public void onVenue(Consumer<Venue> listener) {
+        venueListener = listener;
+    }
+
     public int connections() {
         return door.connections.size();
     }
@@ -52,6 +59,9 @@ public final class Gateway implements Agent {
         if (services != null) {
             if (venue != null && venue.version() > services.venue().version()) {
                 services.configure(venue);
+                if (live) {
+                    venueListener.accept(venue);
+                }
             }
             due = services.step(nowNanos);
         }
@@ -59,6 +69,7 @@ public final class Gateway implements Agent {
         if (services != null && !live && (services.impairment() == 0 || nowNanos >= graceEndNanos)) {
             live = true;
             door.open(services);
+            venueListener.accept(services.venue());
             platform.note("the gateway is open to clients");
         }
         return Math.min(due, door.step(nowNanos));

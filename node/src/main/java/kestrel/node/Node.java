@@ -3,6 +3,7 @@ package kestrel.node;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.gateway.Gateway;
 import kestrel.log.Folder;
@@ -72,6 +73,13 @@ public final class Node implements Agent {
     /** The logs that this process holds, for the simulator to compare with their other copies. */
     public Collection<Source> sources() {
         return sources.get();
+    }
+
+    /** See {@link Gateway#onVenue}. Other roles never call the listener. */
+    public void onVenue(Consumer<Venue> listener) {
+        if (role instanceof Gateway gateway) {
+            gateway.onVenue(listener);
+        }
     }
 
     public ProcessStatus status() {

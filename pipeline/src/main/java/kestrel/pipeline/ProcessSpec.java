@@ -1,5 +1,8 @@
 package kestrel.pipeline;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import kestrel.platform.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +20,23 @@ public record ProcessSpec(
         Address address,
         int partition,
         @Nullable Address clientAddress,
-        String zone) {
+        String zone,
+        Endpoints endpoints) {
+    public ProcessSpec(
+            String name, Role role, Address address, int partition, @Nullable Address clientAddress, String zone) {
+        this(name, role, address, partition, clientAddress, zone, Endpoints.NONE);
+    }
+
     /** A process whose host is a zone of its own. */
     public ProcessSpec(String name, Role role, Address address, int partition, @Nullable Address clientAddress) {
         this(name, role, address, partition, clientAddress, address.host());
+    }
+
+    /** Every address that it listens on. */
+    public List<Address> addresses() {
+        return Stream.of(address, clientAddress, endpoints.fix(), endpoints.http(), endpoints.metrics())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** How much can take both down: 2 on one host, 1 in one zone, and otherwise 0. */

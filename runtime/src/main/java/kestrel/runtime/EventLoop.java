@@ -1,5 +1,6 @@
 package kestrel.runtime;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
@@ -98,6 +99,11 @@ public final class EventLoop implements Platform, AutoCloseable {
         if (thrown != null) {
             throw unchecked(thrown);
         }
+    }
+
+    /** For sockets of other protocols, which then share this loop's thread. Their owner flushes and closes them. */
+    public EventLoopGroup netty() {
+        return netty;
     }
 
     /** Makes {@link #run} return after the current turn. Safe from any thread. */

@@ -44,11 +44,11 @@ public enum Transport {
                 : NioIoHandler.newFactory();
     }
 
-    Channel newSocket() {
+    public Channel newSocket() {
         return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
-    Channel newServerSocket() {
+    public Channel newServerSocket() {
         return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 }

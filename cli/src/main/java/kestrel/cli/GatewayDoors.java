@@ -1,0 +1,26 @@
+package kestrel.cli;
+
+import java.util.List;
+import kestrel.cluster.ClusterFolder;
+import kestrel.doors.Doors;
+import kestrel.pipeline.Endpoints;
+import kestrel.runtime.EventLoop;
+import kestrel.web.WebDoor;
+
+/** The doors that a gateway has beside the binary protocol. */
+final class GatewayDoors {
+    private GatewayDoors() {}
+
+    /** A failure of a door's thread stops the gateway's loop, so that no gateway looks live with a dead door. */
+    static Doors open(ClusterFolder folder, String name, EventLoop gateway) {
+        Doors doors = new Doors(
+                folder,
+                name,
+                failure -> gateway.post(() -> {
+                    throw new IllegalStateException("a door has failed: " + failure, failure);
+                }));
+        Endpoints endpoints = folder.member(name).endpoints();
+        doors.listen("http", endpoints.http(), Doors.THREADS, () -> new WebDoor(List.of()));
+        return doors;
+    }
+}

@@ -1,0 +1,10 @@
+package kestrel.doors;
+
+import io.netty.channel.Channel;
+
+/** A protocol that a gateway serves on a port of its own. */
+@FunctionalInterface
+public interface Door {
+    /** Adds the protocol's handlers to a new connection, on its loop's thread. TLS is in place, where it is used. */
+    void accept(Channel channel, DoorLoop loop);
+}

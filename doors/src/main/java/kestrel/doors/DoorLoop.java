@@ -1,0 +1,86 @@
+package kestrel.doors;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.client.Client;
+import kestrel.client.ClientGroup;
+import kestrel.client.ClientOptions;
+import kestrel.client.ReportListener;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.runtime.EventLoop;
+
+/**
+ * One thread of a door. Its sockets and its clients of the binary protocol share it, so nothing is handed between
+ * threads. Each turn it reads the sockets, steps the clients, and runs what waits for the end of the turn.
+ */
+public final class DoorLoop implements Agent {
+    private final Doors doors;
+    private final EventLoop loop;
+    private final ClientGroup clients;
+    private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+    private final Set<Channel> channels = new HashSet<>();
+
+    DoorLoop(Doors doors, EventLoop loop) {
+        this.doors = doors;
+        this.loop = loop;
+        clients = new ClientGroup(loop);
+    }
+
+    public Doors doors() {
+        return doors;
+    }
+
+    /** The clock, and notes for the operator. For timers, use a channel's {@code eventLoop().schedule}. */
+    public Platform platform() {
+        return loop;
+    }
+
+    /** Runs the task on this loop. Safe from any thread. */
+    public void post(Runnable task) {
+        loop.post(task);
+    }
+
+    /**
+     * A new client, which this loop steps until it is closed. See {@link Doors#clientOptions}. The listener must
+     * override {@code onFailure}, and must not throw: that would stop the gateway.
+     */
+    public Client connect(ClientOptions options, ReportListener listener) {
+        return clients.add(options, listener);
+    }
+
+    /** Runs the task once, after this turn's reads. Flushing there gives a connection one write for a turn. */
+    public void atEndOfTurn(Runnable task) {
+        endOfTurn.add(task);
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        // Tasks may offer requests, and clients may make tasks, so the clients get their step between two rounds.
+        runWaitingTasks();
+        long dueNanos = clients.step(nowNanos);
+        return runWaitingTasks() ? nowNanos : dueNanos;
+    }
+
+    ChannelFuture register(Channel channel) {
+        channels.add(channel);
+        var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
+        return loop.netty().register(channel);
+    }
+
+    void closeChannels() {
+        List.copyOf(channels).forEach(Doors::shut);
+    }
+
+    private boolean runWaitingTasks() {
+        int waiting = endOfTurn.size();
+        for (int i = 0; i < waiting; i++) {
+            endOfTurn.removeFirst().run();
+        }
+        return waiting > 0;
+    }
+}

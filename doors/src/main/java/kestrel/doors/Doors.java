@@ -1,0 +1,150 @@
+package kestrel.doors;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import kestrel.client.ClientOptions;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
+import kestrel.platform.Address;
+import kestrel.protocol.Venue;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+import kestrel.runtime.Pem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The doors of one gateway. Their ports are bound at once, so that a connection made while the gateway starts waits
+ * and is not refused. All else, a door's classes and threads included, is left to its first connection after the
+ * gateway is live. Safe from any thread.
+ */
+public final class Doors implements AutoCloseable {
+    /** Threads for a door whose connections are independent of each other. */
+    public static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
+
+    record Running(LoopThread thread, DoorLoop loop) {}
+
+    private final ClusterFolder folder;
+    private final String name;
+    private final int gatewayIndex;
+    private final Consumer<Throwable> onFailure;
+    private final List<Running> threads = new CopyOnWriteArrayList<>();
+    private final List<Port> ports = new CopyOnWriteArrayList<>();
+    private final Running acceptor;
+    private volatile @Nullable Venue venue;
+    private volatile @Nullable Directory directory;
+    private @Nullable SslContext tls;
+
+    /** {@code onFailure} hears what stopped one of the threads. */
+    public Doors(ClusterFolder folder, String name, Consumer<Throwable> onFailure) {
+        this.folder = folder;
+        this.name = name;
+        this.onFailure = onFailure;
+        gatewayIndex = folder.gateways().indexOf(folder.member(name).clientAddress());
+        acceptor = startThread("doors");
+    }
+
+    /** Binds a door's port, or throws if it is taken. Does nothing without an address. */
+    public void listen(String doorName, @Nullable Address address, int threadCount, Supplier<Door> door) {
+        if (address != null) {
+            Port port = new Port(this, doorName, threadCount, door);
+            acceptor.thread.await(acceptor.thread.call(() -> port.bind(address, acceptor.loop)));
+            ports.add(port);
+        }
+    }
+
+    /** The first call opens the doors. Cheap, since the gateway's loop makes it. */
+    public void onVenue(Venue latest) {
+        boolean first = venue == null;
+        venue = latest;
+        if (first) {
+            acceptor.loop.post(() -> ports.forEach(Port::open));
+        }
+    }
+
+    /** The latest keys and listing. There are some from a door's first connection on. */
+    public Directory directory() {
+        Venue latest = Objects.requireNonNull(venue);
+        Directory known = directory;
+        if (known == null || known.venue().version() != latest.version()) {
+            known = new Directory(latest);
+            directory = known;
+        }
+        return known;
+    }
+
+    public ClusterFolder folder() {
+        return folder;
+    }
+
+    /** The gateway's name in the cluster. */
+    public String name() {
+        return name;
+    }
+
+    /** Options for a client that prefers this gateway, and moves to another while this one is impaired. */
+    public ClientOptions clientOptions(Login login) {
+        return folder.clientOptions(new Credential(login.key().id(), login.secret()), gatewayIndex);
+    }
+
+    /** Closes a connection at once. Left to itself, TLS would wait for a slow peer to take its farewell. */
+    public static void shut(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().context(SslHandler.class);
+        var _ = first == null ? channel.close() : first.close();
+    }
+
+    @Override
+    public void close() {
+        for (Running running : threads) {
+            running.thread.call(() -> {
+                running.loop.closeChannels();
+                return true;
+            });
+            running.thread.close();
+        }
+    }
+
+    Running startThread(String threadName) {
+        CompletableFuture<DoorLoop> made = new CompletableFuture<>();
+        LoopThread thread = LoopThread.start(threadName, EventLoop.Options.defaults(), loop -> {
+            made.complete(new DoorLoop(this, loop));
+            return made.join();
+        });
+        var _ = thread.ended().whenComplete((_, failure) -> {
+            if (failure != null) {
+                onFailure.accept(failure);
+            }
+        });
+        Running running = new Running(thread, made.join());
+        threads.add(running);
+        return running;
+    }
+
+    /** Null if the cluster has no TLS. FIX engines often lack TLS 1.3, so 1.2 is allowed too. */
+    synchronized @Nullable SslContext tls() {
+        String identity = tls == null ? folder.doorIdentity(name) : null;
+        if (identity != null) {
+            X509Certificate[] chain = Pem.certificates(identity);
+            try {
+                tls = SslContextBuilder.forServer(Pem.key(identity), chain)
+                        .trustManager(chain)
+                        .protocols("TLSv1.3", "TLSv1.2")
+                        .build();
+            } catch (SSLException e) {
+                throw new CommandException("cannot set up TLS: " + e.getMessage(), e);
+            }
+        }
+        return tls;
+    }
+}

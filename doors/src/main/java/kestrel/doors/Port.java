@@ -1,0 +1,139 @@
+package kestrel.doors;
+
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import kestrel.platform.Address;
+import kestrel.runtime.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** One door's listening socket. It deals connections to the door's threads in turn, starting them as needed. */
+final class Port extends ChannelInboundHandlerAdapter {
+    /** Further connections are closed at once. */
+    static final int MAX_CONNECTIONS = 10_000;
+
+    private static final int BACKLOG = 4096;
+    private static final long ACCEPT_RETRY_MILLIS = 250;
+    private static final int LEAST_READ_BYTES = 512;
+    /** One such read a turn, so that a flood from one connection leaves the others their share. */
+    private static final int MOST_READ_BYTES = 64 * 1024;
+
+    private final Doors doors;
+    private final String name;
+    private final int threadCount;
+    private final Supplier<Door> maker;
+    private final Channel server = Transport.best().newServerSocket();
+    private final List<DoorLoop> loops = new ArrayList<>();
+    private final AtomicInteger connections = new AtomicInteger();
+    private @Nullable DoorLoop acceptor;
+    private @Nullable Door door;
+    private int next;
+
+    Port(Doors doors, String name, int threadCount, Supplier<Door> maker) {
+        this.doors = doors;
+        this.name = name;
+        this.threadCount = threadCount;
+        this.maker = maker;
+    }
+
+    CompletableFuture<Boolean> bind(Address address, DoorLoop loop) {
+        acceptor = loop;
+        server.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+        server.config().setAutoRead(false);
+        server.pipeline().addLast(this);
+        var _ = loop.register(server);
+        CompletableFuture<Boolean> bound = new CompletableFuture<>();
+        var _ = server.bind(new InetSocketAddress(address.host(), address.port()))
+                .addListener(result -> {
+                    if (result.isSuccess()) {
+                        bound.complete(true);
+                    } else {
+                        bound.completeExceptionally(new UncheckedIOException(
+                                "cannot listen for " + name + " on " + address + ": " + result.cause(),
+                                new IOException(result.cause())));
+                    }
+                });
+        return bound;
+    }
+
+    void open() {
+        server.config().setAutoRead(true);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+        Channel channel = (Channel) accepted;
+        if (connections.get() >= MAX_CONNECTIONS) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        try {
+            deal(channel);
+        } catch (RuntimeException e) {
+            channel.unsafe().closeForcibly();
+            throw e;
+        }
+    }
+
+    /** Typically the process is out of file descriptors. Waiting keeps the loop from spinning on that. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        Objects.requireNonNull(acceptor).platform().note("cannot accept a connection for " + name + ": " + cause);
+        server.config().setAutoRead(false);
+        var _ = server.eventLoop().schedule(this::open, ACCEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void deal(Channel channel) {
+        if (door == null) {
+            door = maker.get();
+        }
+        Door protocol = door;
+        SslContext tls = doors.tls();
+        if (next == loops.size()) {
+            loops.add(doors.startThread(name + "-" + next).loop());
+        }
+        DoorLoop loop = loops.get(next);
+        next = (next + 1) % threadCount;
+        channel.config()
+                .setAllocator(PooledByteBufAllocator.DEFAULT)
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, 4 * LEAST_READ_BYTES, MOST_READ_BYTES)
+                                .maxMessagesPerRead(1));
+        try {
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        } catch (ChannelException _) {
+            // The peer has reset the socket already, which the first read reports.
+        }
+        channel.pipeline().addLast(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel registered) {
+                if (tls != null) {
+                    registered.pipeline().addLast(tls.newHandler(registered.alloc()));
+                }
+                protocol.accept(registered, loop);
+            }
+        });
+        connections.incrementAndGet();
+        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+        loop.post(() -> {
+            var _ = loop.register(channel);
+        });
+    }
+}

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>exchange.kestrel</groupId>
+    <artifactId>kestrel</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kestrel-web</artifactId>
+  <description>The HTTP and WebSocket door.</description>
+  <dependencies>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-doors</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,207 @@
+package kestrel.web;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import kestrel.client.Client;
+import kestrel.client.Markets;
+import kestrel.doors.DoorLoop;
+import kestrel.doors.Login;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its answer. It belongs to its loop's thread. Only the first answer counts. */
+public final class Exchange {
+    final HttpConnection connection;
+    final HttpRequest request;
+    private final QueryStringDecoder target;
+    private final byte[] body;
+    private final HttpHeaders answerHeaders =
+            DefaultHttpHeadersFactory.headersFactory().newHeaders();
+    private String rest = "";
+    private boolean answered;
+
+    Exchange(HttpConnection connection, HttpRequest request, byte[] body) {
+        this.connection = connection;
+        this.request = request;
+        this.body = body;
+        target = new QueryStringDecoder(request.uri());
+    }
+
+    public DoorLoop loop() {
+        return connection.shift.loop;
+    }
+
+    public Markets markets() {
+        return loop().doors().directory().markets();
+    }
+
+    /** What the star at the end of the route's path stands for. */
+    public String rest() {
+        return rest;
+    }
+
+    /** A parameter of the query. */
+    public @Nullable String parameter(String name) {
+        List<String> values = target.parameters().get(name);
+        if (values != null && values.size() > 1) {
+            throw HttpError.malformed(name + " is given twice");
+        }
+        return values == null ? null : values.getFirst();
+    }
+
+    /** Refuses other parameters, since a misspelt one would be ignored in silence. */
+    public void allowParameters(String... known) {
+        for (String name : target.parameters().keySet()) {
+            if (!List.of(known).contains(name)) {
+                throw HttpError.malformed("unknown parameter " + name + "; this takes " + List.of(known));
+            }
+        }
+    }
+
+    public @Nullable String header(String name) {
+        return request.headers().get(name);
+    }
+
+    public byte[] body() {
+        return body;
+    }
+
+    /** The caller's key. Throws a 401 without a valid one. */
+    public Login login() {
+        return connection.logIn(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    }
+
+    /** Throws a 403 unless the caller's key has this access, to whichever accounts. */
+    public void require(Key.Access access) {
+        if (login().key().access().compareTo(access) < 0) {
+            throw HttpError.of(Reason.FORBIDDEN, "this needs a key that may " + Words.of(access));
+        }
+    }
+
+    /** A client with the caller's key, for calls. Other requests share it: don't close it or offer it requests. */
+    public Client client() {
+        return connection.shift.session(login()).client();
+    }
+
+    /** Goes on, on this thread, once the future has completed on any. Its failure, or the sequel's, is the answer. */
+    public <T extends @Nullable Object> void then(CompletableFuture<T> future, Consumer<T> sequel) {
+        var _ = future.whenComplete((result, failure) -> loop().post(() -> {
+            if (failure != null) {
+                fail(failure);
+            } else {
+                attempt(() -> sequel.accept(result));
+            }
+        }));
+    }
+
+    /** Sets a header of the answer. Line breaks in it are refused. */
+    public Exchange answerHeader(CharSequence name, CharSequence value) {
+        answerHeaders.set(name, value);
+        return this;
+    }
+
+    public void answer(int status, Json json) {
+        answer(status, HttpHeaderValues.APPLICATION_JSON, json.copy(connection.channel.alloc()));
+    }
+
+    /** The bytes are not copied, and must not change afterwards. */
+    public void answer(int status, String contentType, byte[] content) {
+        answer(status, contentType, Unpooled.wrappedBuffer(content));
+    }
+
+    public void fail(Throwable thrown) {
+        HttpError error = connection.shift.explain(thrown);
+        answer(error.status(), new Json().object().error(error).endObject());
+    }
+
+    void serve(List<Route> routes) {
+        attempt(() -> {
+            decodeTarget();
+            String method = request.method().name();
+            String allowed = null;
+            for (Route route : routes) {
+                String match = route.match(target.path());
+                if (match != null && route.method().equals(method.equals("HEAD") ? "GET" : method)) {
+                    rest = match;
+                    if (!route.open()) {
+                        login();
+                    }
+                    route.handler().handle(this);
+                    return;
+                } else if (match != null) {
+                    allowed = allowed == null ? route.method() : allowed + ", " + route.method();
+                }
+            }
+            if (allowed == null) {
+                throw new HttpError(404, "not_found", "no such path; /openapi.json lists them");
+            }
+            answerHeader(HttpHeaderNames.ALLOW, allowed);
+            throw new HttpError(405, "bad_method", "this path takes " + allowed);
+        });
+    }
+
+    boolean isAnswered() {
+        return answered;
+    }
+
+    private void decodeTarget() {
+        try {
+            var _ = target.path();
+            var _ = target.parameters();
+        } catch (IllegalArgumentException _) {
+            throw HttpError.malformed("the URL has a broken escape");
+        }
+    }
+
+    private void attempt(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private void answer(int status, CharSequence contentType, ByteBuf content) {
+        if (answered) {
+            content.release();
+            return;
+        }
+        answered = true;
+        answerHeaders
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes())
+                .set("x-content-type-options", "nosniff");
+        if (!answerHeaders.contains(HttpHeaderNames.CACHE_CONTROL)) {
+            answerHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        }
+        if (status == 401) {
+            // A Basic challenge would make browsers remember the key, and send it on behalf of any other site.
+            answerHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        } else if (status == 429 || status == 503) {
+            answerHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
+        connection.send(
+                request,
+                new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1,
+                        HttpResponseStatus.valueOf(status),
+                        content,
+                        answerHeaders,
+                        EmptyHttpHeaders.INSTANCE));
+    }
+}

@@ -1,0 +1,272 @@
+package kestrel.web;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Base64;
+import java.util.List;
+import kestrel.doors.Directory;
+import kestrel.doors.Doors;
+import kestrel.doors.Login;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection. It serves one request at a time, and reads no more while another waits behind it. */
+final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift.Watched {
+    /** A peer that is still sending would lose the last answer to a reset, so it gets a moment to read it. */
+    private static final long LINGER_NANOS = 1_000_000_000;
+
+    private static final long NOT_STARTED = -1;
+
+    final Shift shift;
+    final Channel channel;
+    private final Doorstep doorstep = new Doorstep();
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(1);
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private final Runnable serveNext = this::serveNext;
+    private @Nullable HttpRequest reading;
+    private @Nullable Exchange serving;
+    private @Nullable String knownAuthorization;
+    private @Nullable Login knownLogin;
+    private @Nullable Directory knownDirectory;
+    private long readingSinceNanos;
+    private long changedNanos;
+    private boolean deaf;
+    private boolean closing;
+
+    HttpConnection(Shift shift, Channel channel) {
+        this.shift = shift;
+        this.channel = channel;
+        readingSinceNanos = shift.nanos();
+        changedNanos = readingSinceNanos;
+    }
+
+    void start() {
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(Limits.HEADER_BYTES);
+        channel.pipeline().addLast(doorstep, new HttpRequestDecoder(limits), new HttpResponseEncoder(), this);
+        shift.watch(this, channel);
+    }
+
+    /** Gives the connection up to another protocol. False if the client has sent more without waiting for that. */
+    boolean leave() {
+        if (!waiting.isEmpty() || reading != null || deaf) {
+            return false;
+        }
+        shift.forget(this);
+        channel.pipeline().remove(doorstep).remove(this);
+        return true;
+    }
+
+    Login logIn(@Nullable String authorization) {
+        Directory directory = shift.loop.doors().directory();
+        if (authorization == null) {
+            throw HttpError.badKey();
+        }
+        if (directory != knownDirectory || !authorization.equals(knownAuthorization)) {
+            String[] key = idAndSecret(authorization).split(":", 2);
+            knownLogin = key.length == 2 ? directory.logIn(key[0], key[1]) : null;
+            knownAuthorization = authorization;
+            knownDirectory = directory;
+        }
+        if (knownLogin == null) {
+            throw HttpError.badKey();
+        }
+        return knownLogin;
+    }
+
+    void send(HttpRequest request, FullHttpResponse response) {
+        closing = !HttpUtil.isKeepAlive(request);
+        if (closing) {
+            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else if (!request.protocolVersion().isKeepAliveDefault()) {
+            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        }
+        if (request.method().equals(HttpMethod.HEAD)) {
+            response.content().skipBytes(response.content().readableBytes());
+        }
+        serving = null;
+        changedNanos = shift.nanos();
+        if (closing) {
+            stopListening();
+            waiting.clear();
+            var _ = channel.writeAndFlush(response).addListener(_ -> shift.endOutput(channel));
+            return;
+        }
+        var _ = channel.writeAndFlush(response, channel.voidPromise());
+        if (!waiting.isEmpty()) {
+            shift.loop.atEndOfTurn(serveNext);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (!deaf && message instanceof HttpObject part) {
+                read(part);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        shift.loop.atEndOfTurn(serveNext);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        Doors.shut(channel);
+    }
+
+    @Override
+    public void check(long nowNanos) {
+        long quietNanos = nowNanos - changedNanos;
+        if (serving != null) {
+            if (quietNanos > Limits.ANSWER_NANOS) {
+                serving.fail(new HttpError(504, "unknown", "the venue has not answered in time; send the same again"));
+            }
+        } else if (quietNanos > (closing && channel.isWritable() ? LINGER_NANOS : Limits.IDLE_NANOS) || isRevoked()) {
+            Doors.shut(channel);
+        } else if (!deaf
+                && waiting.isEmpty()
+                && readingSinceNanos != NOT_STARTED
+                && nowNanos - Math.max(readingSinceNanos, changedNanos) > Limits.REQUEST_NANOS) {
+            refuse(new HttpError(408, "too_slow", "the request did not arrive within 5 seconds"));
+        }
+    }
+
+    private boolean isRevoked() {
+        return knownLogin != null && !shift.loop.doors().directory().isCurrent(knownLogin);
+    }
+
+    private void read(HttpObject part) {
+        if (part.decoderResult().isFailure()) {
+            refuse(
+                    switch (part.decoderResult().cause()) {
+                        case TooLongHttpLineException _ -> new HttpError(414, "too_large", "the URL is over 32 KiB");
+                        case TooLongHttpHeaderException _ ->
+                            new HttpError(431, "too_large", "the headers are over 16 KiB");
+                        default -> HttpError.malformed("this is not HTTP/1.1");
+                    });
+        } else if (part instanceof HttpRequest head) {
+            onHead(head);
+        } else if (part instanceof HttpContent content && reading != null) {
+            onContent(reading, content);
+        }
+    }
+
+    private void onHead(HttpRequest head) {
+        reading = head;
+        readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
+        if (HttpUtil.getContentLength(head, 0L) > Limits.BODY_BYTES) {
+            refuseBody();
+        } else if (HttpUtil.is100ContinueExpected(head) && serving == null && waiting.isEmpty()) {
+            var _ = channel.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void onContent(HttpRequest head, HttpContent content) {
+        ByteBuf bytes = content.content();
+        if (body.size() + bytes.readableBytes() > Limits.BODY_BYTES) {
+            refuseBody();
+            return;
+        }
+        body.writeBytes(ByteBufUtil.getBytes(bytes));
+        if (content instanceof LastHttpContent) {
+            Exchange exchange = new Exchange(this, head, body.toByteArray());
+            body.reset();
+            reading = null;
+            readingSinceNanos = NOT_STARTED;
+            enqueue(exchange, () -> exchange.serve(shift.routes));
+        }
+    }
+
+    private void refuseBody() {
+        refuse(new HttpError(413, "too_large", "the body is over 64 KiB"));
+    }
+
+    /** Where the next request starts is no longer known, so this is the connection's last answer. */
+    private void refuse(HttpError error) {
+        stopListening();
+        HttpRequest last = new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/");
+        Exchange exchange = new Exchange(this, last, new byte[0]);
+        enqueue(exchange, () -> exchange.fail(error));
+    }
+
+    private void stopListening() {
+        deaf = true;
+        channel.config().setAutoRead(true);
+    }
+
+    private void enqueue(Exchange exchange, Runnable start) {
+        waiting.add(() -> {
+            serving = exchange;
+            changedNanos = shift.nanos();
+            start.run();
+        });
+        serveNext();
+    }
+
+    private void serveNext() {
+        if (serving == null && !waiting.isEmpty() && channel.isWritable()) {
+            waiting.removeFirst().run();
+        }
+        if (channel.pipeline().context(this) != null) {
+            channel.config().setAutoRead(deaf || waiting.isEmpty());
+        }
+    }
+
+    private static String idAndSecret(String authorization) {
+        List<String> words = List.of(authorization.split(" +", 2));
+        if (words.getFirst().equalsIgnoreCase("Bearer")) {
+            return words.getLast();
+        }
+        try {
+            return words.getFirst().equalsIgnoreCase("Basic")
+                    ? new String(Base64.getDecoder().decode(words.getLast()), StandardCharsets.UTF_8)
+                    : "";
+        } catch (IllegalArgumentException _) {
+            return "";
+        }
+    }
+
+    /** Sees bytes before the decoder does: it times a request from its first, and drops those that follow a refusal. */
+    private final class Doorstep extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            if (deaf) {
+                ReferenceCountUtil.release(bytes);
+                return;
+            }
+            readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
+            context.fireChannelRead(bytes);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package kestrel.web;
+
+import java.util.concurrent.CompletionException;
+import kestrel.client.ClientException;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Words;
+
+/** Thrown by a handler to answer with an error. It has no stack trace, so that bad input is cheap to refuse. */
+public final class HttpError extends RuntimeException {
+    private final int status;
+    private final String code;
+
+    /** {@code code} is a fixed word for programs, and {@code message} a sentence for people. */
+    public HttpError(int status, String code, String message) {
+        super(message, null, false, false);
+        this.status = status;
+        this.code = code;
+    }
+
+    public static HttpError malformed(String message) {
+        return new HttpError(400, "malformed", message);
+    }
+
+    static HttpError badKey() {
+        return new HttpError(401, "bad_key", "send a valid key as 'Authorization: Bearer ID:SECRET'");
+    }
+
+    public static HttpError of(Reason reason, String message) {
+        return new HttpError(statusOf(reason), Words.of(reason), message);
+    }
+
+    /** Anything but a client's failure is a bug, and is a 500. */
+    static HttpError of(Throwable thrown) {
+        return switch (thrown) {
+            case HttpError error -> error;
+            case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
+            case ClientException failure -> of(failure);
+            default -> new HttpError(500, "internal", "the gateway failed to handle the request");
+        };
+    }
+
+    public int status() {
+        return status;
+    }
+
+    public String code() {
+        return code;
+    }
+
+    static int statusOf(Reason reason) {
+        if (reason.retryable()) {
+            return 503;
+        }
+        return switch (reason) {
+            case FORBIDDEN -> 403;
+            case DUPLICATE_ID -> 409;
+            default -> 422;
+        };
+    }
+
+    private static HttpError of(ClientException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (failure.reason() != null) {
+            return of(failure.reason(), message);
+        }
+        return switch (failure.code()) {
+            case "bad_key" -> badKey();
+            case "cursor_expired" -> new HttpError(410, failure.code(), message);
+            default -> new HttpError(504, "unknown", message);
+        };
+    }
+}

@@ -1,0 +1,143 @@
+package kestrel.web;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import kestrel.client.Step;
+import kestrel.client.TextBuffer;
+import kestrel.protocol.Words;
+
+/**
+ * Writes JSON without allocating, amounts included, which a general library would first make into strings. The output
+ * is ASCII, and safe inside a page: other characters, and those that start markup, are escaped.
+ */
+public final class Json {
+    private static final ClassValue<String[]> WORDS = new ClassValue<>() {
+        @Override
+        protected String[] computeValue(Class<?> type) {
+            Object[] constants = type.getEnumConstants();
+            String[] words = new String[constants.length];
+            for (int i = 0; i < words.length; i++) {
+                words[i] = Words.of((Enum<?>) constants[i]);
+            }
+            return words;
+        }
+    };
+
+    private final TextBuffer out = new TextBuffer(256);
+    private boolean needsComma;
+
+    public Json clear() {
+        out.clear();
+        needsComma = false;
+        return this;
+    }
+
+    public int size() {
+        return out.size();
+    }
+
+    public Json object() {
+        return open('{');
+    }
+
+    public Json endObject() {
+        return close('}');
+    }
+
+    public Json array() {
+        return open('[');
+    }
+
+    public Json endArray() {
+        return close(']');
+    }
+
+    /** A field's name, which must need no escaping. */
+    public Json name(String name) {
+        separate().put('"').ascii(name).put('"').put(':');
+        needsComma = false;
+        return this;
+    }
+
+    public Json number(long value) {
+        separate().number(value);
+        return this;
+    }
+
+    public Json number(String name, long value) {
+        return name(name).number(value);
+    }
+
+    public Json flag(String name, boolean value) {
+        name(name).separate().ascii(value ? "true" : "false");
+        return this;
+    }
+
+    public Json text(String value) {
+        separate().put('"');
+        for (int i = 0; i < value.length(); i++) {
+            char next = value.charAt(i);
+            if (next < ' ' || next > '~' || next == '"' || next == '\\' || next == '<') {
+                out.put('\\').put('u');
+                for (int shift = 12; shift >= 0; shift -= 4) {
+                    out.put(Character.forDigit(next >> shift & 15, 16));
+                }
+            } else {
+                out.put(next);
+            }
+        }
+        out.put('"');
+        return this;
+    }
+
+    public Json text(String name, String value) {
+        return name(name).text(value);
+    }
+
+    public Json word(String name, Enum<?> value) {
+        return text(name, WORDS.get(value.getDeclaringClass())[value.ordinal()]);
+    }
+
+    /** A number of ticks, lots or units, as a decimal string. */
+    public Json amount(long count, Step step) {
+        separate().put('"').multiple(count, step).put('"');
+        return this;
+    }
+
+    public Json amount(String name, long count, Step step) {
+        return name(name).amount(count, step);
+    }
+
+    Json error(HttpError error) {
+        return text("error", error.code()).text("message", String.valueOf(error.getMessage()));
+    }
+
+    ByteBuf copy(ByteBufAllocator buffers) {
+        return buffers.directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+    }
+
+    @Override
+    public String toString() {
+        return out.toString();
+    }
+
+    private Json open(char bracket) {
+        separate().put(bracket);
+        needsComma = false;
+        return this;
+    }
+
+    private Json close(char bracket) {
+        out.put(bracket);
+        needsComma = true;
+        return this;
+    }
+
+    private TextBuffer separate() {
+        if (needsComma) {
+            out.put(',');
+        }
+        needsComma = true;
+        return out;
+    }
+}

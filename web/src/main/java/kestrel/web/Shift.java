@@ -1,0 +1,90 @@
+package kestrel.web;
+
+import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import kestrel.doors.DoorLoop;
+import kestrel.doors.Login;
+import kestrel.protocol.Key;
+
+/** What the connections on one of the door's threads share. */
+final class Shift {
+    private static final long CHECK_MILLIS = 200;
+    private static final long NOTE_GAP_NANOS = 10_000_000_000L;
+
+    /** Has deadlines, which are looked at a few times a second. */
+    interface Watched {
+        void check(long nowNanos);
+    }
+
+    final DoorLoop loop;
+    final List<Route> routes;
+    private final Set<Watched> watched = new LinkedHashSet<>();
+    private final Map<Key, KeySession> sessions = new HashMap<>();
+    private long nextNoteNanos;
+
+    Shift(DoorLoop loop, List<Route> routes, ScheduledExecutorService timer) {
+        this.loop = loop;
+        this.routes = routes;
+        // Posted, since a timer that throws is dropped in silence.
+        var _ = timer.scheduleWithFixedDelay(
+                () -> loop.post(this::check), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    long nanos() {
+        return loop.platform().nanos();
+    }
+
+    /** Until the channel closes. */
+    void watch(Watched connection, Channel channel) {
+        watched.add(connection);
+        var _ = channel.closeFuture().addListener(_ -> forget(connection));
+    }
+
+    void forget(Watched connection) {
+        watched.remove(connection);
+    }
+
+    KeySession session(Login login) {
+        KeySession session = sessions.get(login.key());
+        if (session == null || session.client().failure() != null) {
+            session = new KeySession(loop, login);
+            sessions.put(login.key(), session);
+        }
+        session.touch(nanos());
+        return session;
+    }
+
+    /** The error to answer with. A bug is also noted for the operator, though not so often as to fill a disk. */
+    HttpError explain(Throwable thrown) {
+        HttpError error = HttpError.of(thrown);
+        if (error.status() == 500 && nanos() >= nextNoteNanos) {
+            nextNoteNanos = nanos() + NOTE_GAP_NANOS;
+            StringWriter trace = new StringWriter();
+            thrown.printStackTrace(new PrintWriter(trace));
+            loop.platform().note("the HTTP door failed on a request: " + trace);
+        }
+        return error;
+    }
+
+    /** Tells the peer that nothing more will come, while what it still sends is read and dropped. */
+    void endOutput(Channel channel) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        var _ = tls != null ? tls.closeOutbound() : ((DuplexChannel) channel).shutdownOutput();
+    }
+
+    private void check() {
+        long nowNanos = nanos();
+        List.copyOf(watched).forEach(connection -> connection.check(nowNanos));
+        sessions.values().removeIf(session -> session.endIfIdle(nowNanos));
+    }
+}

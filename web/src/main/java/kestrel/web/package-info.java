@@ -1,0 +1,5 @@
+/** The HTTP and WebSocket door. */
+@NullMarked
+package kestrel.web;
+
+import org.jspecify.annotations.NullMarked;

@@ -75,6 +75,7 @@ final class LedgerCheck {
             switch (reader.next()) {
                 case TRADE -> trade(stamp, reader.trade);
                 case TRANSFER -> findings.transfers.increment();
+                case OPERATION -> {}
                 case PAIR -> {
                     Listed old = pairs.get(reader.pair().id());
                     pairs.put(

@@ -10,9 +10,11 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import kestrel.platform.Agent;
 import kestrel.protocol.Request;
+import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.Operation;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 
@@ -127,6 +129,16 @@ public final class BlockingClient implements AutoCloseable {
     /** See {@link Client#transfer}. */
     public TransferBatch.Result transfer(TransferBatch batch, LongConsumer progress) {
         return await(client -> client.transfer(batch, progress));
+    }
+
+    /** See {@link Client#operate}. */
+    public Venue operate(Operation operation) {
+        return await(client -> client.operate(operation));
+    }
+
+    /** See {@link Client#venue}. */
+    public Venue venue() {
+        return await(Client::venue);
     }
 
     /** See {@link Client#sync}. */

@@ -15,6 +15,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ClientMessage;
 import kestrel.protocol.client.GatewayMessage;
@@ -23,6 +24,7 @@ import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +154,20 @@ public final class Client implements Agent {
     /** Needs an operator's key. {@code progress} hears how many rows are decided so far. */
     public CompletableFuture<TransferBatch.Result> transfer(TransferBatch batch, LongConsumer progress) {
         return whenReady.thenCompose(first -> new TransferSender(calls, first.listing(), batch, progress).start());
+    }
+
+    /**
+     * Has an operator's action decided once. Completes, with the venue as it then is, when every funds partition obeys it.
+     * Fails with the code {@code declined} if it does not fit the venue.
+     */
+    public CompletableFuture<Venue> operate(Operation operation) {
+        long id = platform.random().nextLong();
+        return query(queries -> queries.operate(id, operation));
+    }
+
+    /** The configuration, without the hashes of keys. Needs an operator's key. */
+    public CompletableFuture<Venue> venue() {
+        return query(queries -> queries.venue(0, 0));
     }
 
     /**
@@ -321,6 +337,8 @@ public final class Client implements Agent {
                 case Reply.Balances balances -> calls.onReply(balances.callId(), reply);
                 case Reply.Orders orders -> calls.onReply(orders.callId(), reply);
                 case Reply.Transferred transferred -> calls.onReply(transferred.callId(), reply);
+                case Reply.Decided decided -> calls.onReply(decided.callId(), reply);
+                case Reply.Configured configured -> calls.onReply(configured.callId(), reply);
                 case Reply.Progress progress -> calls.onReply(progress.callId(), reply);
             }
         }

@@ -5,10 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.Operation;
 
 /** Reads that span pages or partitions. */
 final class Queries {
@@ -52,6 +54,25 @@ final class Queries {
             all = all.thenCombine(calls.make(partition, Call.ReadProgress::new, Reply.Progress.class), Queries::merge);
         }
         return all;
+    }
+
+    CompletableFuture<Venue> operate(long operationId, Operation operation) {
+        return calls.make(0, id -> new Call.Operate(id, operationId, operation), Reply.Decided.class)
+                .thenCompose(decided -> {
+                    if (decided.venueVersion() == Reply.Decided.DECLINED) {
+                        throw new ClientException("declined", decided.whyDeclined());
+                    }
+                    CompletableFuture<Venue> all = venue(0, decided.venueVersion());
+                    for (int partition = 1; partition < listing.partitions(); partition++) {
+                        all = all.thenCombine(venue(partition, decided.venueVersion()), (first, _) -> first);
+                    }
+                    return all;
+                });
+    }
+
+    CompletableFuture<Venue> venue(int partition, long leastVersion) {
+        return calls.make(partition, id -> new Call.ReadVenue(id, leastVersion), Reply.Configured.class)
+                .thenApply(Reply.Configured::venue);
     }
 
     private static Reply.Progress merge(Reply.Progress one, Reply.Progress other) {

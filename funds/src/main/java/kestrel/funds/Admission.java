@@ -79,6 +79,10 @@ final class Admission {
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */
     Verdict decide(Attachment from, Request request, boolean pastBarrier) {
         Pair pair = state.pair(request.pair);
+        Reason restriction = state.restrictions.against(request, pair);
+        if (restriction != null) {
+            return deny(from, request, restriction);
+        }
         Reason refusal = refusal(request, pair.shard());
         int reserve = refusal == null ? NONE : reserveFor(request);
         if (refusal != null && reserve == NONE) {

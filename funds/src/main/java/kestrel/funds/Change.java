@@ -46,7 +46,11 @@ enum Change {
     /** Batch, count: the next transfers in the transfer lane's slice. */
     TRANSFERRED(2),
     /** Batch, reason. */
-    TRANSFER_FAILED(2);
+    TRANSFER_FAILED(2),
+    /** The transfer lane's slice holds the operation next, with its key's id. Follows the venue that it made. */
+    OPERATED(0),
+    /** Key tag, operation id, the venue version made or zero. */
+    DECIDED(3);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -107,6 +107,8 @@ final class Feedback {
                 ledger.postings(poster);
             } else if (kind == LedgerRecord.TRANSFER && state.owns(ledger.transfer.account)) {
                 movements++;
+            } else if (kind == LedgerRecord.OPERATION && state.partition == 0) {
+                movements++;
             }
         }
         flush();

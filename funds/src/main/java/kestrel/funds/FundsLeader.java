@@ -23,6 +23,7 @@ final class FundsLeader implements Leadership {
     private final SessionDesk sessions;
     private final ReadDesk reads;
     private final TransferDesk transfers;
+    private final OperatorDesk operators;
     private final Envelope envelope = new Envelope();
 
     FundsLeader(FundsState state, LeaderContext context, Limits limits) {
@@ -35,6 +36,7 @@ final class FundsLeader implements Leadership {
         Admission admission = new Admission(state, context, recorder, outbox, limits);
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         sessions = new SessionDesk(state, recorder, outbox, admission, queues, limits);
+        operators = new OperatorDesk(state, recorder, outbox, this::configure);
         reads = new ReadDesk(state, outbox, barriers, waiters);
         transfers = new TransferDesk(state, context, recorder, outbox, barriers, waiters, limits);
     }
@@ -54,6 +56,8 @@ final class FundsLeader implements Leadership {
                 case Call.ListBalances list -> reads.listBalances(caller, list);
                 case Call.ListOrders list -> reads.listOrders(caller, list);
                 case Call.ReadProgress read -> reads.readProgress(caller, read);
+                case Call.Operate call -> operators.operate(caller, envelope, call);
+                case Call.ReadVenue call -> operators.readVenue(caller, envelope, call);
                 case Call.Transfers chunk -> transfers.submit(caller, envelope, chunk);
             }
         }

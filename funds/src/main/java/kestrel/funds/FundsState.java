@@ -11,6 +11,8 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.ReverseTrade;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class FundsState {
     final Sessions sessions;
     final TransferBatches batches;
     final Lanes lanes;
+    final Decisions decisions;
+    final Restrictions restrictions = new Restrictions();
 
     private final Memory memory;
     private @Nullable Venue venue;
@@ -39,6 +43,7 @@ final class FundsState {
         sessions = new Sessions(memory);
         batches = new TransferBatches(memory);
         lanes = new Lanes(memory);
+        decisions = new Decisions(memory);
     }
 
     @Nullable
@@ -84,6 +89,7 @@ final class FundsState {
     /** Leaves the memory alone, as a load must. */
     void setVenue(Venue next) {
         venue = next;
+        restrictions.set(next);
         pairs = next.listing().pairs().toArray(Pair[]::new);
     }
 
@@ -164,6 +170,15 @@ final class FundsState {
     void transfer(int batch, long account, int asset, long units) {
         balances.transfer(account, asset, units);
         batches.passRow(batch);
+        lanes.move(listing().transferLane(), 1);
+    }
+
+    /** What an operation does beyond its change to the venue. Like a transfer, it counts as settled once in the ledger. */
+    void operate(Operation operation) {
+        operation.postings((account, asset, units) -> balances.receive(balances.open(account, asset), units));
+        if (operation instanceof ReverseTrade reversal) {
+            decisions.markReversed(reversal);
+        }
         lanes.move(listing().transferLane(), 1);
     }
 

@@ -9,6 +9,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Operated;
 import kestrel.state.LeaderContext;
 
 /** The leader's only way to change the state: each method makes one {@link Change} and writes it to the open batch. */
@@ -50,6 +51,17 @@ final class Recorder {
     void announce(Pair pair, long salt) {
         slice(pair.shard()).pair(pair, salt);
         slice(state.listing().transferLane()).pair(pair);
+    }
+
+    void operate(Operated operated) {
+        body.code(Change.OPERATED);
+        slice(state.listing().transferLane()).operation(operated);
+        state.operate(operated.operation());
+    }
+
+    void decide(long keyTag, long operationId, long version) {
+        body.code(Change.DECIDED).varint(keyTag).varint(operationId).varint(version);
+        state.decisions.remember(keyTag, operationId, version);
     }
 
     int attach(long keyTag, long id, long epoch) {

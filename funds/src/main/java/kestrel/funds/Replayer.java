@@ -80,6 +80,12 @@ final class Replayer {
                 state.batches.open(in.text(), in.text());
                 in.skip(in.count()); // The operator's key is logged for the record only.
             }
+            case OPERATED -> {
+                flush();
+                SliceReader slice = slice(batch, state.listing().transferLane());
+                Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
+                state.operate(slice.operated().operation());
+            }
             case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
             default -> readNumbers(change, in);
         }
@@ -165,7 +171,8 @@ final class Replayer {
             case LEDGER_APPLIED -> state.lanes.settle(count(), count());
             case TRANSFERRED -> state.transfer(count(), number(), count(), number());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
-            case CONFIGURED, CHUNK_STARTED -> throw Invariant.broken(change + " is made as it is read");
+            case DECIDED -> state.decisions.remember(number(), number(), number());
+            case CONFIGURED, OPERATED, CHUNK_STARTED -> throw Invariant.broken(change + " is made as it is read");
         }
     }
 

@@ -93,6 +93,9 @@ final class TransferDesk {
         if (row.units() == 0 || row.units() == Long.MIN_VALUE) {
             return Reason.BAD_AMOUNT;
         }
+        if (row.units() < 0 && state.restrictions.isFrozen(row.account())) {
+            return Reason.ACCOUNT_FROZEN;
+        }
         if (row.units() < 0) {
             return state.balances.findAccount(row.account()) == NONE ? Reason.UNKNOWN_ACCOUNT : null;
         }

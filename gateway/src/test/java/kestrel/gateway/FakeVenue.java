@@ -124,6 +124,7 @@ final class FakeVenue {
             case Call.Transfers chunk -> transfer(partition, chunk);
             case Call.ReadProgress(long id) ->
                 new Reply.Progress(id, logs.stream().map(log -> log.lastStamp).toList(), true);
+            default -> throw new IllegalArgumentException("no test makes the call " + call);
         };
     }
 

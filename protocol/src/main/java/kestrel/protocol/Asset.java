@@ -22,6 +22,10 @@ public record Asset(int id, String name, int decimals) {
         return BigDecimal.valueOf(units, decimals);
     }
 
+    public String text(long units) {
+        return amount(units).stripTrailingZeros().toPlainString();
+    }
+
     public void write(Encoder out) {
         out.varint(id).text(name).u8(decimals);
     }

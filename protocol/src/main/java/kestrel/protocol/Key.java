@@ -9,13 +9,28 @@ import java.util.HexFormat;
  * A credential, of which the venue keeps only a hash.
  *
  * @param secretHash SHA-256 of the secret's UTF-8 bytes, in hexadecimal
+ * @param rateLimit requests a second, or {@link #NO_RATE_LIMIT}
+ * @param revoked such a key matches no secret. It stays listed so that its id is not used again
  */
-public record Key(String id, String secretHash, Access access, long firstAccount, long lastAccount) {
+public record Key(
+        String id,
+        String secretHash,
+        Access access,
+        long firstAccount,
+        long lastAccount,
+        int rateLimit,
+        boolean revoked) {
+    public static final int NO_RATE_LIMIT = 0;
+
     /** Each level includes those before it. */
     public enum Access {
         READ,
         TRADE,
         OPERATE
+    }
+
+    public Key(String id, String secretHash, Access access, long firstAccount, long lastAccount) {
+        this(id, secretHash, access, firstAccount, lastAccount, NO_RATE_LIMIT, false);
     }
 
     public static String hash(String secret) {
@@ -28,19 +43,33 @@ public record Key(String id, String secretHash, Access access, long firstAccount
     }
 
     public boolean matches(String secret) {
-        return MessageDigest.isEqual(
-                hash(secret).getBytes(StandardCharsets.UTF_8), secretHash.getBytes(StandardCharsets.UTF_8));
+        return !revoked
+                && MessageDigest.isEqual(
+                        hash(secret).getBytes(StandardCharsets.UTF_8), secretHash.getBytes(StandardCharsets.UTF_8));
     }
 
     public boolean allows(Access wanted, long account) {
-        return access.compareTo(wanted) >= 0 && account >= firstAccount && account <= lastAccount;
+        return access.compareTo(wanted) >= 0 && covers(account, account);
+    }
+
+    public boolean covers(long first, long last) {
+        return first >= firstAccount && last <= lastAccount;
+    }
+
+    public Key revoke() {
+        return new Key(id, "", access, firstAccount, lastAccount, rateLimit, true);
+    }
+
+    public Key withoutHash() {
+        return new Key(id, "", access, firstAccount, lastAccount, rateLimit, revoked);
     }
 
     public void write(Encoder out) {
         out.text(id).text(secretHash).code(access).varint(firstAccount).varint(lastAccount);
+        out.varint(rateLimit).flag(revoked);
     }
 
     public static Key read(Decoder in) {
-        return new Key(in.text(), in.text(), in.code(Access.values()), in.varint(), in.varint());
+        return new Key(in.text(), in.text(), in.code(Access.values()), in.varint(), in.varint(), in.count(), in.flag());
     }
 }

@@ -13,7 +13,9 @@ public enum LaneRecord {
     /** Lists a pair or changes its terms. Goes to the pair's shard and to the transfer lane. */
     PAIR,
     /** A deposit or a withdrawal, in the transfer lane. */
-    TRANSFER;
+    TRANSFER,
+    /** What an operator did, in the transfer lane. */
+    OPERATION;
 
     private static final LaneRecord[] VALUES = values();
 

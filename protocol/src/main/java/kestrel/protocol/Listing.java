@@ -1,6 +1,7 @@
 package kestrel.protocol;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,6 +34,26 @@ public record Listing(int partitions, int shards, List<Asset> assets, List<Pair>
                 .amount(pair.tickLotUnits())
                 .divide(lotSize(pair))
                 .stripTrailingZeros();
+    }
+
+    /** With the asset added, whose id must be the next. */
+    public Listing with(Asset asset) {
+        return new Listing(partitions, shards, put(assets, asset.id(), asset), pairs);
+    }
+
+    /** With the pair changed, or added if its id is the next. */
+    public Listing with(Pair pair) {
+        return new Listing(partitions, shards, assets, put(pairs, pair.id(), pair));
+    }
+
+    private static <T> List<T> put(List<T> items, int index, T item) {
+        List<T> changed = new ArrayList<>(items);
+        if (index == items.size()) {
+            changed.add(item);
+        } else {
+            changed.set(index, item);
+        }
+        return List.copyOf(changed);
     }
 
     public void write(Encoder out) {

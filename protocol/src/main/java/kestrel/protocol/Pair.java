@@ -18,9 +18,61 @@ public record Pair(
         int makerFeeBps,
         int takerFeeBps,
         int marketBandBps,
-        int shard) {
+        int shard,
+        PairState state) {
     public static final int BPS = 10_000;
     public static final int DEFAULT_MARKET_BAND_BPS = 1000;
+    public static final int MAX_MARKET_BAND_BPS = 1_000_000;
+
+    /** An open pair. */
+    public Pair(
+            int id,
+            String name,
+            int base,
+            int quote,
+            long lotUnits,
+            long tickLotUnits,
+            int makerFeeBps,
+            int takerFeeBps,
+            int marketBandBps,
+            int shard) {
+        this(
+                id,
+                name,
+                base,
+                quote,
+                lotUnits,
+                tickLotUnits,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                shard,
+                PairState.OPEN);
+    }
+
+    public Pair placed(int newId, int newShard) {
+        return new Pair(
+                newId,
+                name,
+                base,
+                quote,
+                lotUnits,
+                tickLotUnits,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                newShard,
+                state);
+    }
+
+    public Pair withFees(int makerBps, int takerBps) {
+        return new Pair(id, name, base, quote, lotUnits, tickLotUnits, makerBps, takerBps, marketBandBps, shard, state);
+    }
+
+    public Pair withState(PairState next) {
+        return new Pair(
+                id, name, base, quote, lotUnits, tickLotUnits, makerFeeBps, takerFeeBps, marketBandBps, shard, next);
+    }
 
     /** Quote units. Like all money arithmetic here, throws {@link ArithmeticException} on overflow. */
     public long cost(long ticks, long lots) {
@@ -57,7 +109,11 @@ public record Pair(
 
     public void write(Encoder out) {
         out.varint(id).text(name).varint(base).varint(quote).varint(lotUnits).varint(tickLotUnits);
-        out.varint(makerFeeBps).varint(takerFeeBps).varint(marketBandBps).varint(shard);
+        out.varint(makerFeeBps)
+                .varint(takerFeeBps)
+                .varint(marketBandBps)
+                .varint(shard)
+                .code(state);
     }
 
     public static Pair read(Decoder in) {
@@ -71,6 +127,7 @@ public record Pair(
                 in.count(),
                 in.count(),
                 in.count(),
-                in.count());
+                in.count(),
+                in.code(PairState.values()));
     }
 }

@@ -23,7 +23,11 @@ public enum Reason {
     FORBIDDEN(false),
     BATCH_MISMATCH(false),
     /** The venue holds as many open orders, accounts or sessions as it can. */
-    AT_CAPACITY(true);
+    AT_CAPACITY(true),
+    PAIR_HALTED(true),
+    PAIR_CANCEL_ONLY(false),
+    PAIR_POST_ONLY(false),
+    ACCOUNT_FROZEN(false);
 
     private final boolean retryable;
 

@@ -1,6 +1,7 @@
 package kestrel.protocol;
 
 import java.util.Objects;
+import kestrel.protocol.operate.Operated;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one lane's slice of a funds batch, or an entry of the transfer lane's log, which is a copy of one. */
@@ -11,6 +12,7 @@ public final class SliceReader {
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Decoder in = new Decoder();
     private @Nullable Pair pair;
+    private @Nullable Operated operated;
     private long salt;
 
     public SliceReader wrap(Decoder slice) {
@@ -27,7 +29,7 @@ public final class SliceReader {
         return in.hasRemaining() && in.array()[in.offset()] == LaneRecord.PAIR.firstByte();
     }
 
-    /** Fills {@link #request}, {@link #transfer} or {@link #pair}, and says which. */
+    /** Fills {@link #request}, {@link #transfer}, {@link #operated} or {@link #pair}, and says which. */
     public LaneRecord next() {
         return next(request);
     }
@@ -39,6 +41,7 @@ public final class SliceReader {
         switch (kind) {
             case REQUEST -> codec.read(firstByte, in, into);
             case TRANSFER -> transfer.read(in);
+            case OPERATION -> operated = Operated.read(in);
             case PAIR -> {
                 salt = in.varint();
                 pair = Pair.read(in);
@@ -55,5 +58,9 @@ public final class SliceReader {
 
     public Pair pair() {
         return Objects.requireNonNull(pair);
+    }
+
+    public Operated operated() {
+        return Objects.requireNonNull(operated);
     }
 }

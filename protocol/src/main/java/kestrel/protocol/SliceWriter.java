@@ -1,5 +1,7 @@
 package kestrel.protocol;
 
+import kestrel.protocol.operate.Operated;
+
 /** Writes one lane's slice of each funds batch. It starts afresh whenever its output is empty. */
 public final class SliceWriter {
     private final RequestCodec codec = RequestCodec.forAccepted();
@@ -24,6 +26,10 @@ public final class SliceWriter {
 
     public void transfer(Transfer transfer) {
         transfer.write(output().u8(LaneRecord.TRANSFER.firstByte()));
+    }
+
+    public void operation(Operated operated) {
+        operated.write(output().u8(LaneRecord.OPERATION.firstByte()));
     }
 
     private Encoder output() {

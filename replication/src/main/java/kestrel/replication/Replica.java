@@ -275,8 +275,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         }
         leading.passStamp(leaders.venueStamp());
         leading.configure(next);
-        // So that the state's position includes it, for publishVenue.
-        leading.sealNow();
     }
 
     /** A member that is still replaying would hold the lead for seconds without answering anyone. */

@@ -147,9 +147,18 @@ final class Sequencer implements LeaderContext {
 
     void configure(Venue venue) {
         leadership.configure(venue);
-        wiring = new Wiring(wiring.spec(), venue);
-        feedback.rewire(wiring);
-        sealRequested = true;
+        followVenue();
+    }
+
+    /** Seals a change of venue at once, because it is announced when the state's position has committed. */
+    private void followVenue() {
+        Venue venue = Objects.requireNonNull(state.machine.venue());
+        if (venue.version() != wiring.venue().version()) {
+            wiring = new Wiring(wiring.spec(), venue);
+            feedback.rewire(wiring);
+            sealRequested = true;
+            sealNow();
+        }
     }
 
     /** The urgent part of a turn: answers what has committed, and seals what has been decided. */
@@ -168,6 +177,7 @@ final class Sequencer implements LeaderContext {
     long work(long nowNanos) {
         boolean more = feedback.take(log.commitStamp());
         more |= leadership.work(nowNanos);
+        followVenue();
         feedback.tend(nowNanos, log);
         return more ? nowNanos : Math.min(nowNanos + WORK_NANOS, sealAt());
     }

@@ -34,7 +34,7 @@ final class TwinReplacement {
         }
         return twins.equals(venue.placement().twins())
                 ? null
-                : new Venue(venue.version() + 1, venue.listing(), venue.keys(), new Placement(List.copyOf(twins)));
+                : venue.withPlacement(new Placement(List.copyOf(twins))).nextVersion();
     }
 
     private static boolean hasWholeTwin(Census census, int service, List<String> holders) {

@@ -51,6 +51,12 @@ final class Balances {
         held.add(asset, units);
     }
 
+    /** One posting of an operation, which moves only free money. */
+    void adjust(long account, int asset, long units) {
+        gather(account, asset, units, 0);
+        held.add(asset, units);
+    }
+
     void transfer(long account, int asset, long units) {
         gather(account, asset, units, 0);
         held.add(asset, units);

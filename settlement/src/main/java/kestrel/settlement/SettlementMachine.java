@@ -101,11 +101,15 @@ public final class SettlementMachine implements DerivedMachine {
                     balances.transfer(transfer.account, transfer.asset, transfer.units);
                     ledger.transfer(transfer);
                 }
+                case OPERATION -> {
+                    slice.operated().operation().postings(balances::adjust);
+                    ledger.operation(slice.operated());
+                }
                 case PAIR -> {
                     pairs.list(slice.pair());
                     ledger.pair(slice.pair());
                 }
-                default -> throw Invariant.broken("the transfer lane holds only transfers and listings");
+                default -> throw Invariant.broken("the transfer lane holds only transfers, listings and operations");
             }
         }
     }

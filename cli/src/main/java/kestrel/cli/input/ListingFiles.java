@@ -18,7 +18,6 @@ public final class ListingFiles {
     private static final Header PAIRS =
             Header.of("pair,base,quote,tick_size,lot_size", "maker_fee_bps", "taker_fee_bps", "market_band_bps");
     private static final int MAX_LISTED = 10_000;
-    private static final int MAX_BAND_BPS = 1_000_000;
 
     private static final List<String> DEFAULT_BASES = List.of("BTC", "ETH", "SOL", "XRP");
     private static final String DEFAULT_QUOTE = "USD";
@@ -96,7 +95,7 @@ public final class ListingFiles {
                 units(row, PAIRS.column("tick_size"), quote, tick.multiply(lot), "times the lot size "),
                 bps(row, "maker_fee_bps", 0, Pair.BPS),
                 bps(row, "taker_fee_bps", 0, Pair.BPS),
-                bps(row, "market_band_bps", Pair.DEFAULT_MARKET_BAND_BPS, MAX_BAND_BPS));
+                bps(row, "market_band_bps", Pair.DEFAULT_MARKET_BAND_BPS, Pair.MAX_MARKET_BAND_BPS));
     }
 
     /** The grid is made coarser where the assets file gives an asset few decimals. */

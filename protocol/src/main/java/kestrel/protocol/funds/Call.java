@@ -4,6 +4,7 @@ import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.operate.Operation;
 
 /**
  * A client's message other than a {@link RequestRun}. Each gets one {@link Reply}. Those with a {@code callId} need no
@@ -23,6 +24,8 @@ public sealed interface Call {
             case ListOrders.TYPE -> new ListOrders(in.varint(), in.count());
             case Transfers.TYPE -> Transfers.read(in);
             case ReadProgress.TYPE -> new ReadProgress(in.varint());
+            case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
+            case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
             default -> throw new MalformedException("unknown call " + type);
         };
         if (in.hasRemaining()) {
@@ -139,6 +142,30 @@ public sealed interface Call {
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId);
+        }
+    }
+
+    /**
+     * An operator's action, for partition 0. Answered by {@link Reply.Decided}.
+     *
+     * @param operationId chosen at random. The same id from the same key gets the first decision again
+     */
+    record Operate(long callId, long operationId, Operation operation) implements Call {
+        static final int TYPE = 20;
+
+        @Override
+        public void write(Encoder out) {
+            operation.write(out.u8(TYPE).varint(callId).i64(operationId));
+        }
+    }
+
+    /** For operators. Answered by {@link Reply.Configured}, and fails retryably until the partition has that version. */
+    record ReadVenue(long callId, long leastVersion) implements Call {
+        static final int TYPE = 21;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(leastVersion);
         }
     }
 }

@@ -5,6 +5,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Venue;
 
 /** The answer to a {@link Call}. */
 public sealed interface Reply {
@@ -25,6 +26,8 @@ public sealed interface Reply {
                         in.count(),
                         in.list(row -> new Transferred.Failure(row.varint(), row.code(Reason.values()))));
             case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag());
+            case Decided.TYPE -> new Decided(in.varint(), in.varint(), in.text());
+            case Configured.TYPE -> new Configured(in.varint(), Venue.read(in));
             default -> throw new MalformedException("unknown reply " + type);
         };
     }
@@ -120,6 +123,31 @@ public sealed interface Reply {
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).list(appliedStamps, (stamp, to) -> to.varint(stamp));
             out.flag(settled);
+        }
+    }
+
+    /**
+     * An operation is decided for good.
+     *
+     * @param venueVersion the version that it made, or {@link #DECLINED}
+     */
+    record Decided(long callId, long venueVersion, String whyDeclined) implements Reply {
+        public static final long DECLINED = 0;
+        static final int TYPE = 20;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(venueVersion).text(whyDeclined);
+        }
+    }
+
+    /** The venue without hashes, and without the keys and frozen accounts that lie outside the caller's accounts. */
+    record Configured(long callId, Venue venue) implements Reply {
+        static final int TYPE = 21;
+
+        @Override
+        public void write(Encoder out) {
+            venue.write(out.u8(TYPE).varint(callId));
         }
     }
 }

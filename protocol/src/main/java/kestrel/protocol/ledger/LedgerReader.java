@@ -7,6 +7,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Transfer;
+import kestrel.protocol.operate.Operated;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link LedgerWriter} wrote. */
@@ -22,6 +23,7 @@ public final class LedgerReader {
     private boolean seenTrade;
     private LedgerRecord kind = LedgerRecord.PAIR;
     private @Nullable Pair pair;
+    private @Nullable Operated operated;
 
     /** Starts on an entry, taking its lane from {@code entry}. */
     public LedgerReader wrap(Decoder entry) {
@@ -40,18 +42,15 @@ public final class LedgerReader {
         return in.hasRemaining();
     }
 
-    /** Fills {@link #trade}, {@link #transfer} or {@link #pair}, and says which. */
+    /** Fills {@link #trade}, {@link #transfer}, {@link #operated} or {@link #pair}, and says which. */
     public LedgerRecord next() {
         int firstByte = in.u8();
-        int code = firstByte & LedgerWriter.KIND_MASK;
-        if (code >= KINDS.length) {
-            throw new MalformedException("unknown ledger record " + firstByte);
-        }
-        kind = KINDS[code];
+        kind = KINDS[firstByte & LedgerWriter.KIND_MASK];
         switch (kind) {
             case TRADE -> readTrade(firstByte);
             case TRANSFER -> transfer.read(in);
             case PAIR -> pair = Pair.read(in);
+            case OPERATION -> operated = Operated.read(in);
         }
         return kind;
     }
@@ -60,10 +59,16 @@ public final class LedgerReader {
         return Objects.requireNonNull(pair);
     }
 
+    public Operated operated() {
+        return Objects.requireNonNull(operated);
+    }
+
     /** Gives the postings of the record last read. */
     public void postings(PostingSink sink) {
         if (kind == LedgerRecord.TRADE) {
             trade.postings(sink);
+        } else if (kind == LedgerRecord.OPERATION) {
+            operated().operation().postings(sink);
         } else if (kind == LedgerRecord.TRANSFER && transfer.units != 0) {
             sink.post(PostingSink.OUTSIDE_WORLD, transfer.asset, -transfer.units);
             sink.post(transfer.account, transfer.asset, transfer.units);

@@ -6,5 +6,7 @@ public enum LedgerRecord {
     /** A deposit or a withdrawal. */
     TRANSFER,
     /** A pair was listed or its terms changed. It moves no money. */
-    PAIR
+    PAIR,
+    /** What an operator did. Only the reversal of a trade moves money. */
+    OPERATION
 }

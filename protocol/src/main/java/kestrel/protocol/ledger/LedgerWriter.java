@@ -4,6 +4,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
 import kestrel.protocol.Transfer;
+import kestrel.protocol.operate.Operated;
 
 /**
  * Writes one ledger entry: its source lane, then records. An entry that is given no record stays empty.
@@ -64,6 +65,10 @@ public final class LedgerWriter {
 
     public void pair(Pair pair) {
         pair.write(start(LedgerRecord.PAIR.ordinal()));
+    }
+
+    public void operation(Operated operated) {
+        operated.write(start(LedgerRecord.OPERATION.ordinal()));
     }
 
     private Encoder start(int firstByte) {

@@ -1,0 +1,122 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.Declined;
+import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.ListAsset;
+import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.ReverseTrade;
+
+/** Decides operators' actions, even under pressure, since that is when they are needed. A "no" is logged too, so that a late copy cannot succeed. */
+final class OperatorDesk {
+    /** The venue travels whole, in one message. */
+    private static final int MAX_VENUE_BYTES = Envelope.MAX_MESSAGE_BYTES * 3 / 4;
+
+    private final FundsState state;
+    private final Recorder recorder;
+    private final Outbox outbox;
+    private final Consumer<Venue> configure;
+
+    OperatorDesk(FundsState state, Recorder recorder, Outbox outbox, Consumer<Venue> configure) {
+        this.state = state;
+        this.recorder = recorder;
+        this.outbox = outbox;
+        this.configure = configure;
+    }
+
+    void operate(Caller caller, Envelope sender, Call.Operate call) {
+        Venue venue = Objects.requireNonNull(state.venue());
+        // The gateway may not have heard of a revocation yet.
+        Key key = venue.key(sender.keyId());
+        if (state.partition != 0
+                || key == null
+                || key.revoked()
+                || key.access() != Key.Access.OPERATE
+                || !call.operation().isAllowed(key)) {
+            outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
+            return;
+        }
+        long version = state.decisions.find(sender.keyTag(), call.operationId());
+        String why = version == Reply.Decided.DECLINED ? "it did not fit the venue when it first came" : "";
+        if (version == Decisions.UNDECIDED) {
+            try {
+                version = carryOut(key, call.operation(), venue);
+            } catch (Declined declined) {
+                version = Reply.Decided.DECLINED;
+                why = String.valueOf(declined.getMessage());
+            }
+            recorder.decide(sender.keyTag(), call.operationId(), version);
+        }
+        outbox.reply(caller, new Reply.Decided(call.callId(), version, why));
+    }
+
+    void readVenue(Caller caller, Envelope sender, Call.ReadVenue call) {
+        Venue venue = Objects.requireNonNull(state.venue());
+        if (sender.access != Key.Access.OPERATE) {
+            outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
+        } else if (venue.version() < call.leastVersion()) {
+            outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
+        } else {
+            List<Key> keys = venue.keys().stream()
+                    .filter(key -> caller.covers(key.firstAccount()) && caller.covers(key.lastAccount()))
+                    .map(Key::withoutHash)
+                    .toList();
+            List<Long> frozen = venue.frozen().stream().filter(caller::covers).toList();
+            outbox.reply(
+                    caller,
+                    new Reply.Configured(call.callId(), venue.withKeys(keys).withFrozen(frozen)));
+        }
+    }
+
+    /** Throws {@link Declined} before it changes anything. */
+    private long carryOut(Key key, Operation operation, Venue venue) {
+        Venue next = operation.applyTo(venue);
+        // Adding stops earlier than changing, so a full venue can still freeze, halt and revoke.
+        boolean adds = operation instanceof IssueKey || operation instanceof ListAsset || operation instanceof ListPair;
+        int limit = adds ? MAX_VENUE_BYTES * 3 / 4 : MAX_VENUE_BYTES;
+        Declined.unless(
+                bytes(next) <= Math.max(limit, bytes(venue)),
+                "the venue's configuration would pass " + limit + " bytes");
+        if (operation instanceof ReverseTrade reversal) {
+            checkReversal(reversal);
+        }
+        next = next.nextVersion();
+        configure.accept(next);
+        recorder.operate(new Operated(key.id(), next.version(), operation.withoutSecrets()));
+        return next.version();
+    }
+
+    private void checkReversal(ReverseTrade reversal) {
+        Declined.unless(!state.decisions.isReversed(reversal), "the trade has already been reversed");
+        reversal.postings((account, asset, units) -> {
+            Declined.unless(
+                    state.owns(account),
+                    "account " + account + " is not in funds partition 0, which alone reverses trades");
+            Declined.unless(state.balances.findAccount(account) != NONE, "there is no account " + account);
+            Asset owed = state.listing().assets().get(asset);
+            Declined.unless(
+                    state.balances.available(state.balances.find(account, asset)) >= -units,
+                    "account %d does not have %s %s available".formatted(account, owed.text(-units), owed.name()));
+        });
+    }
+
+    private static int bytes(Venue venue) {
+        Encoder out = new Encoder();
+        venue.write(out);
+        return out.size();
+    }
+}

@@ -1,0 +1,43 @@
+package kestrel.funds;
+
+import java.util.Arrays;
+import kestrel.protocol.Action;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** What operators have stopped: pairs that are not open, and frozen accounts. */
+final class Restrictions {
+    private long[] frozen = {};
+
+    void set(Venue venue) {
+        frozen = venue.frozen().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    boolean isFrozen(long account) {
+        return frozen.length > 0 && Arrays.binarySearch(frozen, account) >= 0;
+    }
+
+    /** Why the request may not go to the pair, or null. */
+    @Nullable
+    Reason against(Request request, Pair pair) {
+        if (request.action != Action.NEW && request.action != Action.REPLACE) {
+            return null;
+        }
+        if (isFrozen(request.account)) {
+            return Reason.ACCOUNT_FROZEN;
+        }
+        if (pair.state() == PairState.OPEN) {
+            return null;
+        }
+        if (pair.state() == PairState.POST_ONLY) {
+            // A replace keeps its order's time in force, so it could trade.
+            return request.action == Action.NEW && request.tif == TimeInForce.POST_ONLY ? null : Reason.PAIR_POST_ONLY;
+        }
+        return pair.state() == PairState.HALTED ? Reason.PAIR_HALTED : Reason.PAIR_CANCEL_ONLY;
+    }
+}

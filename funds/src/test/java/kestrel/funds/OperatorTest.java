@@ -1,0 +1,166 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.ETH;
+import static kestrel.funds.FakeVenue.ETH_USD;
+import static kestrel.funds.FakeVenue.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.ListAsset;
+import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetFees;
+import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.state.Memory;
+import org.junit.jupiter.api.Test;
+
+class OperatorTest extends Story {
+    private static final Key DESK = new Key("desk", Key.hash("secret"), Key.Access.OPERATE, ANN, ANN);
+    /** Of Ann's purchase of 10 lots at 50 from Bob, whose order rested. */
+    private static final ReverseTrade REVERSAL = new ReverseTrade(
+            ETH_USD, 1, new ReverseTrade.Leg(ETH, BOB, ANN, 100, 1), new ReverseTrade.Leg(USD, ANN, BOB, 500, 1));
+
+    private long lastId;
+
+    OperatorTest() {
+        super(Limits.DEFAULT);
+    }
+
+    @Test
+    void aResendGetsTheFirstDecisionAcrossAFailover() {
+        Call halt = new Call.Operate(1, 50, new SetPairState(BTC_USD, PairState.HALTED));
+        Call revoke = new Call.Operate(1, 51, new RevokeKey("desk"));
+        assertThat(client.ask(halt)).isEqualTo(new Reply.Decided(1, 2, ""));
+        assertThat(client.ask(revoke)).isEqualTo(new Reply.Decided(1, 0, "there is no key named desk"));
+        operate(new SetPairState(BTC_USD, PairState.OPEN));
+        operate(new IssueKey(DESK));
+        group.failOver();
+
+        assertThat(client.ask(halt)).isEqualTo(new Reply.Decided(1, 2, ""));
+        assertThat(((Reply.Decided) client.ask(revoke)).venueVersion()).isZero();
+        Venue now = ((Reply.Configured) client.ask(new Call.ReadVenue(1, 4))).venue();
+        assertThat(now.version()).isEqualTo(4);
+        assertThat(now.listing()).isEqualTo(venue.listing);
+        assertThat(now.key("desk")).isEqualTo(DESK.withoutHash());
+        assertThat(client.ask(new Call.ReadVenue(1, 5))).isEqualTo(new Reply.Failed(1, Reason.RESULTS_PENDING));
+    }
+
+    @Test
+    void aKeyActsOnlyWithinItsRightsAndUntilItIsRevoked() {
+        Key trader = new Key("trader", Key.hash("secret"), Key.Access.TRADE, 0, Long.MAX_VALUE);
+        operate(new IssueKey(DESK));
+        operate(new IssueKey(trader));
+        Reply forbidden = new Reply.Failed(1, Reason.FORBIDDEN);
+        assertThat(ask(trader, new SetFrozen(ANN, true))).isEqualTo(forbidden);
+        assertThat(ask(DESK, new SetFrozen(BOB, true))).isEqualTo(forbidden);
+        assertThat(ask(DESK, new SetFees(BTC_USD, 1, 1))).isEqualTo(forbidden);
+        assertThat(ask(FakeVenue.OPERATOR, new RevokeKey("operator"))).isEqualTo(forbidden);
+        assertThat(ask(DESK, new SetFrozen(ANN, true))).isEqualTo(new Reply.Decided(1, 4, ""));
+        operate(new RevokeKey("desk"));
+        assertThat(ask(DESK, new SetFrozen(ANN, false))).isEqualTo(forbidden);
+        assertThat(operate(new IssueKey(DESK))).isEqualTo("a key named desk has been issued before");
+    }
+
+    @Test
+    void restrictionsStopOrdersAndReplacesButNeverCancels() {
+        answers(buy(1, BTC_USD, 10, 1), buy(2, BTC_USD, 10, 1), buy(3, BTC_USD, 10, 1), buy(4, BTC_USD, 10, 1));
+        operate(new SetPairState(BTC_USD, PairState.HALTED));
+        assertThat(attempts(1)).containsExactly("pair_halted", "pair_halted", "pair_halted", "locked 0");
+        operate(new SetPairState(BTC_USD, PairState.CANCEL_ONLY));
+        assertThat(attempts(2)).containsExactly("pair_cancel_only", "pair_cancel_only", "pair_cancel_only", "locked 0");
+        operate(new SetPairState(BTC_USD, PairState.POST_ONLY));
+        assertThat(attempts(3)).containsExactly("pair_post_only", "locked 10", "pair_post_only", "locked 0");
+        operate(new SetPairState(BTC_USD, PairState.OPEN));
+        operate(new SetFrozen(ANN, true));
+        assertThat(attempts(4)).containsExactly("account_frozen", "account_frozen", "account_frozen", "locked 0");
+        assertThat(transfer("frozen", new Row(ANN, USD, -1), new Row(ANN, USD, 1), new Row(BOB, ETH, -1)))
+                .isEqualTo(new Reply.Transferred(
+                        1, 3, 0, List.of(new Reply.Transferred.Failure(0, Reason.ACCOUNT_FROZEN))));
+        operate(new SetFrozen(ANN, false));
+        assertThat(answers(buy(9, BTC_USD, 10, 1))).containsExactly("locked 10");
+    }
+
+    @Test
+    void newFeesApplyToRestingOrders() {
+        answers(sell(1, BTC_USD, 100, 5));
+        operate(new SetFees(BTC_USD, 100, 0));
+        answers(buy(1, BTC_USD, 100, 5));
+        assertThat(venue.balance(BOB, USD).available()).isEqualTo(495);
+    }
+
+    @Test
+    void aTradeIsReversedOnceAndOnlyWhenTheMoneyIsThere() {
+        answers(sell(1, ETH_USD, 50, 10), buy(1, ETH_USD, 50, 10));
+        answers(new Request().limit(ANN, 2, ETH_USD, Side.SELL, TimeInForce.GTC, 90, 1));
+        assertThat(operate(REVERSAL)).isEqualTo("account 1 does not have 0.00000099 ETH available");
+        answers(cancel(3, ETH_USD, 2));
+        assertThat(operate(REVERSAL)).isEmpty();
+        group.failOver();
+        assertThat(operate(REVERSAL)).isEqualTo("the trade has already been reversed");
+        assertThat(venue.balances().stream()
+                        .filter(row -> row.total() != 0)
+                        .map(row -> row.account() + ":" + row.total()))
+                .containsExactly("1:1000", "2:1000", "2:1000");
+    }
+
+    @Test
+    void badListingsAreDeclined() {
+        assertThat(operate(new ListAsset("usd", 2))).contains("already listed");
+        assertThat(operate(new ListAsset("=SUM(A1)", 2))).contains("a name has");
+        assertThat(operate(new ListAsset("SOL", 19))).contains("decimals");
+        assertThat(operate(new ListPair(new Pair(0, "X", ETH, 3, 1, 1, 0, 0, 0, 0))))
+                .contains("listed assets");
+        assertThat(operate(new ListPair(new Pair(0, "X", ETH, USD, 3, 1, 0, 0, 0, 0))))
+                .contains("decimal numbers");
+        assertThat(operate(new SetFees(3, 1, 1))).contains("no pair");
+        assertThat(operate(new SetFees(BTC_USD, 10_001, 1))).contains("basis points");
+        assertThat(group.machine().venue()).isEqualTo(FakeVenue.venue(1, venue.listing));
+    }
+
+    @Test
+    void onlyTheLatestDecisionsAreRemembered() {
+        Decisions decisions = new Decisions(new Memory());
+        for (int id = 0; id <= Decisions.REMEMBERED; id++) {
+            decisions.remember(7, id, id + 2L);
+        }
+        assertThat(decisions.find(7, 0)).isEqualTo(Decisions.UNDECIDED);
+        assertThat(decisions.find(7, 1)).isEqualTo(3);
+    }
+
+    /** An order, a post-only order, a replace and a cancel. */
+    private List<String> attempts(long target) {
+        long id = 100 * target;
+        Request postOnly = buy(id + 1, BTC_USD, 10, 1);
+        postOnly.tif = TimeInForce.POST_ONLY;
+        return answers(
+                buy(id, BTC_USD, 10, 1),
+                postOnly,
+                replace(id + 2, BTC_USD, target, 11, 1),
+                cancel(id + 3, BTC_USD, target));
+    }
+
+    /** Returns why it was declined, or nothing. */
+    private String operate(Operation operation) {
+        return ((Reply.Decided) ask(FakeVenue.OPERATOR, operation)).whyDeclined();
+    }
+
+    private Reply ask(Key key, Operation operation) {
+        return new FakeClient(venue, 0, key, 1).ask(new Call.Operate(1, ++lastId, operation));
+    }
+}

@@ -1,0 +1,78 @@
+package kestrel.protocol.operate;
+
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Venue;
+import kestrel.protocol.Words;
+
+/** Adds a pair, on the shard that has the fewest. The id and shard of {@code terms} are not used. */
+public record ListPair(Pair terms) implements Operation {
+    static ListPair read(Decoder in) {
+        return new ListPair(Pair.read(in));
+    }
+
+    @Override
+    public Kind kind() {
+        return Kind.LIST_PAIR;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        terms.write(out);
+    }
+
+    @Override
+    public Venue applyTo(Venue venue) {
+        Listing listing = venue.listing();
+        Declined.unlessName(terms.name());
+        Declined.unless(
+                listing.pairs().stream().noneMatch(pair -> pair.name().equalsIgnoreCase(terms.name())),
+                terms.name() + " is already listed");
+        Declined.unless(
+                terms.base() != terms.quote()
+                        && Math.max(terms.base(), terms.quote())
+                                < listing.assets().size(),
+                "a pair needs two different listed assets");
+        Declined.unless(
+                terms.lotUnits() > 0 && terms.tickLotUnits() > 0 && hasDecimalTick(listing),
+                "the tick and the lot must be positive decimal numbers");
+        Declined.unlessBps(terms.makerFeeBps(), terms.takerFeeBps());
+        Declined.unless(terms.marketBandBps() <= Pair.MAX_MARKET_BAND_BPS, "the band is too wide");
+        return venue.withListing(listing.with(terms.placed(listing.pairs().size(), emptiestShard(listing))));
+    }
+
+    @Override
+    public String describe(Listing listing) {
+        return "list pair %s: tick %s, lot %s, maker %d bps, taker %d bps, band %d bps, %s"
+                .formatted(
+                        terms.name(),
+                        listing.tickSize(terms).toPlainString(),
+                        listing.lotSize(terms).toPlainString(),
+                        terms.makerFeeBps(),
+                        terms.takerFeeBps(),
+                        terms.marketBandBps(),
+                        Words.of(terms.state()));
+    }
+
+    /** Every client works the tick out when it logs on. */
+    private boolean hasDecimalTick(Listing listing) {
+        try {
+            return listing.tickSize(terms).signum() > 0;
+        } catch (ArithmeticException _) {
+            return false;
+        }
+    }
+
+    private static int emptiestShard(Listing listing) {
+        int[] pairs = new int[listing.shards()];
+        listing.pairs().forEach(pair -> pairs[pair.shard()]++);
+        return IntStream.range(0, pairs.length)
+                .boxed()
+                .min(Comparator.comparingInt(shard -> pairs[shard]))
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,69 @@
+package kestrel.protocol.operate;
+
+import java.util.function.Function;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Venue;
+import kestrel.protocol.ledger.PostingSink;
+
+/**
+ * An operator's action. Funds partition 0 decides it once, and logs it with the operator's key. The other partitions
+ * and every process then get the venue that results, and the ledger keeps the action for good.
+ */
+public interface Operation {
+    /** Ordinals are stored codes, so new kinds go last. */
+    enum Kind {
+        ISSUE_KEY(IssueKey::read),
+        REVOKE_KEY(RevokeKey::read),
+        LIST_ASSET(ListAsset::read),
+        LIST_PAIR(ListPair::read),
+        SET_FEES(SetFees::read),
+        SET_PAIR_STATE(SetPairState::read),
+        SET_FROZEN(SetFrozen::read),
+        REVERSE_TRADE(ReverseTrade::read);
+
+        @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
+        private final Function<Decoder, Operation> reader;
+
+        Kind(Function<Decoder, Operation> reader) {
+            this.reader = reader;
+        }
+    }
+
+    Kind kind();
+
+    void writeFields(Encoder out);
+
+    /**
+     * The venue after the action, still with its old version, which funds raises.
+     *
+     * @throws Declined if the action does not fit the venue
+     */
+    Venue applyTo(Venue venue);
+
+    /** A line for people, with no secret. The listing is any from after the action. */
+    String describe(Listing listing);
+
+    /** Asked only about an operator's key. */
+    default boolean isAllowed(Key key) {
+        return key.covers(0, Long.MAX_VALUE);
+    }
+
+    /** The form that the ledger keeps. */
+    default Operation withoutSecrets() {
+        return this;
+    }
+
+    /** The money that the action moves between free balances. */
+    default void postings(PostingSink sink) {}
+
+    default void write(Encoder out) {
+        writeFields(out.code(kind()));
+    }
+
+    static Operation read(Decoder in) {
+        return in.code(Kind.values()).reader.apply(in);
+    }
+}

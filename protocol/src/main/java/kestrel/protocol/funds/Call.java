@@ -151,7 +151,7 @@ public sealed interface Call {
      * @param operationId chosen at random. The same id from the same key gets the first decision again
      */
     record Operate(long callId, long operationId, Operation operation) implements Call {
-        static final int TYPE = 20;
+        static final int TYPE = 40;
 
         @Override
         public void write(Encoder out) {
@@ -161,7 +161,7 @@ public sealed interface Call {
 
     /** For operators. Answered by {@link Reply.Configured}, and fails retryably until the partition has that version. */
     record ReadVenue(long callId, long leastVersion) implements Call {
-        static final int TYPE = 21;
+        static final int TYPE = 41;
 
         @Override
         public void write(Encoder out) {

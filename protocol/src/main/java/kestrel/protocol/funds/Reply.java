@@ -133,7 +133,7 @@ public sealed interface Reply {
      */
     record Decided(long callId, long venueVersion, String whyDeclined) implements Reply {
         public static final long DECLINED = 0;
-        static final int TYPE = 20;
+        static final int TYPE = 40;
 
         @Override
         public void write(Encoder out) {
@@ -143,7 +143,7 @@ public sealed interface Reply {
 
     /** The venue without hashes, and without the keys and frozen accounts that lie outside the caller's accounts. */
     record Configured(long callId, Venue venue) implements Reply {
-        static final int TYPE = 21;
+        static final int TYPE = 41;
 
         @Override
         public void write(Encoder out) {

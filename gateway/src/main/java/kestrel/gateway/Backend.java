@@ -53,6 +53,12 @@ interface Backend extends Agent {
 
     long unsentBytes(int partition);
 
+    /**
+     * Says, by a bit for each, which partitions' accounts have subscribers. From each stream's next entry on, events of
+     * other accounts may be left out.
+     */
+    default void wantPartitions(long partitions) {}
+
     ShardStream openAtEnd(int shard);
 
     ShardStream openAt(int shard, long position, int chain);

@@ -38,6 +38,7 @@ final class MeshBackend implements Backend {
     private List<List<String>> copies = List.of();
     private long copiesVersion = -1;
     private long placedVersion;
+    private long wantedPartitions = StreamSpec.ALL_PARTITIONS;
     private long checkNanos;
 
     /** Time counted in checks, so that this process's own long turns are not blamed on its peers. */
@@ -84,6 +85,12 @@ final class MeshBackend implements Backend {
     public long unsentBytes(int partition) {
         Link leader = leaders.leader(partition);
         return leader == null ? 0 : leader.unsentBytes();
+    }
+
+    @Override
+    public void wantPartitions(long partitions) {
+        wantedPartitions = partitions;
+        streams.forEach(stream -> stream.upstream.wantPartitions(partitions));
     }
 
     @Override
@@ -155,7 +162,8 @@ final class MeshBackend implements Backend {
         Stream(int shard, @Nullable Cursor from) {
             this.shard = shard;
             isLive = from == null;
-            upstream = upstreams.open(StreamSpec.prompt(ServiceNames.shard(shard)), twins(shard), from);
+            upstream = upstreams.open(
+                    StreamSpec.prompt(ServiceNames.shard(shard)).only(wantedPartitions), twins(shard), from);
             streams.add(this);
         }
 

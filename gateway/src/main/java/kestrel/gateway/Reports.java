@@ -31,10 +31,12 @@ final class Reports implements Agent {
     private final SubscriptionIndex index = new SubscriptionIndex();
     private final Map<Subscription, Sync> syncs = new LinkedHashMap<>();
     private final ShardFeeds[] shards;
+    private final Interest interest;
     private boolean untidy;
     private long tidyNanos;
 
     Reports(Backend backend, int shardCount) {
+        interest = new Interest(backend);
         EntryRouter router = new EntryRouter(index);
         shards = new ShardFeeds[shardCount];
         Arrays.setAll(shards, shard -> new ShardFeeds(shard, backend, router, all));
@@ -57,6 +59,7 @@ final class Reports implements Agent {
                 new Subscription(wanted.within(key.firstAccount(), key.lastAccount()), cursor, sink);
         all.add(subscription);
         index.add(subscription);
+        interest.add(subscription.accounts);
         // One that wants no reports has no place in the logs, and so none that could expire.
         if (!subscription.accounts.isEmpty()) {
             for (ShardFeeds shard : shards) {
@@ -67,6 +70,9 @@ final class Reports implements Agent {
     }
 
     void close(Subscription subscription) {
+        if (!subscription.closed) {
+            interest.remove(subscription.accounts);
+        }
         subscription.closed = true;
         for (Feed feed : subscription.feeds) {
             if (feed != null) {
@@ -92,6 +98,7 @@ final class Reports implements Agent {
         for (ShardFeeds shard : shards) {
             due = Math.min(due, shard.step(nowNanos));
         }
+        interest.review(nowNanos);
         if (!syncs.isEmpty()) {
             finishSyncs();
         }

@@ -44,6 +44,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     private final Function<Memory, DerivedMachine> machines;
     private final Store<DerivedMachine> store;
     private final Set<String> retiredPeers = new LinkedHashSet<>();
+    private final Digests digests = new Digests();
     private Wiring wiring;
     private boolean retired;
     private List<String> consumers;
@@ -128,6 +129,13 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     @Override
     public boolean isLive() {
         return run != null && run.live && !retired;
+    }
+
+    @Override
+    public void digest(long stamp, Decoder payload) {
+        if (index < wiring.shards()) {
+            digests.narrow(wiring.venue().listing(), stamp, payload);
+        }
     }
 
     @Override

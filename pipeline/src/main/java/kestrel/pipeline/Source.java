@@ -35,6 +35,9 @@ public interface Source {
         return false;
     }
 
+    /** Narrows an entry's payload to what concerns other funds partitions than its stamp's, if the log can. */
+    default void digest(long stamp, Decoder payload) {}
+
     /** A consumer has already taken this much of the log. */
     default void onConsumerAt(long position) {}
 }

@@ -179,6 +179,10 @@ final class Subscription {
         long limit = Math.min(visible, block.end());
         for (int left = maxEntries; left > 0 && position < limit && entries.size() < MESSAGE_BYTES; left--) {
             Decoder payload = entry.read(block, position).payload();
+            if (!spec.wantsAllOf(entry.stamp())) {
+                // An empty digest is sent too, since a client's cursor may name its position.
+                source.digest(entry.stamp(), payload);
+            }
             if (spec.lane() == StreamSpec.WHOLE || source.narrow(payload, spec.lane())) {
                 StreamBuffer.writeEntry(entry, payload, entries);
             }

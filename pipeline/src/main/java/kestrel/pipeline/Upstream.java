@@ -24,8 +24,8 @@ public final class Upstream {
     private static final long NONE = -1;
 
     private final Upstreams all;
-    private final StreamSpec spec;
-    private final StreamBuffer buffer;
+    private StreamSpec spec;
+    private StreamBuffer buffer;
     private List<UpstreamCopy> copies = List.of();
     private @Nullable UpstreamCopy active;
     private long receivedBytes;
@@ -162,6 +162,13 @@ public final class Upstream {
         }
         old.forEach(all::release);
         copies = next;
+    }
+
+    /** Changes {@link StreamSpec#partitions} from the next entry on. What has arrived and is not taken comes again. */
+    public void wantPartitions(long partitions) {
+        spec = spec.only(partitions);
+        buffer = new StreamBuffer(hasCursor() ? cursor() : null);
+        activate(active);
     }
 
     public void close() {

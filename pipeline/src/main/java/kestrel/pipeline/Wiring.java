@@ -69,7 +69,8 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         long progress = spec.partitions() > 1 ? pace : StreamSpec.TIP_NANOS;
         List<Input> inputs = new ArrayList<>();
         for (int shard = 0; shard < shards(); shard++) {
-            inputs.add(derivedInput(shard, pace, progress, copies.get(shard)));
+            StreamSpec results = new StreamSpec(service(shard), StreamSpec.WHOLE, pace, progress, 1L << partition);
+            inputs.add(new Input(results, copies.get(shard)));
         }
         int ledger = venue.placement().settlementIndex();
         inputs.add(derivedInput(ledger, slow, StreamSpec.TIP_NANOS, Upstreams.preferring(twins(ledger), partition)));

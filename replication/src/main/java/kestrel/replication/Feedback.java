@@ -6,6 +6,7 @@ import kestrel.log.Cursor;
 import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Wiring;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Stamp;
 import kestrel.state.Leadership;
 
@@ -22,6 +23,7 @@ final class Feedback {
     private final long[] watermarks;
     private final int ledger;
     private int nextSource;
+    private long takenBytes;
     private boolean unlogged;
     private long tickAt;
     /** The cursors as of a position in the funds log, which become the pins when it commits. */
@@ -66,9 +68,9 @@ final class Feedback {
             Upstream stream = streams[source];
             if (isDue(stream, commitStamp)) {
                 if (allowance > 0 || Backlog.isFeedbackOverdue(stream.stamp(), commitStamp)) {
-                    long from = stream.position();
+                    long from = takenBytes;
                     more |= take(source, from + Backlog.feedbackBytes(stream.stamp(), commitStamp), commitStamp);
-                    allowance -= stream.position() - from;
+                    allowance -= takenBytes - from;
                     nextSource = source + 1;
                 } else {
                     more = true;
@@ -85,14 +87,19 @@ final class Feedback {
     private boolean take(int source, long limit, long commitStamp) {
         Upstream stream = streams[source];
         while (isDue(stream, commitStamp)) {
-            if (stream.position() >= limit) {
+            if (takenBytes >= limit) {
                 return true;
             }
-            if (source != ledger) {
-                leadership.onResults(source, stream.stamp(), stream.entry());
-            } else if (!leadership.onLedger(stream.stamp(), stream.entry())) {
-                return false;
+            Decoder entry = stream.entry();
+            int bytes = entry.remaining();
+            if (source == ledger) {
+                if (!leadership.onLedger(stream.stamp(), entry)) {
+                    return false;
+                }
+            } else if (bytes > 0) {
+                leadership.onResults(source, stream.stamp(), entry);
             }
+            takenBytes += bytes + 1;
             stream.advance();
             unlogged = true;
         }

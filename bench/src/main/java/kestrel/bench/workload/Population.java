@@ -105,7 +105,8 @@ public final class Population {
 
     /** Makers are spread evenly over the account numbers, and so over connections and funds partitions. */
     long maker(int index) {
-        return 1 + accounts / MAKERS * index + index;
+        long first = 1 + accounts / MAKERS * index + index;
+        return first + Math.floorMod(1 + index - first, listing.partitions());
     }
 
     Role role(long account) {

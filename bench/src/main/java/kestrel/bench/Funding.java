@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
-import kestrel.bench.load.Load;
+import kestrel.bench.load.Generators;
 import kestrel.bench.workload.Population;
 import kestrel.checker.History;
 import kestrel.client.TransferBatch;
@@ -30,7 +30,7 @@ final class Funding {
     }
 
     /** Call it when no order is open. */
-    void fund(Load load) {
+    void fund(Generators load) {
         load.call(client -> client.listBalances(this::found));
         long accounts = population.accounts().last();
         Progress progress = new Progress("funding accounts", accounts);
@@ -62,7 +62,7 @@ final class Funding {
         }
     }
 
-    private void deposit(Load load, List<Row> rows) {
+    private void deposit(Generators load, List<Row> rows) {
         TransferBatch batch = new TransferBatch("bench-" + UUID.randomUUID(), rows);
         TransferBatch.Result result = load.call(client -> client.transfer(batch, _ -> {}));
         if (!result.failures().isEmpty()) {

@@ -1,8 +1,11 @@
 package kestrel.bench;
 
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import org.HdrHistogram.Histogram;
 
 /** A distribution of waits, to three digits. Recording allocates nothing. One thread owns an instance. */
@@ -17,6 +20,16 @@ public final class Latency {
 
     public void add(Latency other) {
         micros.add(other.micros);
+    }
+
+    void write(Encoder out) {
+        ByteBuffer bytes = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+        int length = micros.encodeIntoByteBuffer(bytes);
+        out.varint(length).raw(bytes.array(), 0, length);
+    }
+
+    void add(Decoder in) {
+        micros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(in.blob()), 0));
     }
 
     public long count() {

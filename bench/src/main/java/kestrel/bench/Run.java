@@ -7,12 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
+import kestrel.bench.fleet.Fleet;
+import kestrel.bench.load.Generators;
 import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.TrafficPlan;
-import kestrel.checker.Checker;
 import kestrel.checker.FinalState;
 import kestrel.checker.ParallelChecker;
 import kestrel.checker.Verdict;
@@ -37,8 +38,8 @@ public final class Run implements AutoCloseable {
     private final Settings settings;
     private final Population population;
     private final Origin origin;
-    private final Checker checker;
-    private final Load load;
+    private final ParallelChecker checker;
+    private final Generators load;
     private final Summary summary = new Summary();
     private long measureFromNanos;
     private long collectedBeforeMillis;
@@ -59,7 +60,9 @@ public final class Run implements AutoCloseable {
         origin = new Origin(listing.pairs().size());
         var traffic = new TrafficPlan(settings.workload, settings.rate, settings.seed, settings.deepOrders);
         var plan = new LoadPlan(population, traffic, settings.threadCount(), settings.connectionCount(), settings.spin);
-        load = new Load(plan, target.clientOptions(), origin);
+        load = settings.fleet == null
+                ? new Load(plan, 0, plan.threads(), target.clientOptions(), origin)
+                : new Fleet(settings.fleet, plan, target, origin);
         checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount());
     }
 
@@ -96,8 +99,9 @@ public final class Run implements AutoCloseable {
         pass(Duration.ofNanos(measureFromNanos + time.toNanos() - System.nanoTime()));
     }
 
+    /** Only for a run that sends from this machine, as fault scenarios do. */
     public Load load() {
-        return load;
+        return (Load) load;
     }
 
     /** Lets the traffic run, and reports its progress. */
@@ -163,6 +167,7 @@ public final class Run implements AutoCloseable {
         load.disconnect();
         summary.add(load.summary());
         target.unexpectedExits().forEach(this::violation);
+        load.endRecord();
         judge(checker.finish().historyVerdict());
         return summary;
     }
@@ -189,9 +194,12 @@ public final class Run implements AutoCloseable {
         if (settings.cancelEverything) {
             load.cancel(openOrders());
         }
+        long sinceNanos = System.nanoTime();
         if (!Wait.until(SETTLING, this::isSettled)) {
             violation("settlement did not catch up");
         }
+        figure("settled_after_ms", (System.nanoTime() - sinceNanos) / 1_000_000);
+        load.endRecord();
         FinalState state = checker.finish();
         Closing closing = new Closing(state);
         load.call(closing::list);

@@ -1,14 +1,17 @@
 package kestrel.bench;
 
 import java.time.Duration;
+import kestrel.bench.fleet.Fleet;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Workload;
 import kestrel.cluster.CommandException;
+import org.jspecify.annotations.Nullable;
 
 /** The choices for one run's traffic. Zero leaves a count to be chosen from the others. */
 public final class Settings {
     private static final int MANY_CONNECTIONS = 10_000;
     private static final int MIN_ACCOUNTS_PER_CONNECTION = 2;
+    private static final int MIN_ACCOUNTS_PER_THREAD = 100;
 
     public Workload workload = Workload.DEFAULT;
     public long rate = 300_000;
@@ -18,7 +21,12 @@ public final class Settings {
     public int pairs;
 
     public int connections;
+    /** On each machine that sends. */
     public int threads;
+
+    /** Null to send from this machine. */
+    public Fleet.@Nullable Plan fleet;
+
     public int checkerThreads;
     public Duration warmUp = Duration.ofSeconds(10);
     /** Orders that rest on the busiest pair before the traffic starts. */
@@ -41,12 +49,18 @@ public final class Settings {
         require(
                 connectionCount() >= threadCount() && connectionCount() <= accounts / MIN_ACCOUNTS_PER_CONNECTION,
                 "--connections must be from the number of threads to half the number of accounts");
+        require(
+                threadCount() <= accounts / MIN_ACCOUNTS_PER_THREAD,
+                "each sending thread needs " + MIN_ACCOUNTS_PER_THREAD + " accounts");
         require(!warmUp.isNegative(), "--warmup cannot be negative");
         require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");
     }
 
     /** The counts chosen divide the ten market makers evenly. */
     int threadCount() {
+        if (fleet != null) {
+            return fleet.generators() * (threads > 0 ? threads : 2);
+        }
         if (threads > 0) {
             return threads;
         }

@@ -3,7 +3,10 @@ package kestrel.bench;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.LongStream;
 import kestrel.protocol.Action;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -77,6 +80,43 @@ public final class Summary {
         elapsedNanos = Math.max(elapsedNanos, other.elapsedNanos);
         other.latencies.forEach((name, latency) -> latency(name).add(latency));
         figures.putAll(other.figures);
+    }
+
+    /** For {@link #add(Decoder)} on another machine. The figures must be numbers. */
+    public void write(Encoder out) {
+        LongStream.of(sent, answered, refused, rejected, trades, violations, longestGapNanos, elapsedNanos)
+                .forEach(out::varint);
+        out.list(latencies.entrySet(), (entry, to) -> entry.getValue().write(to.text(entry.getKey())));
+        out.list(
+                figures.entrySet(),
+                (entry, to) -> to.text(entry.getKey())
+                        .flag(entry.getValue() instanceof Long)
+                        .text(entry.getValue().toString()));
+    }
+
+    /** Merges another machine's summary. Of its figures, counts add up, and of times the longest stays. */
+    public void add(Decoder in) {
+        Summary other = new Summary();
+        other.sent = in.varint();
+        other.answered = in.varint();
+        other.refused = in.varint();
+        other.rejected = in.varint();
+        other.trades = in.varint();
+        other.violations = in.varint();
+        other.longestGapNanos = in.varint();
+        other.elapsedNanos = in.varint();
+        add(other);
+        for (int left = in.count(); left > 0; left--) {
+            latency(in.text()).add(in);
+        }
+        for (int left = in.count(); left > 0; left--) {
+            String name = in.text();
+            if (in.flag()) {
+                figures.merge(name, Long.valueOf(in.text()), (one, two) -> (Long) one + (Long) two);
+            } else {
+                figures.merge(name, Double.valueOf(in.text()), (one, two) -> Math.max((Double) one, (Double) two));
+            }
+        }
     }
 
     /** Requests answered in a second. */

@@ -94,7 +94,8 @@ public final class Target {
                 .toList();
     }
 
-    IntFunction<ClientOptions> clientOptions() {
+    /** Makes a client's options, with the gateways rotated by the number that it is given. */
+    public IntFunction<ClientOptions> clientOptions() {
         return index -> folder().clientOptions(operator, index);
     }
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import kestrel.bench.Bench;
 import kestrel.bench.Settings;
 import kestrel.bench.Target;
+import kestrel.bench.fleet.Fleet;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "bench", description = "Sends generated traffic open loop, checks every answer, and reports.")
 final class BenchCommand implements Runnable {
+    private static final int MAX_GENERATORS = 100;
     private static final Set<String> FOR_OWN_CLUSTER = Set.of(
             "--layout", "--partitions", "--shards", "--matching", "--gateways", "--base-port", "--set", "--keep");
 
@@ -42,6 +44,16 @@ final class BenchCommand implements Runnable {
             description = "Also read balances after fills on another gateway, and end by cancelling everything.")
     boolean chaosChecks;
 
+    @Option(
+            names = "--generators",
+            paramLabel = "N",
+            description = "Send from N other machines, which each run generate. Needs --dir and --listen.")
+    int generators;
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Where the generators join.")
+    @Nullable
+    String listen;
+
     @Mixin
     RunOptions options = new RunOptions();
 
@@ -56,6 +68,13 @@ final class BenchCommand implements Runnable {
         settings.deepOrders = restingOrders;
         settings.readAfterFills = chaosChecks;
         settings.cancelEverything = chaosChecks;
+        if (generators != 0 || listen != null) {
+            if (generators < 1 || generators > MAX_GENERATORS || listen == null || dir == null) {
+                throw new CommandException(
+                        "--generators, from 1 to " + MAX_GENERATORS + ", goes with --listen and --dir");
+            }
+            settings.fleet = new Fleet.Plan(GenerateCommand.address("--listen", listen), generators);
+        }
         settings.validate();
         if (dir == null) {
             options.report(

@@ -45,6 +45,7 @@ public final class Main {
         commands.add(TradesCommand.class);
         commands.add(AuditCommand.class);
         commands.add(BenchCommand.class);
+        commands.add(GenerateCommand.class);
         commands.add(ChaosCommand.class);
         commands.add(SimCommand.class);
         return commands;

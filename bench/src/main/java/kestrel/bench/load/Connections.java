@@ -37,12 +37,15 @@ final class Connections implements Agent {
         for (int i = 0; i < plan.count; i++) {
             AccountRange part = plan.range.part(i, plan.count);
             long last = plan.openEnded && i == plan.count - 1 ? Long.MAX_VALUE : part.last();
-            ClientOptions options = plan.options.apply(plan.first + i).window(ClientOptions.MAX_WINDOW);
-            traders.add(group.add(options.accounts(Accounts.range(part.first(), last)), listener));
+            ClientOptions options =
+                    plan.options.apply(plan.first + i * part.modulus()).window(ClientOptions.MAX_WINDOW);
+            Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
+            traders.add(group.add(options.accounts(new Accounts(List.of(slice))), listener));
         }
         all.addAll(traders);
         for (int i = 0; i < readers.length; i++) {
-            readers[i] = group.add(plan.options.apply(plan.first + i + 1).accounts(Accounts.none()), listener);
+            int gateway = plan.first + i * plan.range.modulus() + 1;
+            readers[i] = group.add(plan.options.apply(gateway).accounts(Accounts.none()), listener);
             all.add(readers[i]);
         }
     }

@@ -9,11 +9,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import kestrel.bench.Summary;
-import kestrel.bench.workload.AccountRange;
 import kestrel.bench.workload.Traffic;
-import kestrel.checker.Checker;
+import kestrel.checker.History;
+import kestrel.checker.ParallelChecker;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
@@ -23,7 +24,7 @@ import kestrel.runtime.LoopThread;
 import kestrel.witness.Witness;
 
 /** The sending threads, as seen from the thread that directs a run. Every method throws if a sender has failed. */
-public final class Load implements AutoCloseable {
+public final class Load implements Generators {
     /** Longer than any recovery should take. */
     public static final Duration PATIENCE = Duration.ofSeconds(90);
     /** Above every id that traffic uses. */
@@ -31,20 +32,19 @@ public final class Load implements AutoCloseable {
 
     private record Lane(LoopThread thread, Sender sender) {}
 
-    private final AccountRange accounts;
+    private final LoadPlan plan;
+    private final int firstThread;
     private final List<Lane> lanes = new ArrayList<>();
     private long nextChoreId = FIRST_CHORE_ID;
 
-    /** {@code options} makes a client's options, with the gateways rotated by the number that it is given. */
-    public Load(LoadPlan plan, IntFunction<ClientOptions> options, Origin origin) {
-        accounts = plan.population().accounts();
+    /** Starts some of the plan's threads. {@code options} makes a client's options, with the gateways rotated by the number that it is given. */
+    public Load(LoadPlan plan, int firstThread, int threads, IntFunction<ClientOptions> options, Origin origin) {
+        this.plan = plan;
+        this.firstThread = firstThread;
         int pairs = plan.population().listing().pairs().size();
-        for (int i = 0; i < plan.threads(); i++) {
-            AccountRange range = accounts.part(i, plan.threads());
-            int first = plan.connections() * i / plan.threads();
-            int count = plan.connections() * (i + 1) / plan.threads() - first;
-            var connections = new Connections.Plan(options, range, first, count, i == plan.threads() - 1);
-            Traffic traffic = new Traffic(plan.population(), range, plan.traffic());
+        for (int i = firstThread; i < firstThread + threads; i++) {
+            Connections.Plan connections = plan.connectionsOf(i, options);
+            Traffic traffic = new Traffic(plan.population(), plan.accountsOf(i), plan.traffic());
             CompletableFuture<Sender> sender = new CompletableFuture<>();
             LoopThread thread =
                     LoopThread.start("sender-" + i, EventLoop.Options.defaults().withSpin(plan.spin()), loop -> {
@@ -55,21 +55,32 @@ public final class Load implements AutoCloseable {
         }
     }
 
+    @Override
     public void awaitConnections() {
         require(awaitAll(sender -> sender.connections.whenReady()), "the clients could not connect");
     }
 
-    /** Waits for a call made on a client that gets no reports. The client's own timeouts bound the wait. */
+    @Override
     public <T> T call(Function<Client, CompletableFuture<T>> call) {
         Lane lane = lanes.getFirst();
         return lane.thread.await(lane.thread.call(() -> call.apply(lane.sender.connections.elsewhere(1))));
     }
 
-    public void recordInto(Checker checker) {
-        forEach(sender -> sender.recordInto(new Witness(checker.newHistory())));
+    @Override
+    public void recordInto(ParallelChecker checker) {
+        recordInto(checker::newHistory);
     }
 
-    /** Cancels orders, untimed, and waits for the results. */
+    /** Takes a history for each thread, in their order. */
+    public void recordInto(Supplier<History> histories) {
+        forEach(sender -> sender.recordInto(new Witness(histories.get())));
+    }
+
+    /** These threads record straight into the checker, so nothing is on its way. */
+    @Override
+    public void endRecord() {}
+
+    @Override
     public void cancel(List<OpenOrder> orders) {
         startCancelling(orders);
         require(drain(), "cancels got no result");
@@ -79,7 +90,7 @@ public final class Load implements AutoCloseable {
         for (int i = 0; i < lanes.size(); i++) {
             int index = i;
             Iterator<OpenOrder> own = orders.stream()
-                    .filter(order -> accounts.partOf(Math.min(order.account(), accounts.last()), lanes.size()) == index)
+                    .filter(order -> plan.threadOf(order.account()) == firstThread + index)
                     .iterator();
             long[] id = {nextChoreId};
             Lane lane = lanes.get(i);
@@ -95,12 +106,13 @@ public final class Load implements AutoCloseable {
         nextChoreId += orders.size();
     }
 
+    @Override
     public void placeDeepOrders() {
         forEach(sender -> sender.run(sender.traffic::nextDeepOrder));
         require(drain(), "the deep book's orders got no result");
     }
 
-    /** Starts the traffic. Times here are those of {@link System#nanoTime}. */
+    @Override
     public void start(long startNanos, long measureFromNanos, boolean readAfterFills) {
         forEach(sender -> {
             sender.meter.measureFrom(measureFromNanos);
@@ -113,20 +125,18 @@ public final class Load implements AutoCloseable {
         forEach(sender -> sender.meter.beginPhase(name));
     }
 
+    @Override
     public void stopAt(long nanos) {
         forEach(sender -> sender.stopAt(nanos));
     }
 
-    /**
-     * After the stop, waits up to {@code grace} for what is overdue to be sent and answered, and then sends nothing
-     * more. Returns whether everything was sent.
-     */
+    @Override
     public boolean finishSchedule(Duration grace) {
         awaitAll(Sender::whenIdle, grace);
         return sum(sender -> sender.abandonSchedule() ? 1 : 0) == 0;
     }
 
-    /** Waits for every result, then for every maker's fill. Returns false if results stopped coming. */
+    @Override
     public boolean drain() {
         long before = -1;
         for (long results = results(); results > before; results = results()) {
@@ -138,16 +148,17 @@ public final class Load implements AutoCloseable {
         return false;
     }
 
-    /** Requests that have got a result, the untimed ones included. */
+    @Override
     public long results() {
         return sum(Sender::results);
     }
 
+    @Override
     public long refusals() {
         return sum(sender -> sender.meter.refusals());
     }
 
-    /** The longest gap that has ended since the last call. */
+    @Override
     public long takeRecentGapNanos() {
         return lanes.stream()
                 .mapToLong(lane -> lane.thread().call(lane.sender().meter::takeRecentGapNanos))
@@ -155,10 +166,12 @@ public final class Load implements AutoCloseable {
                 .orElse(0);
     }
 
+    @Override
     public long inFlight() {
         return sum(Sender::inFlight);
     }
 
+    @Override
     public Summary summary() {
         Summary summary = new Summary();
         forEach(sender -> summary.add(sender.finish()));
@@ -173,7 +186,7 @@ public final class Load implements AutoCloseable {
         return summary;
     }
 
-    /** Stops recording and sending, so that the checker can finish even if answers are still on their way. */
+    @Override
     public void disconnect() {
         forEach(sender -> sender.connections.endSessions());
     }

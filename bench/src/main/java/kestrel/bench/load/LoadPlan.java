@@ -1,11 +1,61 @@
 package kestrel.bench.load;
 
+import java.util.function.IntFunction;
+import kestrel.bench.workload.AccountRange;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.TrafficPlan;
+import kestrel.bench.workload.Workload;
+import kestrel.client.ClientOptions;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
 
 /**
- * What is sent, and over how many threads and connections.
+ * What is sent, and over how many threads and connections, on all machines together.
+ *
+ * <p>If the threads divide evenly among the funds partitions, each trades for one partition only, through that
+ * partition's share of the gateways. Those then take only its results from the shards.
  *
  * @param spin whether the sending threads keep their cores busy instead of waiting on timers
  */
-public record LoadPlan(Population population, TrafficPlan traffic, int threads, int connections, boolean spin) {}
+public record LoadPlan(Population population, TrafficPlan traffic, int threads, int connections, boolean spin) {
+    /** The thread that trades for an account. Accounts above the population, from earlier runs, go to the last ones. */
+    public int threadOf(long account) {
+        AccountRange all = population.accounts();
+        int threadsEach = threads / groups();
+        return (int) (account % groups()) * threadsEach + all.partOf(Math.min(account, all.last()), threadsEach);
+    }
+
+    AccountRange accountsOf(int thread) {
+        int threadsEach = threads / groups();
+        return population.accounts().part(thread % threadsEach, threadsEach).only(groups(), thread / threadsEach);
+    }
+
+    Connections.Plan connectionsOf(int thread, IntFunction<ClientOptions> options) {
+        AccountRange range = accountsOf(thread);
+        int first = connections * thread / threads;
+        int count = connections * (thread + 1) / threads - first;
+        boolean openEnded = range.last() == population.accounts().last();
+        return new Connections.Plan(options, range, first * groups() + range.residue(), count, openEnded);
+    }
+
+    public void write(Encoder out) {
+        out.varint(population.accounts().last()).varint(population.pairs());
+        out.code(traffic.workload()).varint(traffic.rate()).i64(traffic.seed()).varint(traffic.deepOrders());
+        out.varint(threads).varint(connections).flag(spin);
+    }
+
+    public static LoadPlan read(Decoder in, Listing listing) {
+        return new LoadPlan(
+                new Population(listing, in.varint(), in.count()),
+                new TrafficPlan(in.code(Workload.values()), in.varint(), in.i64(), in.varint()),
+                in.count(),
+                in.count(),
+                in.flag());
+    }
+
+    private int groups() {
+        int partitions = population.listing().partitions();
+        return threads % partitions == 0 ? partitions : 1;
+    }
+}

@@ -1,7 +1,10 @@
 package kestrel.bench.load;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import kestrel.client.Report;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.ledger.LedgerTrade;
 
 /**
@@ -31,6 +34,18 @@ public final class Origin {
         }
         // The ledger's reader works out the next trade's number from this one.
         trade.tradeSeq = inLedger;
+    }
+
+    public synchronized Encoder write(Encoder out) {
+        Arrays.stream(pairSeqs).forEach(out::varint);
+        Arrays.stream(tradeSeqs).forEach(out::varint);
+        return out;
+    }
+
+    /** Notes what another machine's origin has seen. */
+    public synchronized void include(Decoder in) {
+        Arrays.setAll(pairSeqs, pair -> Math.max(pairSeqs[pair], in.varint()));
+        Arrays.setAll(tradeSeqs, pair -> Math.max(tradeSeqs[pair], in.varint()));
     }
 
     /** Notes an event from before the run. */

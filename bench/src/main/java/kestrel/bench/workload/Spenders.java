@@ -29,6 +29,7 @@ final class Spenders {
         this.ids = ids;
         accounts = LongStream.rangeClosed(range.first(), range.last())
                 .filter(account -> account % SPENDER_PERIOD >= SPENDER_PERIOD - 2)
+                .filter(range::contains)
                 .filter(account -> population.role(account) != Role.MAKER)
                 .limit(2000)
                 .toArray();
@@ -37,6 +38,9 @@ final class Spenders {
 
     /** With {@code overspend}, an account that has locked everything asks for one lot more, and is rejected. */
     void write(Script script, boolean overspend) {
+        if (accounts.length == 0) {
+            return;
+        }
         turn = (turn + 1) % accounts.length;
         long account = accounts[turn];
         int pair = population.homePair(account);

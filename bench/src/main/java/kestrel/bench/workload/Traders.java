@@ -37,6 +37,7 @@ final class Traders {
         double byMakers = workload.makerShare() * makers.length / workload.activeMakers();
         double byOthers = (1 - workload.makerShare())
                 * range.size()
+                / range.modulus()
                 / population.accounts().size();
         share = byMakers + byOthers;
         makerChance = share == 0 ? 0 : byMakers / share;
@@ -70,7 +71,10 @@ final class Traders {
     void pickRetail() {
         do {
             account = random.nextLong(range.first(), range.last() + 1);
-        } while (population.role(account) != Role.RETAIL || (onePair && population.homePair(account) != 0));
+            account += range.residue() - account % range.modulus();
+        } while (!range.contains(account)
+                || population.role(account) != Role.RETAIL
+                || (onePair && population.homePair(account) != 0));
         pair = onePair ? 0 : population.heldPair(account, random.nextInt() >>> 1);
     }
 

@@ -43,7 +43,7 @@ public final class Traffic {
     public Traffic(Population population, AccountRange range, TrafficPlan plan) {
         workload = plan.workload();
         pairs = population.pairs();
-        random = new SplittableRandom(Dice.scramble(plan.seed()) + range.first());
+        random = new SplittableRandom(Dice.scramble(plan.seed()) + range.first() + ((long) range.residue() << 40));
         traders = new Traders(population, range, workload, random);
         arrivals = new Arrivals(plan.rate() * traders.share(), workload != Workload.STEADY, plan.seed(), random);
         spenders = new Spenders(population, range, this::nextId);

@@ -1,0 +1,257 @@
+package kestrel.bench.fleet;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import kestrel.bench.Summary;
+import kestrel.bench.Target;
+import kestrel.bench.load.Generators;
+import kestrel.bench.load.Load;
+import kestrel.bench.load.LoadPlan;
+import kestrel.bench.load.Origin;
+import kestrel.checker.ParallelChecker;
+import kestrel.checker.TapeMerger;
+import kestrel.client.Client;
+import kestrel.client.ClientOptions;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.platform.Address;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+
+/** Directs generators on other machines. Their figures merge into one summary, and their records into one checker. */
+public final class Fleet implements Generators {
+    static final Duration GATHERING = Duration.ofMinutes(3);
+    static final Duration SILENCE = Duration.ofSeconds(30);
+
+    /** Where to wait for generators, and for how many. */
+    public record Plan(Address address, int generators) {}
+
+    private final LoadPlan plan;
+    private final Origin origin;
+    private final List<Member> members;
+    private final int threadsEach;
+    private final CompletableFuture<Client> client = new CompletableFuture<>();
+    private final LoopThread loop;
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("fleet").daemon().factory());
+    private CompletableFuture<?> merged = CompletableFuture.completedFuture(true);
+
+    /** Returns once all generators have joined. */
+    public Fleet(Plan fleet, LoadPlan plan, Target target, Origin origin) {
+        this.plan = plan;
+        this.origin = origin;
+        threadsEach = plan.threads() / fleet.generators();
+        members = gather(fleet, target.folder().spec().secret());
+        members.forEach(Member::start);
+        ClientOptions options = target.clientOptions().apply(0).accounts(Accounts.none());
+        loop = LoopThread.start("director", EventLoop.Options.defaults(), platform -> {
+            client.complete(new Client(platform, options, _ -> {}));
+            return client.join();
+        });
+    }
+
+    @Override
+    public void awaitConnections() {
+        askEach(Command.CONNECT, (index, out) -> {
+            plan.write(out);
+            out.varint((long) index * threadsEach).varint(threadsEach);
+        });
+        call(own -> own.whenReady().thenApply(_ -> true).orTimeout(Load.PATIENCE.toSeconds(), TimeUnit.SECONDS));
+    }
+
+    @Override
+    public <T> T call(Function<Client, CompletableFuture<T>> call) {
+        return loop.await(loop.call(() -> call.apply(client.join())));
+    }
+
+    @Override
+    public void recordInto(ParallelChecker checker) {
+        ask(Command.TELL_ORIGIN).forEach(origin::include);
+        long epochNanos = System.nanoTime();
+        askEach(Command.RECORD, (_, out) -> origin.write(out).i64(epochNanos));
+        long bytesEach = Runtime.getRuntime().maxMemory() / 4 / plan.threads();
+        List<Supplier<byte[]>> tapes = new ArrayList<>();
+        for (Member member : members) {
+            for (int i = 0; i < threadsEach; i++) {
+                tapes.add(member.fetchTape(bytesEach));
+            }
+        }
+        TapeMerger merger = checker.newMerger();
+        merged = CompletableFuture.runAsync(() -> merger.merge(tapes), threads);
+    }
+
+    @Override
+    public void endRecord() {
+        ask(Command.END_RECORD);
+        loop.await(merged);
+    }
+
+    @Override
+    public void cancel(List<OpenOrder> orders) {
+        askEach(
+                Command.CANCEL,
+                (index, out) -> out.list(
+                        orders.stream()
+                                .filter(order -> plan.threadOf(order.account()) / threadsEach == index)
+                                .toList(),
+                        (order, to) -> to.varint(order.account())
+                                .varint(order.clientOrderId())
+                                .varint(order.pair())));
+    }
+
+    @Override
+    public void placeDeepOrders() {
+        ask(Command.PLACE_DEEP_ORDERS);
+    }
+
+    @Override
+    public void start(long startNanos, long measureFromNanos, boolean readAfterFills) {
+        askEach(
+                Command.START,
+                (_, out) -> out.i64(startNanos).i64(measureFromNanos).flag(readAfterFills));
+    }
+
+    @Override
+    public void stopAt(long nanos) {
+        askEach(Command.STOP_AT, (_, out) -> out.i64(nanos));
+    }
+
+    @Override
+    public boolean finishSchedule(Duration grace) {
+        return askEach(Command.FINISH_SCHEDULE, (_, out) -> out.i64(grace.toNanos())).stream()
+                .allMatch(Decoder::flag);
+    }
+
+    @Override
+    public boolean drain() {
+        boolean drained = ask(Command.DRAIN).stream().allMatch(Decoder::flag);
+        // One generator's last orders can fill another's, which may have finished waiting by then.
+        return drained && ask(Command.DRAIN).stream().allMatch(Decoder::flag);
+    }
+
+    @Override
+    public long results() {
+        return numbers(Command.RESULTS).sum();
+    }
+
+    @Override
+    public long refusals() {
+        return numbers(Command.REFUSALS).sum();
+    }
+
+    @Override
+    public long takeRecentGapNanos() {
+        return numbers(Command.RECENT_GAP).max().orElseThrow();
+    }
+
+    @Override
+    public long inFlight() {
+        return numbers(Command.IN_FLIGHT).sum();
+    }
+
+    @Override
+    public Summary summary() {
+        Summary summary = new Summary();
+        ask(Command.SUMMARY).forEach(summary::add);
+        summary.figure("generators", (long) members.size());
+        return summary;
+    }
+
+    @Override
+    public void disconnect() {
+        ask(Command.DISCONNECT);
+        call(own -> {
+            own.endSession();
+            return CompletableFuture.completedFuture(true);
+        });
+    }
+
+    @Override
+    public void close() {
+        try (loop) {
+            ask(Command.LEAVE);
+        } finally {
+            members.forEach(Member::close);
+            threads.shutdown();
+        }
+    }
+
+    /** Each generator makes two lines under one name: first for commands, then for its record. */
+    private static List<Member> gather(Plan fleet, String secret) {
+        Progress.say("waiting for " + fleet.generators() + " generators at " + fleet.address());
+        List<Member> members = new ArrayList<>();
+        Map<String, Line> halfJoined = new HashMap<>();
+        long deadline = System.nanoTime() + GATHERING.toNanos();
+        try (ServerSocket server = new ServerSocket()) {
+            server.bind(
+                    new InetSocketAddress(
+                            fleet.address().host(), fleet.address().port()),
+                    2 * fleet.generators());
+            while (members.size() < fleet.generators()) {
+                server.setSoTimeout((int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime())));
+                admit(server.accept(), secret, halfJoined, members);
+            }
+            return members;
+        } catch (IOException e) {
+            members.forEach(Member::close);
+            throw new CommandException(
+                    "%d of %d generators joined at %s: %s"
+                            .formatted(members.size(), fleet.generators(), fleet.address(), e.getMessage()),
+                    e);
+        } finally {
+            halfJoined.values().forEach(Line::close);
+        }
+    }
+
+    private static void admit(Socket socket, String secret, Map<String, Line> halfJoined, List<Member> members) {
+        try {
+            Line line = Line.greet(socket, secret, true);
+            String name = line.receiveShort().text();
+            Line control = halfJoined.remove(name);
+            line.patience(control == null ? Duration.ZERO : SILENCE);
+            if (control == null) {
+                halfJoined.put(name, line);
+            } else {
+                members.add(new Member(control, line));
+            }
+        } catch (IOException e) {
+            Progress.say("turned away " + socket.getInetAddress().getHostAddress() + ": " + e.getMessage());
+        }
+    }
+
+    private LongStream numbers(Command command) {
+        return ask(command).stream().mapToLong(Decoder::i64);
+    }
+
+    private List<Decoder> ask(Command command) {
+        return askEach(command, (_, _) -> {});
+    }
+
+    private List<Decoder> askEach(Command command, BiConsumer<Integer, Encoder> question) {
+        List<CompletableFuture<Decoder>> answers = IntStream.range(0, members.size())
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> members.get(index).ask(command, out -> question.accept(index, out)), threads))
+                .toList();
+        return answers.stream().map(loop::await).toList();
+    }
+}

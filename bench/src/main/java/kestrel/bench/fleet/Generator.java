@@ -1,0 +1,155 @@
+package kestrel.bench.fleet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import kestrel.bench.Target;
+import kestrel.bench.load.Load;
+import kestrel.bench.load.LoadPlan;
+import kestrel.bench.load.Origin;
+import kestrel.checker.Tape;
+import kestrel.client.ClientOptions;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.platform.Address;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Side;
+import kestrel.protocol.funds.OpenOrder;
+import org.jspecify.annotations.Nullable;
+
+/** One machine's share of a run's load. It stops when the run ends, or when its director is lost. */
+public final class Generator {
+    private static final Duration REDIAL = Duration.ofMillis(200);
+
+    private final Listing listing;
+    private final IntFunction<ClientOptions> options;
+    private final Origin origin;
+    private final List<Tape> tapes = new CopyOnWriteArrayList<>();
+    private @Nullable Load load;
+    private int firstThread;
+
+    /** The director's clock less this machine's. */
+    private volatile long offsetNanos;
+
+    private Generator(Listing listing, IntFunction<ClientOptions> options) {
+        this.listing = listing;
+        this.options = options;
+        origin = new Origin(listing.pairs().size());
+    }
+
+    /** Waits for the director to listen, and serves one run. */
+    public static void serve(Target target, Address director) {
+        Generator generator = new Generator(target.listing(), target.clientOptions());
+        String secret = target.folder().spec().secret();
+        String name = UUID.randomUUID().toString();
+        try (Line control = dial(director, secret, name);
+                Line record = dial(director, secret, name)) {
+            Progress.say("joined the run at " + director);
+            control.patience(Duration.ZERO);
+            record.patience(Fleet.GATHERING.plus(Fleet.SILENCE));
+            Thread.ofPlatform().name("record").daemon().start(() -> generator.serveRecord(record, control));
+            control.serve(generator::obey);
+        } catch (IOException e) {
+            throw new CommandException("lost the bench at " + director + ": " + e, e);
+        } finally {
+            if (generator.load != null) {
+                generator.load.close();
+            }
+        }
+    }
+
+    private static Line dial(Address director, String secret, String name) throws IOException {
+        long deadline = System.nanoTime() + Fleet.GATHERING.toNanos();
+        while (true) {
+            try {
+                Line line = Line.greet(new Socket(director.host(), director.port()), secret, false);
+                line.send(new Encoder().text(name));
+                return line;
+            } catch (ConnectException e) {
+                if (System.nanoTime() > deadline) {
+                    throw e;
+                }
+                LockSupport.parkNanos(REDIAL.toNanos());
+            }
+        }
+    }
+
+    private void serveRecord(Line record, Line control) {
+        try {
+            record.serve((command, question, answer) -> {
+                if (command == Command.CLOCK) {
+                    offsetNanos = question.i64();
+                    answer.i64(System.nanoTime());
+                    shortenPatience(record);
+                } else {
+                    answer.raw(Decoder.of(tapes.get(question.count()).take()));
+                }
+            });
+        } catch (IOException _) {
+            control.close();
+        }
+    }
+
+    private static void shortenPatience(Line record) {
+        try {
+            record.patience(Fleet.SILENCE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void obey(Command command, Decoder question, Encoder answer) {
+        switch (command) {
+            case CONNECT -> {
+                LoadPlan plan = LoadPlan.read(question, listing);
+                firstThread = question.count();
+                load = new Load(plan, firstThread, question.count(), options, origin);
+                load.awaitConnections();
+            }
+            case CANCEL ->
+                load().cancel(question.list(in -> new OpenOrder(in.varint(), in.varint(), in.count(), Side.BUY, 0, 0)));
+            case TELL_ORIGIN -> origin.write(answer);
+            case RECORD -> {
+                origin.include(question);
+                long epochNanos = question.i64();
+                load().recordInto(() -> newTape(epochNanos).history());
+            }
+            case PLACE_DEEP_ORDERS -> load().placeDeepOrders();
+            case START -> load().start(question.i64() - offsetNanos, question.i64() - offsetNanos, question.flag());
+            case STOP_AT -> load().stopAt(question.i64() - offsetNanos);
+            case FINISH_SCHEDULE -> answer.flag(load().finishSchedule(Duration.ofNanos(question.i64())));
+            case DRAIN -> answer.flag(load().drain());
+            case RESULTS -> answer.i64(load().results());
+            case REFUSALS -> answer.i64(load().refusals());
+            case RECENT_GAP -> answer.i64(load().takeRecentGapNanos());
+            case IN_FLIGHT -> answer.i64(load().inFlight());
+            case SUMMARY -> load().summary().write(answer);
+            case END_RECORD -> tapes.forEach(Tape::end);
+            case DISCONNECT -> load().disconnect();
+            case CLOCK, TAKE_CHUNK, LEAVE -> {}
+        }
+    }
+
+    private Tape newTape(long epochNanos) {
+        Tape tape = new Tape(
+                firstThread + tapes.size(),
+                () -> (System.nanoTime() + offsetNanos - epochNanos) / 1000,
+                Runtime.getRuntime().maxMemory() / 4);
+        tapes.add(tape);
+        return tape;
+    }
+
+    private Load load() {
+        return Objects.requireNonNull(load);
+    }
+}

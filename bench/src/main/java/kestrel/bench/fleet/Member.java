@@ -1,0 +1,132 @@
+package kestrel.bench.fleet;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import kestrel.checker.Tape;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** The director's end of one generator. A thread of its own keeps the generator's clock set and fetches its tapes. */
+final class Member implements AutoCloseable {
+    /** The clock is set by the quickest of this many round trips, which bounds its error best. */
+    private static final int SAMPLES = 64;
+
+    private static final long POLL_NANOS = 20_000_000;
+
+    private record Sample(long roundTripNanos, long offsetNanos) {}
+
+    private final Line control;
+    private final Line record;
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private final List<Spool> spools = new CopyOnWriteArrayList<>();
+    private volatile @Nullable RuntimeException failure;
+    private Sample best = new Sample(0, 0);
+
+    Member(Line control, Line record) {
+        this.control = control;
+        this.record = record;
+    }
+
+    void start() {
+        for (int i = 0; i < SAMPLES; i++) {
+            setClock();
+        }
+        Thread.ofPlatform().name("generator-" + control.peer()).daemon().start(this::fetch);
+    }
+
+    Decoder ask(Command command, Consumer<Encoder> question) {
+        return control.ask(command, question);
+    }
+
+    /** Starts to fetch the next tape. The supplier waits for a chunk, and throws if the generator is lost. */
+    Supplier<byte[]> fetchTape(long maxBytes) {
+        Spool spool = new Spool(maxBytes);
+        spools.add(spool);
+        return spool;
+    }
+
+    @Override
+    public void close() {
+        control.close();
+        record.close();
+    }
+
+    private void setClock() {
+        long sentNanos = System.nanoTime();
+        long theirs =
+                record.ask(Command.CLOCK, out -> out.i64(best.offsetNanos)).i64();
+        long roundTripNanos = System.nanoTime() - sentNanos;
+        samples.add(new Sample(roundTripNanos, sentNanos + roundTripNanos / 2 - theirs));
+        if (samples.size() > SAMPLES) {
+            samples.remove();
+        }
+        best = Collections.min(samples, Comparator.comparingLong(Sample::roundTripNanos));
+    }
+
+    private void fetch() {
+        try {
+            while (true) {
+                setClock();
+                boolean more = false;
+                for (int tape = 0; tape < spools.size(); tape++) {
+                    more |= spools.get(tape).fetch(tape);
+                }
+                if (!more) {
+                    LockSupport.parkNanos(POLL_NANOS);
+                }
+            }
+        } catch (RuntimeException e) {
+            failure = e;
+            close();
+        }
+    }
+
+    /** The chunks of one tape that the checker has yet to take. Past its bound they wait on the generator. */
+    private final class Spool implements Supplier<byte[]> {
+        private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
+        private final AtomicLong bytes = new AtomicLong();
+        private final long maxBytes;
+        private boolean ended;
+
+        Spool(long maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        /** Returns whether more is likely to be waiting. */
+        boolean fetch(int tape) {
+            if (ended || bytes.get() > maxBytes) {
+                return false;
+            }
+            Decoder answer = record.ask(Command.TAKE_CHUNK, out -> out.varint(tape));
+            byte[] chunk = Arrays.copyOfRange(answer.array(), answer.offset(), answer.offset() + answer.remaining());
+            ended = Tape.isLast(chunk);
+            bytes.addAndGet(chunk.length);
+            chunks.add(chunk);
+            return chunk.length > Tape.CHUNK_BYTES / 2;
+        }
+
+        @Override
+        public byte[] get() {
+            while (chunks.isEmpty()) {
+                if (failure != null) {
+                    throw failure;
+                }
+                LockSupport.parkNanos(POLL_NANOS / 4);
+            }
+            byte[] chunk = chunks.remove();
+            bytes.addAndGet(-chunk.length);
+            return chunk;
+        }
+    }
+}

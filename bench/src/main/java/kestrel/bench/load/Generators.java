@@ -1,0 +1,60 @@
+package kestrel.bench.load;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import kestrel.bench.Summary;
+import kestrel.checker.ParallelChecker;
+import kestrel.client.Client;
+import kestrel.protocol.funds.OpenOrder;
+
+/** The senders of a run, on this machine or on others. Times are those of this machine's {@link System#nanoTime}. */
+public interface Generators extends AutoCloseable {
+    void awaitConnections();
+
+    /** Waits for a call made on a client that gets no reports. The client's own timeouts bound the wait. */
+    <T> T call(Function<Client, CompletableFuture<T>> call);
+
+    /** Until this is called, events only move the origin. */
+    void recordInto(ParallelChecker checker);
+
+    /** Returns once the checker has been given all that was recorded. */
+    void endRecord();
+
+    /** Cancels orders, untimed, and waits for the results. */
+    void cancel(List<OpenOrder> orders);
+
+    void placeDeepOrders();
+
+    void start(long startNanos, long measureFromNanos, boolean readAfterFills);
+
+    void stopAt(long nanos);
+
+    /**
+     * After the stop, waits up to {@code grace} for what is overdue to be sent and answered, and then sends nothing
+     * more. Returns whether everything was sent.
+     */
+    boolean finishSchedule(Duration grace);
+
+    /** Waits for every result, then for every maker's fill. Returns false if results stopped coming. */
+    boolean drain();
+
+    /** Requests that have got a result, the untimed ones included. */
+    long results();
+
+    long refusals();
+
+    /** The longest gap that has ended since the last call. */
+    long takeRecentGapNanos();
+
+    long inFlight();
+
+    Summary summary();
+
+    /** Stops recording and sending, so that the checker can finish even if answers are still on their way. */
+    void disconnect();
+
+    @Override
+    void close();
+}

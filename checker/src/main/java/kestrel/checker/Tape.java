@@ -1,0 +1,124 @@
+package kestrel.checker;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * One thread's history as bytes, for a checker on another machine to read through a {@link TapeMerger}.
+ *
+ * <p>A chunk is the time up to which the tape is complete (8 bytes), then records. A record is its route and whether the
+ * tick has moved (1 byte), then varints: microseconds since the record before, the header's halves, and each word's
+ * difference from the last record of its kind.
+ */
+public final class Tape {
+    public static final int CHUNK_BYTES = 1 << 20;
+
+    /** Divides evenly among most numbers of checking threads. */
+    static final int ROUTES = 120;
+
+    static final int TICK_MOVED = 0x80;
+    static final int CONTEXTS = 256;
+    static final long ENDED = Long.MAX_VALUE;
+
+    private static final int MAX_RECORD_BYTES = 1024;
+    private static final int TOKEN_BITS = 40;
+
+    private final History history;
+    private final LongSupplier clockMicros;
+    private final long maxChunks;
+    private final ArrayDeque<byte[]> sealed = new ArrayDeque<>();
+    private final ByteBuffer open = ByteBuffer.allocate(CHUNK_BYTES).position(Long.BYTES);
+    private final long[] previous = new long[CONTEXTS];
+    private long recordMicros;
+    private long sealedMicros;
+    private long tick;
+    private boolean ended;
+
+    /**
+     * Starts an empty tape.
+     *
+     * @param number differs among the tapes of a run
+     * @param clockMicros positive, and the same on all machines to well within the time of a request
+     * @param maxBytes recording fails once this much is waiting to be taken
+     */
+    public Tape(int number, LongSupplier clockMicros, long maxBytes) {
+        this.clockMicros = clockMicros;
+        maxChunks = maxBytes / CHUNK_BYTES;
+        Sink[] routes = new Sink[ROUTES];
+        Arrays.setAll(routes, route -> (Sink) (words, at) -> write(route, words, at));
+        // Tokens come from this clock, and must not meet another tape's.
+        history = new Recorder(routes, new AtomicLong((number + 1L) << TOKEN_BITS), ParallelChecker.RECORDS_PER_TICK);
+    }
+
+    public History history() {
+        return history;
+    }
+
+    /** The next chunk, which may be empty. Any thread may call it. */
+    public synchronized byte[] take() {
+        if (sealed.isEmpty()) {
+            seal(ended ? ENDED : nowMicros());
+        }
+        return sealed.remove();
+    }
+
+    /** Nothing more is recorded. */
+    public synchronized void end() {
+        ended = true;
+    }
+
+    public static boolean isLast(byte[] chunk) {
+        return ByteBuffer.wrap(chunk).getLong() == ENDED;
+    }
+
+    static int context(long header, int word) {
+        return (Header.kind(header) * 16 + word) % CONTEXTS;
+    }
+
+    private synchronized void write(int route, long[] words, int at) {
+        if (ended) {
+            return;
+        }
+        long nowMicros = nowMicros();
+        long header = words[at];
+        open.put((byte) (route | (words[at + Header.TICK] == tick ? 0 : TICK_MOVED)));
+        tick = words[at + Header.TICK];
+        put(nowMicros - recordMicros);
+        recordMicros = nowMicros;
+        put(Integer.toUnsignedLong((int) header));
+        put(header >>> Integer.SIZE);
+        for (int word = Header.ACCOUNT; word < Header.length(header); word++) {
+            long change = words[at + word] - previous[context(header, word)];
+            previous[context(header, word)] = words[at + word];
+            put((change << 1) ^ (change >> 63));
+        }
+        if (open.remaining() < MAX_RECORD_BYTES) {
+            if (sealed.size() >= maxChunks) {
+                throw new IllegalStateException("the checker has fallen further behind than this machine can remember");
+            }
+            seal(nowMicros);
+        }
+    }
+
+    /** The clock is corrected now and then, but a tape never goes back. */
+    private long nowMicros() {
+        return Math.max(clockMicros.getAsLong(), Math.max(recordMicros, sealedMicros));
+    }
+
+    private void seal(long throughMicros) {
+        sealedMicros = throughMicros;
+        sealed.add(Arrays.copyOf(open.putLong(0, throughMicros).array(), open.position()));
+        open.position(Long.BYTES);
+    }
+
+    private void put(long value) {
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            open.put((byte) (rest | 0x80));
+        }
+        open.put((byte) rest);
+    }
+}

@@ -1,0 +1,96 @@
+package kestrel.checker;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Feeds a checker several {@link Tape}s in order of time, as if one thread had recorded them all.
+ *
+ * <p>Each tape keeps its own order exactly. Between tapes the order may be wrong by a slice and by their clocks' error.
+ * That cannot accuse the venue: what one client does reaches another only after four network hops or more.
+ */
+public final class TapeMerger {
+    private static final long SLICE_MICROS = 32;
+
+    private final Sink[] stages;
+    private final AtomicLong clock;
+
+    TapeMerger(Sink[] stages, AtomicLong clock) {
+        this.stages = stages;
+        this.clock = clock;
+    }
+
+    /** Returns when all tapes have ended. Each supplier gives one tape's chunks in order, and may wait for them. */
+    public void merge(List<Supplier<byte[]>> tapes) {
+        Reader[] readers = tapes.stream().map(Reader::new).toArray(Reader[]::new);
+        for (long from = 0; from != Tape.ENDED; ) {
+            long through = from + SLICE_MICROS;
+            from = Tape.ENDED;
+            for (Reader reader : readers) {
+                from = Math.min(from, reader.play(through));
+            }
+        }
+    }
+
+    private final class Reader {
+        private final Supplier<byte[]> chunks;
+        private final long[] previous = new long[Tape.CONTEXTS];
+        private final long[] words = new long[64];
+        private ByteBuffer chunk = ByteBuffer.allocate(0);
+        private long completeMicros;
+        private long recordMicros;
+        private boolean started;
+        private int route;
+
+        Reader(Supplier<byte[]> chunks) {
+            this.chunks = chunks;
+        }
+
+        /** Passes on the records up to a time, and returns a later time before which the tape has no more. */
+        long play(long throughMicros) {
+            while (true) {
+                if (started) {
+                    if (recordMicros > throughMicros) {
+                        return recordMicros;
+                    }
+                    finishRecord();
+                } else if (chunk.hasRemaining()) {
+                    route = Byte.toUnsignedInt(chunk.get());
+                    recordMicros += varint();
+                    started = true;
+                } else if (completeMicros > throughMicros) {
+                    return completeMicros;
+                } else {
+                    chunk = ByteBuffer.wrap(chunks.get());
+                    completeMicros = chunk.getLong();
+                }
+            }
+        }
+
+        private void finishRecord() {
+            started = false;
+            long header = varint() | varint() << Integer.SIZE;
+            words[0] = header;
+            words[Header.TICK] = route >= Tape.TICK_MOVED ? clock.incrementAndGet() : clock.get();
+            for (int word = Header.ACCOUNT; word < Header.length(header); word++) {
+                long change = varint();
+                previous[Tape.context(header, word)] += (change >>> 1) ^ -(change & 1);
+                words[word] = previous[Tape.context(header, word)];
+            }
+            stages[route % Tape.TICK_MOVED % stages.length].accept(words, 0);
+        }
+
+        private long varint() {
+            long value = 0;
+            for (int shift = 0; ; shift += 7) {
+                byte next = chunk.get();
+                value |= (next & 0x7FL) << shift;
+                if (next >= 0) {
+                    return value;
+                }
+            }
+        }
+    }
+}

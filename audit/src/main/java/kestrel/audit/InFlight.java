@@ -9,6 +9,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Subject;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
@@ -106,6 +107,9 @@ final class InFlight {
             default -> {
                 int asset = listing.pairs().get(request.pair).paidAsset(results.side);
                 release(funds, results.account, asset, results.released);
+                if (results.subject == Subject.OWN_MAKER) {
+                    touch(funds, results.account, results.clientOrderId);
+                }
             }
         }
     }

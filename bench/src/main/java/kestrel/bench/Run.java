@@ -22,6 +22,7 @@ import kestrel.client.ClientException;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.witness.Closing;
@@ -182,7 +183,7 @@ public final class Run implements AutoCloseable {
     /** A cancel of nothing shows each pair's {@code pair_seq}, and the ledger its {@code trade_seq}. */
     private void findOrigin() {
         load.cancel(population.listing().pairs().stream()
-                .map(pair -> new OpenOrder(1, 1, pair.id(), Side.BUY, 0, 0))
+                .map(pair -> new OpenOrder(1, 1, pair.id(), Side.BUY, new OrderState("", 0, 0, 0, 0), 0))
                 .toList());
         if (!Wait.until(SETTLING, this::isSettled)) {
             throw new CommandException("settlement has not caught up with what came before this run");

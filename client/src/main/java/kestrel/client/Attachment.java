@@ -115,7 +115,7 @@ final class Attachment {
         while (nextToSend < window.nextNumber()) {
             run.start(session, epoch, mark, Frames.startFunds(partition, out));
             long end = Math.min(window.nextNumber(), nextToSend + RequestRun.MAX_REQUESTS);
-            for (; nextToSend < end; nextToSend++) {
+            for (; nextToSend < end && out.size() < Frames.MAX_CLIENT_BYTES / 2; nextToSend++) {
                 Window.Slot slot = window.unanswered(nextToSend);
                 if (slot != null) {
                     run.write(slot.request, out);

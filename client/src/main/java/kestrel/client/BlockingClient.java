@@ -12,6 +12,8 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Request;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.Operation;
@@ -110,6 +112,31 @@ public final class BlockingClient implements AutoCloseable {
 
     public List<Balance> balances(long account) {
         return await(client -> client.balances(account));
+    }
+
+    /** See {@link Client#fate}. */
+    public Fate fate(long account, long clientOrderId) {
+        return await(client -> client.fate(account, clientOrderId));
+    }
+
+    /** See {@link Client#openOrders}. */
+    public AccountOrders openOrders(long account, int pair) {
+        return await(client -> client.openOrders(account, pair));
+    }
+
+    /** See {@link Client#fills}. */
+    public List<Fill> fills(long account, int limit) {
+        return await(client -> client.fills(account, limit));
+    }
+
+    /** See {@link Client#cancelAfter}. */
+    public boolean cancelAfter(long account, long timerName, Duration timeout) {
+        return await(client -> client.cancelAfter(account, timerName, timeout));
+    }
+
+    /** See {@link Client#cancelOnDisconnect}. */
+    public boolean cancelOnDisconnect(long account, long timerName, Duration grace) {
+        return await(client -> client.cancelOnDisconnect(account, timerName, grace));
     }
 
     /** {@code rows} runs on the client's thread. */

@@ -1,6 +1,8 @@
 package kestrel.client;
 
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -10,7 +12,9 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Frames;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,8 @@ final class Calls {
         final Call call;
         final long deadlineNanos;
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        final List<OpenOrder> ordersSoFar = new ArrayList<>(0);
+        int nextPart;
         boolean inFlight;
         long retryNanos;
 
@@ -84,6 +90,22 @@ final class Calls {
                 call.inFlight = false;
                 unsent.put(call.id, call);
             }
+        }
+    }
+
+    /** Completes the call with a single part that holds all the rows. */
+    void onPart(AccountReply.OrdersPart part) {
+        Open call = open.get(part.callId());
+        if (call == null || (part.index() != 0 && part.index() != call.nextPart)) {
+            return;
+        }
+        if (part.index() == 0) {
+            call.ordersSoFar.clear();
+        }
+        call.ordersSoFar.addAll(part.rows());
+        call.nextPart = part.index() + 1;
+        if (call.nextPart == part.parts()) {
+            remove(call).complete(new AccountReply.OrdersPart(call.id, 0, 1, part.cursor(), call.ordersSoFar));
         }
     }
 

@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -20,8 +22,11 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ClientMessage;
 import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.Operation;
@@ -47,6 +52,8 @@ public final class Client implements Agent {
     private final Calls calls;
     private final Syncs syncs;
     private final Reporter reporter;
+    private final Timers timers =
+            new Timers((account, name, millis) -> query(queries -> queries.cancelAfter(account, name, millis)));
     private final long session;
     private final List<Attachment> attachments = new ArrayList<>();
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
@@ -73,9 +80,11 @@ public final class Client implements Agent {
         gateway = new Dialer(platform, options, new Inbox());
         calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
         syncs = new Syncs(gateway);
-        reporter = new Reporter(listener, accounts);
+        reporter = new Reporter(
+                listener, accounts, request -> fate(request.account, request.clientOrderId), this::whileMidFrame);
         if (options.checkpoint == null) {
             session = platform.random().nextLong();
+            cursor = options.from == null ? cursor : options.from.copy();
         } else {
             Decoder saved = options.checkpoint.body();
             session = saved.i64();
@@ -109,6 +118,9 @@ public final class Client implements Agent {
      * @return false, having done nothing, if the client is not ready or its window is full
      */
     public boolean offer(Request request, long tag) {
+        if (request.action == Action.REMOVE) {
+            throw new IllegalArgumentException("only the venue makes removals");
+        }
         if (!ready || outstanding() >= window) {
             return false;
         }
@@ -134,6 +146,34 @@ public final class Client implements Agent {
     /** One account's balances, with every fill that any client has been told about. */
     public CompletableFuture<List<Balance>> balances(long account) {
         return query(queries -> queries.balances(account));
+    }
+
+    /** What became of a request marked {@code once}, or of any order that is still open. */
+    public CompletableFuture<Fate> fate(long account, long clientOrderId) {
+        return query(queries -> queries.fate(account, clientOrderId));
+    }
+
+    /** One account's resting orders, in one pair or {@link Request#ALL_PAIRS}, and the cursor at which they are true. */
+    public CompletableFuture<AccountOrders> openOrders(long account, int pair) {
+        return query(queries -> queries.openOrders(account, pair));
+    }
+
+    /** The latest fills of the account's tracked orders, newest first, and at most 1,000. */
+    public CompletableFuture<List<Fill>> fills(long account, int limit) {
+        return query(queries -> queries.fills(account, limit));
+    }
+
+    /**
+     * Has funds cancel all the account's orders unless this is called again, with the same key and timer name, within the
+     * timeout. Zero stops the timer. The result is whether it was running.
+     */
+    public CompletableFuture<Boolean> cancelAfter(long account, long timerName, Duration timeout) {
+        return timers.set(account, timerName, timeout, false);
+    }
+
+    /** As {@link #cancelAfter}, and the client renews the timer until it stops or the timer is set again. */
+    public CompletableFuture<Boolean> cancelOnDisconnect(long account, long timerName, Duration grace) {
+        return timers.set(account, timerName, grace, true);
     }
 
     /** All the key's balances, read a page at a time. Each partition lists its own part of the fee account. */
@@ -192,6 +232,11 @@ public final class Client implements Agent {
         return Checkpoint.of(body.list(attachments, Attachment::write));
     }
 
+    /** A copy, for {@link ClientOptions#from}. Inside {@link ReportListener#onReport} it lies before that report's frame. */
+    public ReportCursor cursor() {
+        return cursor.copy();
+    }
+
     public long session() {
         return session;
     }
@@ -231,6 +276,7 @@ public final class Client implements Agent {
         }
         refuseUnsent();
         workDue = !unsent.isEmpty();
+        long renewalDue = failure == null ? timers.step(nowNanos) : IDLE;
         boolean waiting = calls.isWaiting() || syncs.isWaiting();
         for (int partition = 0; partition < attachments.size(); partition++) {
             Attachment attachment = attachments.get(partition);
@@ -239,7 +285,7 @@ public final class Client implements Agent {
             }
             waiting |= attachment.isWaiting();
         }
-        long due = calls.step(nowNanos, out);
+        long due = Math.min(renewalDue, calls.step(nowNanos, out));
         if (failure != null) {
             return IDLE;
         }
@@ -256,12 +302,24 @@ public final class Client implements Agent {
         return whenReady.thenCompose(first -> query.apply(new Queries(calls, first.listing())));
     }
 
+    private void whileMidFrame(Runnable reporting) {
+        if (failure == null) {
+            midFrame = true;
+            reporting.run();
+            midFrame = false;
+        }
+    }
+
     private boolean isStarted() {
         return subscribed && attachments.stream().allMatch(Attachment::isStarted);
     }
 
     /** Until a shard's reports have a starting point, they might start after this request's events. */
     private boolean couldMissEvents(Request request, Listing listing) {
+        if (request.action == Action.MASS_CANCEL && request.pair == Request.ALL_PAIRS) {
+            return accounts.contains(request.account)
+                    && listing.pairs().stream().anyMatch(pair -> cursor.position(pair.shard()) == ReportCursor.UNSET);
+        }
         return request.pair >= 0
                 && request.pair < listing.pairs().size()
                 && cursor.position(listing.pairs().get(request.pair).shard()) == ReportCursor.UNSET
@@ -304,7 +362,7 @@ public final class Client implements Agent {
         @Override
         public void onListing(Listing listing) {
             if (attachments.isEmpty()) {
-                cursor = new ReportCursor(listing.shards());
+                cursor = cursor.shards() == 0 ? new ReportCursor(listing.shards()) : cursor;
                 addAttachments(listing.partitions());
             }
             if (cursor.shards() != listing.shards() || attachments.size() != listing.partitions()) {
@@ -340,6 +398,8 @@ public final class Client implements Agent {
                 case Reply.Decided decided -> calls.onReply(decided.callId(), reply);
                 case Reply.Configured configured -> calls.onReply(configured.callId(), reply);
                 case Reply.Progress progress -> calls.onReply(progress.callId(), reply);
+                case AccountReply.OrdersPart part -> calls.onPart(part);
+                case AccountReply other -> calls.onReply(other.callId(), reply);
             }
         }
 
@@ -348,6 +408,7 @@ public final class Client implements Agent {
             midFrame = true;
             reporter.onReports(frame, cursor, attachments, markets().listing());
             midFrame = false;
+            listener.onCursor(cursor);
         }
 
         @Override
@@ -359,6 +420,7 @@ public final class Client implements Agent {
                     for (int shard = 0; shard < cursor.shards(); shard++) {
                         cursor.advance(shard, reached.position(shard), reached.chain(shard));
                     }
+                    listener.onCursor(cursor);
                 }
                 case GatewayMessage.Reattach(int partition) ->
                     attachment(partition).attachAgain();

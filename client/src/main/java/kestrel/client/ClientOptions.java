@@ -7,6 +7,7 @@ import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.platform.Tls;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.runtime.Pem;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class ClientOptions {
 
     @Nullable
     Checkpoint checkpoint;
+
+    @Nullable
+    ReportCursor from;
 
     private @Nullable String authority;
     private boolean plaintext;
@@ -94,6 +98,12 @@ public final class ClientOptions {
     /** Takes over a saved session: resends its open requests, and goes on from its cursor. */
     public ClientOptions resume(Checkpoint saved) {
         checkpoint = saved;
+        return this;
+    }
+
+    /** Starts a new session's reports just after this cursor. A checkpoint's own cursor takes precedence. */
+    public ClientOptions from(ReportCursor cursor) {
+        from = cursor.copy();
         return this;
     }
 

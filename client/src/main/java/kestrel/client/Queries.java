@@ -1,13 +1,18 @@
 package kestrel.client;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.Operation;
@@ -31,6 +36,42 @@ final class Queries {
     CompletableFuture<List<Balance>> balances(long account) {
         return calls.make(listing.partitionOf(account), id -> new Call.ReadBalances(id, account), Reply.Balances.class)
                 .thenApply(Reply.Balances::rows);
+    }
+
+    CompletableFuture<Fate> fate(long account, long clientOrderId) {
+        return calls.make(
+                        listing.partitionOf(account),
+                        id -> new AccountCall.ReadFate(id, account, clientOrderId),
+                        AccountReply.FateOf.class)
+                .thenApply(AccountReply.FateOf::fate);
+    }
+
+    CompletableFuture<AccountOrders> openOrders(long account, int pair) {
+        return calls.make(
+                        listing.partitionOf(account),
+                        id -> new AccountCall.ReadOrders(id, account, pair),
+                        AccountReply.OrdersPart.class)
+                .thenApply(all -> new AccountOrders(
+                        all.cursor(),
+                        all.rows().stream()
+                                .sorted(Comparator.comparingLong(OpenOrder::clientOrderId))
+                                .toList()));
+    }
+
+    CompletableFuture<List<Fill>> fills(long account, int limit) {
+        return calls.make(
+                        listing.partitionOf(account),
+                        id -> new AccountCall.ReadFills(id, account, Math.max(0, limit)),
+                        AccountReply.Fills.class)
+                .thenApply(AccountReply.Fills::rows);
+    }
+
+    CompletableFuture<Boolean> cancelAfter(long account, long name, long timeoutMillis) {
+        return calls.make(
+                        listing.partitionOf(account),
+                        id -> new AccountCall.CancelAfter(id, account, name, timeoutMillis),
+                        AccountReply.TimerSet.class)
+                .thenApply(AccountReply.TimerSet::wasRunning);
     }
 
     CompletableFuture<Void> listBalances(Consumer<Balance> rows) {

@@ -1,9 +1,13 @@
 package kestrel.client;
 
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Removal;
+import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
+import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
 /** One event. The client reuses the object, so {@link #copy} what must outlive the listener's call. */
@@ -28,7 +32,7 @@ public final class Report {
     /** In ticks: of the request in an answer, of the order in {@code RESTING}, of the trade in {@code FILL}. */
     public long price;
 
-    /** In lots: asked for in an answer, open in {@code RESTING}, traded in {@code FILL}. */
+    /** In lots: asked for in an answer, open in {@code RESTING}, traded in {@code FILL}. A mass cancel's {@code DONE} counts orders. */
     public long quantity;
 
     public long tradeSeq;
@@ -50,6 +54,23 @@ public final class Report {
     /** Whether this is the first matching event of the tagged request. */
     public boolean firstResult;
 
+    /** The request that this answers or that caused it. Null on a maker's events and on removals. Reused like the report. */
+    public @Nullable Request request;
+
+    /** The order after this event, if it is tracked. The {@code DONE} of a cancel or replace has its target's. */
+    public @Nullable OrderState order;
+
+    /** On the {@code DONE} of an order that the venue took off its book. */
+    public @Nullable Removal removal;
+
+    /** For {@link Reason#REPEATED}: what became of the first request. Null if funds could not be asked in time. */
+    public @Nullable Fate fate;
+
+    /** For matching events: the shard, and where the event's entry ends in that shard's log. */
+    public int shard;
+
+    public long position;
+
     public Report copy() {
         Report copy = new Report().start(event, account, clientOrderId, pair);
         copy.reason = reason;
@@ -65,6 +86,12 @@ public final class Report {
         copy.own = own;
         copy.tag = tag;
         copy.firstResult = firstResult;
+        copy.request = request == null ? null : new Request().copyFrom(request);
+        copy.order = order;
+        copy.removal = removal;
+        copy.fate = fate;
+        copy.shard = shard;
+        copy.position = position;
         return copy;
     }
 
@@ -91,6 +118,12 @@ public final class Report {
         own = false;
         tag = 0;
         firstResult = false;
+        request = null;
+        order = null;
+        removal = null;
+        fate = null;
+        shard = 0;
+        position = 0;
         return this;
     }
 

@@ -1,16 +1,23 @@
 package kestrel.client;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportReader;
+import kestrel.protocol.client.ReportRecord;
 import kestrel.protocol.funds.AnswerRun;
+import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges funds' answers and the shards' events into reports, so that each is told once. */
@@ -20,11 +27,22 @@ final class Reporter {
     private final Report report = new Report();
     private final AnswerRun answers = new AnswerRun();
     private final ReportReader events = new ReportReader();
+    private final Function<Request, CompletableFuture<Fate>> fates;
+
+    /** Runs reporting that no frame has started, unless the client has stopped. */
+    private final Consumer<Runnable> later;
+
     private boolean own;
     private long tag;
     private boolean firstResult;
 
-    Reporter(ReportListener listener, Accounts accounts) {
+    Reporter(
+            ReportListener listener,
+            Accounts accounts,
+            Function<Request, CompletableFuture<Fate>> fates,
+            Consumer<Runnable> later) {
+        this.fates = fates;
+        this.later = later;
         this.listener = listener;
         this.accounts = accounts;
     }
@@ -38,6 +56,8 @@ final class Reporter {
             }
             if (answers.accepted) {
                 onAccepted(window, slot);
+            } else if (answers.reason == Reason.REPEATED) {
+                askFate(window, slot.request);
             } else {
                 window.close(slot);
                 deny(slot.request, slot.tag, answers.reason);
@@ -69,7 +89,14 @@ final class Reporter {
         }
         while (in.hasRemaining()) {
             switch (events.next(in)) {
-                case ACCEPTED -> onRequest(attachments.get(listing.partitionOf(events.request.account)));
+                case ACCEPTED -> {
+                    Attachment attachment = attachments.get(listing.partitionOf(events.request.account));
+                    if (events.request.action == Action.REMOVE) {
+                        onRemoval(attachment, in);
+                    } else {
+                        onRequest(attachment);
+                    }
+                }
                 case CAUSE -> {}
                 case TAKER_FILL -> fill(ofRequester(Event.FILL, events.request.order()), false);
                 case MAKER_FILL -> fill(ofMaker(Event.FILL), true);
@@ -80,7 +107,31 @@ final class Reporter {
         cursor.advance(events.shard, events.positionAfter, events.chainAfter);
     }
 
+    /** The request stays unanswered meanwhile, so that a checkpoint still holds it. */
+    private void askFate(Window window, Request repeated) {
+        long number = repeated.number;
+        var _ = fates.apply(repeated)
+                .whenComplete((fate, _) -> later.accept(() -> {
+                    Window.Slot slot = window.unanswered(number);
+                    if (slot != null) {
+                        window.close(slot);
+                        answer(Event.REJECTED, slot.request, true, slot.tag).reason = Reason.REPEATED;
+                        report.fate = fate;
+                        listener.onReport(report);
+                    }
+                }));
+    }
+
     private void onAccepted(Window window, Window.Slot slot) {
+        if (slot.request.action == Action.MASS_CANCEL) {
+            acceptMassCancel(slot);
+            if (answers.locked == 0) {
+                endMassCancel(window, slot);
+            } else if (!accounts.contains(slot.request.account)) {
+                window.close(slot);
+            }
+            return;
+        }
         if (!accounts.contains(slot.request.account)) {
             window.close(slot);
         } else if (slot.request.action == Action.REPLACE && answers.locked != 0) {
@@ -96,14 +147,11 @@ final class Reporter {
 
     private void onRequest(Attachment attachment) {
         Request request = events.request;
-        Window.Slot slot = attachment.isOwn(request) ? attachment.window.find(request.number) : null;
+        Window.Slot slot = ownSlot(attachment);
         boolean told = false;
         own = false;
         tag = 0;
-        // Short session numbers are reused, so an old event can carry this session's.
-        if (slot != null
-                && slot.request.account == request.account
-                && slot.request.clientOrderId == request.clientOrderId) {
+        if (slot != null) {
             own = true;
             tag = slot.tag;
             told = slot.state == Window.State.ACCEPTED;
@@ -117,6 +165,54 @@ final class Reporter {
             }
             listener.onReport(report);
         }
+    }
+
+    /** Short session numbers are reused, so an old event can carry this session's. */
+    private Window.@Nullable Slot ownSlot(Attachment attachment) {
+        Request request = events.request;
+        Window.Slot slot = attachment.isOwn(request) ? attachment.window.find(request.number) : null;
+        return slot != null
+                        && slot.request.account == request.account
+                        && slot.request.clientOrderId == request.clientOrderId
+                ? slot
+                : null;
+    }
+
+    /** Takes the removal's one event with it, as a mass cancel ends only after that. */
+    private void onRemoval(Attachment attachment, Decoder in) {
+        Request removal = events.request;
+        Window.Slot massCancel = removal.removal == Removal.MASS_CANCEL ? ownSlot(attachment) : null;
+        if (massCancel != null && massCancel.state == Window.State.UNANSWERED) {
+            acceptMassCancel(massCancel);
+        }
+        if (events.pairSeq != 0) {
+            if (events.next(in) != ReportRecord.DONE) {
+                throw new MalformedException("a removal does not end its order");
+            }
+            matching(Event.DONE, removal.account, removal.target).order = events.states.requester;
+            report.outcome = events.outcome;
+            report.removal = removal.removal == Removal.EXPIRY_TIMER ? Removal.EXPIRY : removal.removal;
+            report.own = massCancel != null;
+            report.tag = massCancel == null ? 0 : massCancel.tag;
+            report.firstResult = massCancel != null && massCancel.removed++ == 0;
+            listener.onReport(report);
+        }
+        if (massCancel != null && ++massCancel.removals == removal.quantity) {
+            endMassCancel(attachment.window, massCancel);
+        }
+    }
+
+    private void acceptMassCancel(Window.Slot slot) {
+        slot.state = Window.State.ACCEPTED;
+        listener.onReport(answer(Event.ACCEPTED, slot.request, true, slot.tag));
+    }
+
+    private void endMassCancel(Window window, Window.Slot slot) {
+        window.close(slot);
+        answer(Event.DONE, slot.request, true, slot.tag).outcome = Outcome.APPLIED;
+        report.quantity = slot.removed;
+        report.firstResult = slot.removed == 0;
+        listener.onReport(report);
     }
 
     private void fill(Report fill, boolean maker) {
@@ -138,6 +234,7 @@ final class Reporter {
     private void done() {
         switch (events.subject) {
             case MAKER -> ofMaker(Event.DONE);
+            case OWN_MAKER -> ofRequester(Event.DONE, events.makerOrder);
             case TARGET -> ofRequester(Event.DONE, events.request.target);
             case REQUEST -> {
                 ofRequester(Event.DONE, events.request.clientOrderId);
@@ -156,12 +253,14 @@ final class Reporter {
         report.price = request.price;
         report.quantity = request.quantity;
         report.own = isOwn;
+        report.request = request;
         report.tag = requestTag;
         return report;
     }
 
     private Report ofRequester(Event event, long clientOrderId) {
-        matching(event, events.request.account, clientOrderId);
+        matching(event, events.request.account, clientOrderId).order = events.states.requester;
+        report.request = events.request;
         report.own = own;
         report.tag = tag;
         report.firstResult = firstResult;
@@ -170,13 +269,16 @@ final class Reporter {
     }
 
     private Report ofMaker(Event event) {
-        return matching(event, events.makerAccount, events.makerOrder);
+        matching(event, events.makerAccount, events.makerOrder).order = events.states.maker;
+        return report;
     }
 
     private Report matching(Event event, long account, long clientOrderId) {
         report.start(event, account, clientOrderId, events.pair);
         report.pairSeq = events.pairSeq;
         report.side = events.side;
+        report.shard = events.shard;
+        report.position = events.positionAfter;
         return report;
     }
 }

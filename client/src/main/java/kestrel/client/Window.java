@@ -33,6 +33,11 @@ final class Window {
         final Request request = new Request();
         long tag;
         State state = State.CLOSED;
+
+        /** Of a mass cancel: the removals seen so far, and how many of them found their order. */
+        int removals;
+
+        int removed;
     }
 
     private static final State[] STATES = State.values();
@@ -117,7 +122,12 @@ final class Window {
         out.varint(answeredUpTo()).varint(next);
         out.list(
                 slots,
-                (slot, to) -> codec.write(slot.request, to.code(slot.state).signed(slot.tag)));
+                (slot, to) -> codec.write(
+                        slot.request,
+                        to.code(slot.state)
+                                .signed(slot.tag)
+                                .varint(slot.removals)
+                                .varint(slot.removed)));
     }
 
     void restore(Decoder in) {
@@ -128,10 +138,14 @@ final class Window {
         for (int left = in.count(); left > 0; left--) {
             State state = in.code(STATES);
             long tag = in.signed();
+            int removals = in.count();
+            int removed = in.count();
             codec.read(in.u8(), in, request);
             if (!put(request, request.number, tag, state, RequestRun.WINDOW)) {
                 throw new MalformedException("the checkpoint's requests span more than a window");
             }
+            ring[index(request.number)].removals = removals;
+            ring[index(request.number)].removed = removed;
         }
         next = savedNext;
     }
@@ -151,6 +165,8 @@ final class Window {
         }
         slot.request.copyFrom(request).number = number;
         slot.tag = tag;
+        slot.removals = 0;
+        slot.removed = 0;
         slot.state = state;
         next = number + 1;
         open++;

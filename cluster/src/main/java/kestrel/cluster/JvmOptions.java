@@ -33,6 +33,6 @@ final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "20g" : "6g", role == Role.SETTLEMENT ? "+" : "-");
+                """.formatted(holdsAccounts ? "22g" : "6g", role == Role.SETTLEMENT ? "+" : "-");
     }
 }

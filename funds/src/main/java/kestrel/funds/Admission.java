@@ -2,12 +2,15 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.Arrays;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Envelope;
@@ -20,13 +23,15 @@ final class Admission {
         ACCEPTED,
         /** Refused, rejected or answered before. */
         NO_EFFECT,
-        /** Short of money, which results on their way may bring. */
+        /** Short of money, or of room for another open order, which results on their way may bring. */
         WAIT_FOR_MONEY,
         /** Depends on results in another way: it spends all that is available, or its id may just have come free. */
-        WAIT_FOR_RESULTS;
+        WAIT_FOR_RESULTS,
+        /** A mass cancel, until the account's orders have been found. It needs no barrier. */
+        WAIT_FOR_SEARCH;
 
         boolean waits() {
-            return this == WAIT_FOR_MONEY || this == WAIT_FOR_RESULTS;
+            return this != ACCEPTED && this != NO_EFFECT;
         }
     }
 
@@ -34,9 +39,20 @@ final class Admission {
     private final LeaderContext context;
     private final Recorder recorder;
     private final Outbox outbox;
+    private final ReceiptDesk receipts;
+    private final Removals removals;
     private final Limits limits;
 
-    Admission(FundsState state, LeaderContext context, Recorder recorder, Outbox outbox, Limits limits) {
+    Admission(
+            FundsState state,
+            LeaderContext context,
+            Recorder recorder,
+            Outbox outbox,
+            ReceiptDesk receipts,
+            Removals removals,
+            Limits limits) {
+        this.receipts = receipts;
+        this.removals = removals;
         this.state = state;
         this.context = context;
         this.recorder = recorder;
@@ -67,21 +83,36 @@ final class Admission {
         if (request.account <= Listing.FEE_ACCOUNT || !state.owns(request.account)) {
             return Reason.UNKNOWN_ACCOUNT;
         }
-        if (request.clientOrderId <= 0 || request.order() <= 0) {
+        boolean mass = request.action == Action.MASS_CANCEL;
+        if (request.clientOrderId <= 0 || (request.order() <= 0 && !mass)) {
             return Reason.BAD_ID;
         }
-        if (!state.isListed(request.pair)) {
+        if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
             return Reason.UNKNOWN_PAIR;
         }
-        return request.action == Action.CANCEL ? null : faultInTerms(request);
+        Reason fault = request.cancels() ? null : faultInTerms(request);
+        return fault != null || request.isPlain() ? fault : faultInOptions(request);
     }
 
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */
     Verdict decide(Attachment from, Request request, boolean pastBarrier) {
+        if (!request.isPlain()) {
+            Reason repeat = receipts.repeat(request);
+            if (repeat != null) {
+                return answerDenied(from, request, repeat);
+            }
+            long validUntil = request.options.validUntil();
+            if (validUntil != 0 && request.action != Action.CANCEL && context.micros() > validUntil) {
+                return reject(from, request, Reason.STALE);
+            }
+        }
+        if (request.action == Action.MASS_CANCEL) {
+            return decideMassCancel(from, request, pastBarrier);
+        }
         Pair pair = state.pair(request.pair);
         Reason restriction = state.restrictions.against(request, pair);
         if (restriction != null) {
-            return deny(from, request, restriction);
+            return restriction.retryable() ? deny(from, request, restriction) : reject(from, request, restriction);
         }
         Reason refusal = refusal(request, pair.shard());
         int reserve = refusal == null ? NONE : reserveFor(request);
@@ -89,7 +120,7 @@ final class Admission {
             return deny(from, request, refusal);
         }
         if (state.orders.find(request.account, request.clientOrderId) != NONE) {
-            return pastBarrier ? deny(from, request, Reason.DUPLICATE_ID) : Verdict.WAIT_FOR_RESULTS;
+            return idInUse(from, request, pastBarrier);
         }
         if (request.action == Action.NEW) {
             return decideOrder(from, request, pair, pastBarrier);
@@ -109,7 +140,22 @@ final class Admission {
         return accept(from, request, target);
     }
 
+    /** A repeat is never refused, since its sender would take that to mean that no copy had any effect. */
     Verdict deny(Attachment from, Request request, Reason reason) {
+        Reason repeat = reason.retryable() ? receipts.repeat(request) : null;
+        return answerDenied(from, request, repeat == null ? reason : repeat);
+    }
+
+    /** For a rejection that depends on the moment, and that a repeat must therefore be told of. */
+    private Verdict reject(Attachment from, Request request, Reason reason) {
+        return answerDenied(from, request, receipts.keepRejection(request, reason));
+    }
+
+    private Verdict idInUse(Attachment from, Request request, boolean pastBarrier) {
+        return pastBarrier ? deny(from, request, Reason.DUPLICATE_ID) : Verdict.WAIT_FOR_RESULTS;
+    }
+
+    private Verdict answerDenied(Attachment from, Request request, Reason reason) {
         recorder.deny(from.slot(), request.number, reason);
         outbox.answer(from, request.number, Sessions.denied(reason));
         return Verdict.NO_EFFECT;
@@ -136,6 +182,19 @@ final class Admission {
         return fits ? null : Reason.OVERFLOW;
     }
 
+    /** A replace cannot change an order's expiry time or its self-trade choice. */
+    private static @Nullable Reason faultInOptions(Request request) {
+        RequestOptions options = request.options;
+        boolean replace = request.action == Action.REPLACE;
+        if (request.action == Action.CANCEL) {
+            return null;
+        }
+        if (options.validUntil() < 0 || options.expiresAt() < 0 || (replace && options.expiresAt() != 0)) {
+            return Reason.BAD_TIME;
+        }
+        return replace && options.selfTrade() != SelfTrade.CANCEL_TAKER ? Reason.BAD_TIF : null;
+    }
+
     /** For factors that are not negative. It spares a flood of bad orders the cost of exceptions. */
     private static boolean fits(long a, long b) {
         return Math.multiplyHigh(a, b) == 0 && a * b >= 0;
@@ -146,7 +205,10 @@ final class Admission {
         if (pressure != null) {
             return pressure;
         }
-        long backlog = state.lanes.sent(shard) - state.lanes.answered(shard);
+        if (!request.isPlain() && !hasRoomForOptions(request)) {
+            return Reason.AT_CAPACITY;
+        }
+        long backlog = backlog(shard);
         if (request.action == Action.CANCEL) {
             return backlog >= 2L * limits.shardBacklog() ? Reason.OVERLOADED : null;
         }
@@ -159,6 +221,12 @@ final class Admission {
         return request.action == Action.NEW && !hasRoomFor(request) ? Reason.AT_CAPACITY : null;
     }
 
+    private boolean hasRoomForOptions(Request request) {
+        boolean noted =
+                request.action == Action.NEW && (request.options.isTracked() || request.options.expiresAt() != 0);
+        return receipts.hasRoomFor(request) && (!noted || state.notes.size() < limits.receipts() / 2);
+    }
+
     /** A fill cannot be refused, so the balance that it would open counts now. */
     private boolean hasRoomFor(Request order) {
         return state.orders.size() < limits.openOrders()
@@ -169,7 +237,7 @@ final class Admission {
     }
 
     /** The order on whose account a cancel gets in although it would be refused, or NONE. */
-    private int reserveFor(Request request) {
+    int reserveFor(Request request) {
         int target = request.action == Action.CANCEL ? state.orders.findTarget(request) : NONE;
         return target == NONE || state.orders.isReserveUsed(target) ? NONE : target;
     }
@@ -177,7 +245,13 @@ final class Admission {
     private Verdict decideOrder(Attachment from, Request request, Pair pair, boolean pastBarrier) {
         int balance = state.subjectOf(request);
         if (balance == NONE && state.balances.findAccount(request.account) == NONE) {
-            return deny(from, request, Reason.UNKNOWN_ACCOUNT);
+            return reject(from, request, Reason.UNKNOWN_ACCOUNT);
+        }
+        if (from.openOrders != 0
+                && request.tif.canRest()
+                && state.orders.hasAtLeast(
+                        request.account, from.openOrders, state.listing().shards())) {
+            return pastBarrier ? reject(from, request, Reason.TOO_MANY_ORDERS) : Verdict.WAIT_FOR_MONEY;
         }
         long available = state.balances.available(balance);
         if (!request.market || request.side == Side.SELL) {
@@ -194,8 +268,45 @@ final class Admission {
                 : accept(from, request, balance);
     }
 
+    private Verdict decideMassCancel(Attachment from, Request request, boolean pastBarrier) {
+        if (state.orders.find(request.account, request.clientOrderId) != NONE) {
+            return idInUse(from, request, pastBarrier);
+        }
+        if (!removals.isReady(request.account)) {
+            return Verdict.WAIT_FOR_SEARCH;
+        }
+        int[] orders = removals.choose(request.account, request.pair);
+        if (orders.length > Removals.MAX_AT_ONCE) {
+            return reject(from, request, Reason.TOO_MANY_ORDERS);
+        }
+        // Like a cancel, it is never refused if an order would get its first removal.
+        Reason refusal =
+                Arrays.stream(orders).allMatch(state.orders::isRemoving) ? refusalOfRepeats(request, orders) : null;
+        if (refusal != null) {
+            return deny(from, request, refusal);
+        }
+        request.session = from.shortNumber;
+        removals.removeFor(request, orders);
+        receipts.keepMassCancel(request, orders.length);
+        recorder.answerMassCancel(from.slot(), request.number, orders.length);
+        outbox.answer(from, request.number, Sessions.accepted(orders.length));
+        return Verdict.ACCEPTED;
+    }
+
+    private @Nullable Reason refusalOfRepeats(Request massCancel, int[] orders) {
+        if (Arrays.stream(orders)
+                .anyMatch(order -> backlog(state.pairOf(order).shard()) >= 2L * limits.shardBacklog())) {
+            return Reason.OVERLOADED;
+        }
+        return receipts.hasRoomFor(massCancel) ? context.pressure() : Reason.AT_CAPACITY;
+    }
+
+    private long backlog(int shard) {
+        return state.lanes.sent(shard) - state.lanes.answered(shard);
+    }
+
     private Verdict shortOfMoney(Attachment from, Request request, boolean pastBarrier) {
-        return pastBarrier ? deny(from, request, Reason.INSUFFICIENT_FUNDS) : Verdict.WAIT_FOR_MONEY;
+        return pastBarrier ? reject(from, request, Reason.INSUFFICIENT_FUNDS) : Verdict.WAIT_FOR_MONEY;
     }
 
     private Verdict accept(Attachment from, Request request, int subject) {

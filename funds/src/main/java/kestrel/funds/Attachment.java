@@ -7,6 +7,10 @@ final class Attachment {
     final Caller caller;
     final long sessionId;
     final int shortNumber;
+    final Throttle throttle;
+
+    /** For each account, or zero for no limit. */
+    final int openOrders;
 
     /** Once set, what it sent and is still waiting is dropped unanswered. The client resends that after its attach. */
     boolean ended;
@@ -16,7 +20,9 @@ final class Attachment {
 
     final ArrayDeque<RequestQueues.Waiting> held = new ArrayDeque<>(0);
 
-    Attachment(Caller caller, long sessionId, int shortNumber) {
+    Attachment(Caller caller, long sessionId, int shortNumber, Throttle throttle, int openOrders) {
+        this.throttle = throttle;
+        this.openOrders = openOrders;
         this.caller = caller;
         this.sessionId = sessionId;
         this.shortNumber = shortNumber;

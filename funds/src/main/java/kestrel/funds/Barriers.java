@@ -68,7 +68,11 @@ final class Barriers {
 
         /** Waits on the shards where the account has a stake. The fee account has one in all. */
         Wait waitFor(long account) {
-            return new Wait(this, account);
+            return new Wait(this, account, 0, state.listing().shards());
+        }
+
+        Wait waitForShard(int shard) {
+            return new Wait(this, Listing.FEE_ACCOUNT, shard, shard + 1);
         }
 
         Wait waitForAll() {
@@ -103,15 +107,18 @@ final class Barriers {
     final class Wait {
         private final Barrier barrier;
         private final long account;
+        private final int shardLimit;
         private int shard;
 
-        private Wait(Barrier barrier, long account) {
+        private Wait(Barrier barrier, long account, int firstShard, int shardLimit) {
+            this.shard = firstShard;
+            this.shardLimit = shardLimit;
             this.barrier = barrier;
             this.account = account;
         }
 
         boolean isOver() {
-            for (int shards = state.listing().shards(); shard < shards; shard++) {
+            for (; shard < shardLimit; shard++) {
                 if (!barrier.isClear(shard)
                         && (account == Listing.FEE_ACCOUNT || state.orders.hasStake(account, shard))) {
                     barrier.hasten();

@@ -50,7 +50,27 @@ enum Change {
     /** The transfer lane's slice holds the operation next, with its key's id. Follows the venue that it made. */
     OPERATED(0),
     /** Key tag, operation id, the venue version made or zero. */
-    DECIDED(3);
+    DECIDED(3),
+    /** Session, number, how many removals a mass cancel sent. Follows them. */
+    MASS_CANCELLED(3),
+    /** Account, client order id, and the five words of a request marked once that was finished as it was answered. */
+    RECEIPT_KEPT(7),
+    /** Receipt of a cancel or replace, outcome. */
+    REQUEST_FINISHED(2),
+    /** Order marked once, outcome, price, total. Precedes its end. */
+    ORDER_FINISHED(4),
+    /** The time in seconds, by which every finished receipt had finished. */
+    RECEIPTS_DATED(1),
+    /** How many of the oldest. */
+    RECEIPTS_DROPPED(1),
+    /** Tracked order, time, trade sequence number, whether it was the maker, price, lots, fee. Follows its fill. */
+    FILL_NOTED(7),
+    /** Tracked order, label. */
+    RENAMED(0),
+    /** Key tag, name, account, milliseconds. */
+    TIMER_STARTED(4),
+    /** Timer. */
+    TIMER_STOPPED(1);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;
@@ -58,7 +78,7 @@ enum Change {
     /** A first byte from this up means {@link #ACCEPTED}, on the shard that is the difference. */
     static final int FIRST_SHARD_CODE = 64;
 
-    static final int MAX_NUMBERS = 4;
+    static final int MAX_NUMBERS = 7;
 
     /** How many varints follow the first byte. Zero for the records that hold text. */
     final int numbers;

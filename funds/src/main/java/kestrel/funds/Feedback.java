@@ -6,10 +6,13 @@ import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Subject;
 import kestrel.protocol.Trade;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
@@ -30,6 +33,7 @@ final class Feedback {
         RELEASE,
         END,
         REPLACE_END,
+        RECEIPT_END,
         RESULTS_END,
         POSTING
     }
@@ -45,6 +49,8 @@ final class Feedback {
         long price;
         long lots;
         long stamp;
+        long tradeSeq;
+        boolean maker;
         int requests;
         int trades;
         Outcome outcome = Outcome.APPLIED;
@@ -63,6 +69,8 @@ final class Feedback {
     /** Whose entry is being read. */
     private int lane;
 
+    private long entryStamp;
+
     Feedback(FundsState state, Recorder recorder) {
         this.state = state;
         this.recorder = recorder;
@@ -71,12 +79,14 @@ final class Feedback {
 
     void onResults(int shard, long stamp, Decoder entry) {
         lane = shard;
+        entryStamp = stamp;
         int ownRequests = 0;
         int trades = 0;
         results.wrap(entry);
         while (results.hasNext()) {
             switch (results.next()) {
-                case REQUEST -> ownRequests += state.owns(results.request.account) ? 1 : 0;
+                case REQUEST ->
+                    ownRequests += state.owns(results.request.account) && !results.request.isMadeByShard() ? 1 : 0;
                 case TRADE -> {
                     trades++;
                     onTrade(results.request, results.trade);
@@ -145,6 +155,9 @@ final class Feedback {
             Effect fill = addForOrder(Kind.FILL, account, clientOrderId, fee);
             fill.price = results.trade.price;
             fill.lots = results.trade.quantity;
+            fill.stamp = entryStamp;
+            fill.tradeSeq = results.trade.tradeSeq;
+            fill.maker = side != results.request.side;
             prefetch.balance(account, receivedAsset(side));
         } else if (fee != 0 && state.owns(Listing.FEE_ACCOUNT)) {
             addForBalance(Kind.FEE, Listing.FEE_ACCOUNT, receivedAsset(side), fee);
@@ -166,8 +179,19 @@ final class Feedback {
             return;
         }
         if (results.endsOrder()) {
-            addForOrder(Kind.END, results.account, results.clientOrderId, results.released);
-        } else if (request.action == Action.REPLACE) {
+            Effect end = addForOrder(Kind.END, results.account, results.clientOrderId, results.released);
+            OrderState tracked = results.subject == Subject.MAKER ? results.states.maker : results.states.requester;
+            if (tracked != null) {
+                end.outcome = results.outcome;
+                end.price = tracked.price();
+                end.lots = tracked.total();
+            }
+            return;
+        }
+        if (request.options.once()) {
+            addForOrder(Kind.RECEIPT_END, request.account, request.clientOrderId, 0).outcome = results.outcome;
+        }
+        if (request.action == Action.REPLACE) {
             Effect end = addForOrder(Kind.REPLACE_END, request.account, request.target, results.released);
             end.outcome = results.outcome;
             end.replace.copyFrom(request);
@@ -205,14 +229,31 @@ final class Feedback {
 
     private void make(Effect effect) {
         switch (effect.kind) {
-            case FILL -> recorder.fill(order(effect), effect.price, effect.lots, effect.units);
+            case FILL -> fill(order(effect), effect);
             case FEE -> recorder.collectFee(effect.lane, effect.asset, effect.units);
             case RELEASE -> recorder.release(order(effect), effect.units);
-            case END -> recorder.end(order(effect), effect.units);
+            case END -> end(order(effect), effect);
+            case RECEIPT_END ->
+                recorder.finishRequest(state.receipts.find(effect.account, effect.clientOrderId), effect.outcome);
             case REPLACE_END -> endReplace(effect.lane, effect.replace, effect.outcome, effect.units);
             case RESULTS_END -> recorder.applyResults(effect.lane, effect.stamp, effect.requests, effect.trades);
             case POSTING -> recorder.post(effect.lane, balance(effect), effect.units);
         }
+    }
+
+    private void fill(int order, Effect fill) {
+        recorder.fill(order, fill.price, fill.lots, fill.units);
+        if (state.orders.isTracked(order)) {
+            recorder.noteFill(
+                    order, Stamp.micros(fill.stamp), fill.tradeSeq, fill.maker, fill.price, fill.lots, fill.units);
+        }
+    }
+
+    private void end(int order, Effect end) {
+        if (state.orders.isOnce(order)) {
+            recorder.finishOrder(order, end.outcome, end.price, end.lots);
+        }
+        recorder.end(order, end.units);
     }
 
     private void endReplace(int shard, Request replace, Outcome outcome, long released) {
@@ -220,6 +261,11 @@ final class Feedback {
         int order = outcome == Outcome.TOO_LATE ? NONE : state.orders.findTarget(replace);
         if (order != NONE) {
             recorder.endReplace(order, replace, outcome == Outcome.APPLIED);
+            if (outcome == Outcome.APPLIED
+                    && state.orders.isTracked(order)
+                    && !replace.options.label().isEmpty()) {
+                recorder.rename(order, replace.options.label());
+            }
             if (released != 0) {
                 recorder.release(order, released);
             }

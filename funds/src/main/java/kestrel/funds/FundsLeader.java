@@ -4,7 +4,9 @@ import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
@@ -24,20 +26,33 @@ final class FundsLeader implements Leadership {
     private final ReadDesk reads;
     private final TransferDesk transfers;
     private final OperatorDesk operators;
+    private final OrderFinder finder;
+    private final Removals removals;
+    private final ReceiptDesk receipts;
+    private final TimerDesk timers;
+    private final AccountDesk accounts;
+    private final Throttles throttles;
     private final Envelope envelope = new Envelope();
 
     FundsLeader(FundsState state, LeaderContext context, Limits limits) {
         this.state = state;
-        recorder = new Recorder(state, context);
+        waiters = new Waiters(limits.waitNanos());
+        throttles = new Throttles(waiters);
+        finder = new OrderFinder(state, waiters);
+        recorder = new Recorder(state, context, finder);
+        removals = new Removals(state, context, recorder, finder);
+        receipts = new ReceiptDesk(state, context, recorder, limits);
         outbox = new Outbox(context);
         barriers = new Barriers(state, context);
-        waiters = new Waiters(limits.waitNanos());
+
         feedback = new Feedback(state, recorder);
-        Admission admission = new Admission(state, context, recorder, outbox, limits);
+        Admission admission = new Admission(state, context, recorder, outbox, receipts, removals, limits);
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         sessions = new SessionDesk(state, recorder, outbox, admission, queues, limits);
         operators = new OperatorDesk(state, recorder, outbox, this::configure);
         reads = new ReadDesk(state, outbox, barriers, waiters);
+        timers = new TimerDesk(state, recorder, removals, queues, waiters);
+        accounts = new AccountDesk(state, context, outbox, barriers, waiters, reads, finder, timers);
         transfers = new TransferDesk(state, context, recorder, outbox, barriers, waiters, limits);
     }
 
@@ -50,12 +65,13 @@ final class FundsLeader implements Leadership {
         } else {
             Caller caller = Caller.of(origin, envelope);
             switch (Call.read(message)) {
-                case Call.Attach attach -> sessions.attach(caller, envelope.keyTag(), attach);
+                case Call.Attach attach -> sessions.attach(caller, envelope, throttles.of(envelope), attach);
                 case Call.Close close -> sessions.close(caller, envelope.keyTag(), close);
-                case Call.ReadBalances read -> reads.readBalances(caller, read);
-                case Call.ListBalances list -> reads.listBalances(caller, list);
-                case Call.ListOrders list -> reads.listOrders(caller, list);
-                case Call.ReadProgress read -> reads.readProgress(caller, read);
+                case Call.ReadBalances read -> limited(caller, read.callId(), () -> reads.readBalances(caller, read));
+                case Call.ListBalances list -> limited(caller, list.callId(), () -> reads.listBalances(caller, list));
+                case Call.ListOrders list -> limited(caller, list.callId(), () -> reads.listOrders(caller, list));
+                case Call.ReadProgress read -> limited(caller, read.callId(), () -> reads.readProgress(caller, read));
+                case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
                 case Call.Operate call -> operators.operate(caller, envelope, call);
                 case Call.ReadVenue call -> operators.readVenue(caller, envelope, call);
                 case Call.Transfers chunk -> transfers.submit(caller, envelope, chunk);
@@ -116,7 +132,12 @@ final class FundsLeader implements Leadership {
     @Override
     public boolean work(long nowNanos) {
         feedback.flush();
+        finder.work();
         boolean more = waiters.work(nowNanos);
+        more |= timers.work();
+        more |= removals.expire();
+        more |= receipts.work(nowNanos);
+        more |= finder.isSearching();
         outbox.flush();
         return more;
     }
@@ -126,6 +147,14 @@ final class FundsLeader implements Leadership {
         feedback.flush();
         recorder.onSeal();
         barriers.onSeal(stamp);
+    }
+
+    private void limited(Caller caller, long callId, Runnable read) {
+        if (throttles.of(envelope).admits(Throttle.Kind.CALL)) {
+            read.run();
+        } else {
+            outbox.fail(caller, callId, Reason.RATE_LIMITED);
+        }
     }
 
     /** Open orders and logged amounts depend on these, so a later listing may only add to them. */

@@ -7,14 +7,19 @@ import java.util.stream.Collectors;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Fill;
+import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
+import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
+import kestrel.state.OrderNotes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,13 @@ final class FundsState {
     final Lanes lanes;
     final Decisions decisions;
     final Restrictions restrictions = new Restrictions();
+    final OrderNotes notes;
+    final Receipts receipts;
+    final RecentFills fills;
+    final CancelTimers timers;
+
+    /** Of the orders for which no removal has been sent, by account and client order id. */
+    final Deadlines expiries;
 
     private final Memory memory;
     private @Nullable Venue venue;
@@ -44,6 +56,11 @@ final class FundsState {
         batches = new TransferBatches(memory);
         lanes = new Lanes(memory);
         decisions = new Decisions(memory);
+        notes = new OrderNotes(memory);
+        receipts = new Receipts(memory);
+        fills = new RecentFills(memory);
+        timers = new CancelTimers(memory);
+        expiries = new Deadlines(memory);
     }
 
     @Nullable
@@ -103,26 +120,66 @@ final class FundsState {
         }
     }
 
-    /** The one lookup that {@link #accept} needs: a new order's paid balance, or a replace's target. May be NONE. */
+    /** The one lookup that {@link #accept} needs: a new order's paid balance, or another request's target. May be NONE. */
     int subjectOf(Request request) {
         return switch (request.action) {
             case NEW -> balances.find(request.account, pair(request.pair).paidAsset(request.side));
-            case REPLACE -> orders.findTarget(request);
-            case CANCEL -> NONE;
+            case REPLACE, REMOVE -> orders.findTarget(request);
+            case CANCEL, MASS_CANCEL -> NONE;
         };
     }
 
-    void accept(Request request, int subject) {
+    /** Returns the slot of a new order. */
+    int accept(Request request, int subject) {
         int shard = pair(request.pair).shard();
         long ticket = lanes.send(shard);
+        int order = NONE;
         if (request.action == Action.NEW) {
             balances.lock(subject, request.locked);
-            orders.add(request, subject, shard, ticket);
+            order = orders.add(request, subject, shard, ticket);
+        } else if (request.action == Action.REMOVE) {
+            orders.startRemoving(subject);
+            dropExpiry(subject);
+            return NONE;
         } else if (subject != NONE) {
             balances.lock(orders.balance(subject), request.locked);
             orders.startReplace(subject, request);
         }
         sessions.remember(Sessions.slotOf(request.session), request.number, Sessions.accepted(request.locked));
+        if (!request.isPlain()) {
+            keepOptions(request, order);
+        }
+        return order;
+    }
+
+    OpenOrder describe(int order) {
+        return orders.describe(order, notes);
+    }
+
+    void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
+        notes.addFill(noteOf(order), price, lots);
+        fills.add(
+                orders.account(order),
+                new Fill(
+                        timeMicros,
+                        orders.clientOrderId(order),
+                        orders.pair(order),
+                        tradeSeq,
+                        orders.side(order),
+                        maker,
+                        price,
+                        lots,
+                        fee));
+    }
+
+    void rename(int order, String label) {
+        notes.setLabel(noteOf(order), label);
+    }
+
+    /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
+    void finishOrder(int order, Outcome outcome, long price, long total) {
+        int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
+        receipts.finishOrder(receipt, outcome, price, total, describe(order).state());
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */
@@ -154,13 +211,17 @@ final class FundsState {
 
     void end(int order, long released) {
         release(order, released);
+        if (orders.hasNote(order)) {
+            notes.remove(noteOf(order));
+            dropExpiry(order);
+        }
         orders.remove(order);
     }
 
     /** Ends a replace that held a lock and whose order is gone. */
     void endOrphanedReplace(int shard, int balance, long released) {
         balances.release(balance, released);
-        orders.dropStake(balances.account(balance), shard);
+        orders.dropStakeOfReplace(balances.account(balance), shard);
     }
 
     void settle(int shard, int balance, long units) {
@@ -180,6 +241,28 @@ final class FundsState {
             decisions.markReversed(reversal);
         }
         lanes.move(listing().transferLane(), 1);
+    }
+
+    private void keepOptions(Request request, int order) {
+        if (request.options.once()) {
+            receipts.open(request);
+        }
+        if (order != NONE && orders.hasNote(order)) {
+            notes.add(request);
+            if (orders.expires(order)) {
+                expiries.set(request.account, request.clientOrderId, request.options.expiresAt());
+            }
+        }
+    }
+
+    private void dropExpiry(int order) {
+        if (orders.expires(order)) {
+            expiries.remove(orders.account(order), orders.clientOrderId(order));
+        }
+    }
+
+    private int noteOf(int order) {
+        return notes.find(orders.account(order), orders.clientOrderId(order));
     }
 
     private void receive(int shard, long account, int asset, long units) {

@@ -1,5 +1,8 @@
 package kestrel.funds;
 
+import kestrel.state.Deadlines;
+import kestrel.state.OrderNotes;
+
 /**
  * The bounds that a leader enforces. They steer decisions only, so members of one group need not agree on them.
  *
@@ -50,12 +53,18 @@ public record Limits(
                 waitNanos);
     }
 
+    /** How many requests marked once are remembered. Half as many open orders may be tracked or have an expiry time. */
+    int receipts() {
+        return (int) Math.min(Integer.MAX_VALUE, rememberedAnswers / 2);
+    }
+
     /** With every table full. Each order may have a stake of its own, and may yet open a balance by trading. */
     long tableBytes() {
         return (long) openOrders * (Orders.BYTES + Balances.BALANCE_BYTES)
                 + (long) accounts * Balances.ACCOUNT_BYTES
                 + (long) balances * Balances.BALANCE_BYTES
                 + rememberedAnswers * Sessions.ANSWER_BYTES
+                + (long) receipts() * (Receipts.BYTES + (OrderNotes.BYTES + Deadlines.BYTES) / 2)
                 + (long) transferRecords * TransferBatches.BYTES;
     }
 }

@@ -2,14 +2,17 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
-import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Invariant;
+import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
+import kestrel.state.OrderNotes;
 import kestrel.state.RecordTable;
 
 /**
@@ -35,9 +38,19 @@ final class Orders {
     private static final int SELL = 1;
     private static final int CAN_REST = 2;
     private static final int RESERVE_USED = 4;
-    private static final int ONE_REPLACE = 8;
+    private static final int TRACKED = 8;
+    private static final int ONCE = 16;
+    private static final int EXPIRES = 32;
+    private static final int REMOVING = 64;
+    private static final int ONE_REPLACE = 128;
 
+    /** A stake's replaces (high half) and orders (low half). */
     private static final int COUNT = 0;
+
+    private static final long STAKE_OF_REPLACE = 1L << Integer.SIZE;
+
+    /** Few enough to stay in the processor's cache. */
+    private static final int GROUP_BITS = 11;
 
     /** At most, for an order and a stake. */
     static final int BYTES = RecordTable.bytesPerRecord(ASKED_TOTAL + 1) + RecordTable.bytesPerRecord(COUNT + 1);
@@ -45,9 +58,13 @@ final class Orders {
     private final RecordTable orders;
     private final RecordTable stakes;
 
+    /** The orders of each group of accounts, which bounds those of any one of them. */
+    private final LongArray groupCounts;
+
     Orders(Memory memory) {
         orders = memory.newTable(ASKED_TOTAL + 1);
         stakes = memory.newTable(COUNT + 1);
+        groupCounts = memory.newArray();
     }
 
     Lookahead lookahead() {
@@ -81,11 +98,18 @@ final class Orders {
         return slot != NONE && pair(slot) == request.pair && has(slot, CAN_REST) ? slot : NONE;
     }
 
-    void add(Request request, int balance, int shard, long ticket) {
+    int add(Request request, int balance, int shard, long ticket) {
+        groupCounts.add(groupOf(request.account), 1);
         int stake = stakes.findOrInsert(request.account, shard);
         stakes.add(stake, COUNT, 1);
-        boolean canRest = request.tif == TimeInForce.GTC || request.tif == TimeInForce.POST_ONLY;
+        boolean canRest = request.tif.canRest();
         int flags = (request.side == Side.SELL ? SELL : 0) | (canRest ? CAN_REST : 0);
+        if (!request.isPlain()) {
+            RequestOptions options = request.options;
+            flags |= (options.isTracked() ? TRACKED : 0)
+                    | (options.once() ? ONCE : 0)
+                    | (canRest && options.expiresAt() != 0 ? EXPIRES : 0);
+        }
         int slot = orders.insert(request.account, request.clientOrderId);
         long[] words = orders.edit(slot);
         int at = orders.offset(slot);
@@ -94,10 +118,12 @@ final class Orders {
         words[at + TICKET] = ticket;
         words[at + PRICE] = request.price;
         words[at + TOTAL] = request.quantity;
+        return slot;
     }
 
     void remove(int slot) {
-        dropStake(stake(slot));
+        groupCounts.add(groupOf(account(slot)), -1);
+        dropStake(stake(slot), 1);
         orders.remove(slot);
     }
 
@@ -121,9 +147,58 @@ final class Orders {
         return orders.get(slot, TICKET);
     }
 
-    OpenOrder describe(int slot) {
-        long open = orders.get(slot, TOTAL) - orders.get(slot, FILLED);
-        return new OpenOrder(account(slot), orders.keyB(slot), pair(slot), side(slot), orders.get(slot, PRICE), open);
+    long clientOrderId(int slot) {
+        return orders.keyB(slot);
+    }
+
+    OpenOrder describe(int slot, OrderNotes notes) {
+        int note = hasNote(slot) ? notes.find(account(slot), clientOrderId(slot)) : NONE;
+        OrderState state =
+                notes.describe(note, orders.get(slot, PRICE), orders.get(slot, TOTAL), orders.get(slot, FILLED));
+        return new OpenOrder(account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note));
+    }
+
+    /** Reads a record for each shard. */
+    int countOf(long account, int shards) {
+        int count = 0;
+        for (int shard = 0; shard < shards; shard++) {
+            count += (int) stakes.get(stakes.find(account, shard), COUNT);
+        }
+        return count;
+    }
+
+    /** Usually reads only one word that is in the cache. */
+    boolean hasAtLeast(long account, int count, int shards) {
+        return groupCounts.get(groupOf(account)) >= count && countOf(account, shards) >= count;
+    }
+
+    boolean canRest(int slot) {
+        return has(slot, CAN_REST);
+    }
+
+    boolean hasNote(int slot) {
+        return has(slot, TRACKED | EXPIRES);
+    }
+
+    boolean isTracked(int slot) {
+        return has(slot, TRACKED);
+    }
+
+    boolean isOnce(int slot) {
+        return has(slot, ONCE);
+    }
+
+    boolean expires(int slot) {
+        return has(slot, EXPIRES);
+    }
+
+    /** Whether a removal has been sent for it. */
+    boolean isRemoving(int slot) {
+        return has(slot, REMOVING);
+    }
+
+    void startRemoving(int slot) {
+        orders.set(slot, KIND, orders.get(slot, KIND) | REMOVING);
     }
 
     void fill(int slot, long lots) {
@@ -148,7 +223,7 @@ final class Orders {
         orders.set(slot, ASKED_PRICE, replace.price);
         orders.set(slot, ASKED_TOTAL, replace.quantity);
         if (replace.locked > 0) {
-            stakes.add(stake(slot), COUNT, 1);
+            stakes.add(stake(slot), COUNT, STAKE_OF_REPLACE);
         }
     }
 
@@ -160,7 +235,7 @@ final class Orders {
         Invariant.check(hasReplacesInFlight(slot), "a replace that reached its order was in flight");
         orders.add(slot, KIND, -ONE_REPLACE);
         if (heldLock) {
-            dropStake(stake(slot));
+            dropStake(stake(slot), STAKE_OF_REPLACE);
         }
         if (price != 0) {
             orders.set(slot, PRICE, price);
@@ -181,13 +256,17 @@ final class Orders {
         return stakes.find(account, shard) != NONE;
     }
 
-    void dropStake(long account, int shard) {
-        dropStake(stakes.find(account, shard));
+    void dropStakeOfReplace(long account, int shard) {
+        dropStake(stakes.find(account, shard), STAKE_OF_REPLACE);
     }
 
-    private void dropStake(int stake) {
+    private static int groupOf(long account) {
+        return (int) ((account * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - GROUP_BITS));
+    }
+
+    private void dropStake(int stake, long share) {
         Invariant.check(stake != NONE, "a result comes from a shard where its account has a stake");
-        if (stakes.add(stake, COUNT, -1) == 0) {
+        if (stakes.add(stake, COUNT, -share) == 0) {
             stakes.remove(stake);
         }
     }

@@ -89,7 +89,7 @@ final class Prefetch {
     }
 
     private void subject(Request request) {
-        if (request.action == Action.REPLACE) {
+        if (request.action == Action.REPLACE || request.action == Action.REMOVE) {
             order(request.account, request.target);
         } else if (request.action == Action.NEW && state.isListed(request.pair)) {
             Pair pair = state.pair(request.pair);

@@ -55,8 +55,7 @@ final class ReadDesk {
     }
 
     /** After the wait, asks for the reply until there is one. */
-    private void start(
-            Caller caller, long callId, Barriers.@Nullable Wait wait, int work, Supplier<@Nullable Reply> replies) {
+    void start(Caller caller, long callId, Barriers.@Nullable Wait wait, int work, Supplier<@Nullable Reply> replies) {
         if (reads >= MAX_READS) {
             outbox.fail(caller, callId, Reason.OVERLOADED);
             return;
@@ -115,7 +114,7 @@ final class ReadDesk {
         int slot = Math.max(1, call.cursor());
         for (int seen = 0; slot < limit && seen < PAGE; slot++, seen++) {
             if (state.isResting(slot) && caller.covers(state.orders.account(slot))) {
-                rows.add(state.orders.describe(slot));
+                rows.add(state.describe(slot));
             }
         }
         return new Reply.Orders(call.callId(), slot < limit ? slot : 0, rows);

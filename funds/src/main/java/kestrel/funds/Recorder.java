@@ -3,6 +3,7 @@ package kestrel.funds;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -18,6 +19,7 @@ final class Recorder {
 
     private final FundsState state;
     private final LeaderContext context;
+    private final OrderFinder finder;
     private final Encoder body;
     private final List<SliceWriter> slices = new ArrayList<>();
     private long resultStamp;
@@ -31,7 +33,8 @@ final class Recorder {
     private long runNextNumber;
     private Reason runReason = Reason.OVERLOADED;
 
-    Recorder(FundsState state, LeaderContext context) {
+    Recorder(FundsState state, LeaderContext context, OrderFinder finder) {
+        this.finder = finder;
         this.state = state;
         this.context = context;
         this.body = context.body();
@@ -92,7 +95,77 @@ final class Recorder {
             body.code(Change.ACCEPTED).varint(shard);
         }
         slice(shard).request(request);
-        state.accept(request, subject);
+        finder.onAdded(state.accept(request, subject));
+    }
+
+    void answerMassCancel(int session, long number, int removals) {
+        body.code(Change.MASS_CANCELLED).varint(session).varint(number).varint(removals);
+        state.sessions.remember(session, number, Sessions.accepted(removals));
+    }
+
+    /** For a request marked once that is rejected, or is a mass cancel. The kind is from {@link Receipts#kind}. */
+    void keepReceipt(Request request, long kind, long total) {
+        long fingerprint = Receipts.fingerprint(request);
+        body.code(Change.RECEIPT_KEPT)
+                .varint(request.account)
+                .varint(request.clientOrderId)
+                .varint(fingerprint);
+        body.varint(kind).varint(request.price).varint(total).varint(request.target);
+        state.receipts.addFinished(
+                request.account, request.clientOrderId, fingerprint, kind, request.price, total, request.target);
+    }
+
+    void finishRequest(int receipt, Outcome outcome) {
+        body.code(Change.REQUEST_FINISHED).varint(receipt).code(outcome);
+        state.receipts.finish(receipt, outcome);
+    }
+
+    void finishOrder(int order, Outcome outcome, long price, long total) {
+        body.code(Change.ORDER_FINISHED)
+                .varint(order)
+                .code(outcome)
+                .varint(price)
+                .varint(total);
+        state.finishOrder(order, outcome, price, total);
+    }
+
+    void dateReceipts(long seconds) {
+        body.code(Change.RECEIPTS_DATED).varint(seconds);
+        state.receipts.date(seconds);
+    }
+
+    void dropReceipts(int count) {
+        body.code(Change.RECEIPTS_DROPPED).varint(count);
+        state.receipts.dropOldest(count);
+    }
+
+    void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
+        body.code(Change.FILL_NOTED)
+                .varint(order)
+                .varint(timeMicros)
+                .varint(tradeSeq)
+                .flag(maker);
+        body.varint(price).varint(lots).varint(fee);
+        state.noteFill(order, timeMicros, tradeSeq, maker, price, lots, fee);
+    }
+
+    void rename(int order, String label) {
+        body.code(Change.RENAMED).varint(order).text(label);
+        state.rename(order, label);
+    }
+
+    int startTimer(long keyTag, long name, long account, long timeoutMillis) {
+        body.code(Change.TIMER_STARTED)
+                .varint(keyTag)
+                .varint(name)
+                .varint(account)
+                .varint(timeoutMillis);
+        return state.timers.start(keyTag, name, account, timeoutMillis);
+    }
+
+    void stopTimer(int timer) {
+        body.code(Change.TIMER_STOPPED).varint(timer);
+        state.timers.stop(timer);
     }
 
     void deny(int session, long number, Reason reason) {
@@ -132,6 +205,7 @@ final class Recorder {
         } else {
             body.code(Change.ENDED_RELEASING).varint(order).varint(released);
         }
+        finder.onEnding(order);
         state.end(order, released);
     }
 

@@ -7,8 +7,10 @@ import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Venue;
 import kestrel.state.Invariant;
@@ -19,6 +21,7 @@ import kestrel.state.ReplicatedMachine.Batch;
 final class Replayer {
     private static final Change[] CHANGES = Change.values();
     private static final Reason[] REASONS = Reason.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
 
     private final FundsState state;
     private final Prefetch prefetch;
@@ -85,6 +88,10 @@ final class Replayer {
                 SliceReader slice = slice(batch, state.listing().transferLane());
                 Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
                 state.operate(slice.operated().operation());
+            }
+            case RENAMED -> {
+                flush();
+                state.rename(in.count(), RequestOptions.readLabel(in));
             }
             case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
             default -> readNumbers(change, in);
@@ -172,7 +179,19 @@ final class Replayer {
             case TRANSFERRED -> state.transfer(count(), number(), count(), number());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
             case DECIDED -> state.decisions.remember(number(), number(), number());
-            case CONFIGURED, OPERATED, CHUNK_STARTED -> throw Invariant.broken(change + " is made as it is read");
+
+            case MASS_CANCELLED -> state.sessions.remember(count(), number(), Sessions.accepted(count()));
+            case RECEIPT_KEPT ->
+                state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
+            case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
+            case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
+            case RECEIPTS_DATED -> state.receipts.date(number());
+            case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());
+            case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
+            case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
+            case TIMER_STOPPED -> state.timers.stop(count());
+            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED ->
+                throw Invariant.broken(change + " is made as it is read");
         }
     }
 
@@ -191,11 +210,15 @@ final class Replayer {
     }
 
     private Reason reason() {
+        return code(REASONS);
+    }
+
+    private <E extends Enum<E>> E code(E[] values) {
         int code = count();
-        if (code >= REASONS.length) {
-            throw new MalformedException("unknown reason code " + code);
+        if (code >= values.length) {
+            throw new MalformedException("unknown reason or outcome " + code);
         }
-        return REASONS[code];
+        return values[code];
     }
 
     /** Passes over listings, which are for the lanes alone. */

@@ -7,6 +7,7 @@ import kestrel.funds.Admission.Verdict;
 import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,12 @@ final class RequestQueues {
     private final Waiters waiters;
     private final int capacity;
     private final Long2ObjectHashMap<AccountQueue> queues = new Long2ObjectHashMap<>();
+
+    /** For some accounts, the serial number up to which waiting orders and replaces are refused. */
+    private final Long2LongHashMap cutoffs = new Long2LongHashMap(0);
+
     private int waitingCount;
+    private long lastSerial;
 
     static final class Waiting {
         final Attachment from;
@@ -35,9 +41,11 @@ final class RequestQueues {
         final long batch;
         final long deadline;
         final List<Waiting> cancels = new ArrayList<>(0);
+        final long serial;
         boolean holdsSession;
 
-        private Waiting(Attachment from, Request request, long batch, long deadline) {
+        private Waiting(Attachment from, Request request, long batch, long deadline, long serial) {
+            this.serial = serial;
             this.from = from;
             this.request = new Request().copyFrom(request);
             this.batch = batch;
@@ -64,6 +72,14 @@ final class RequestQueues {
         }
     }
 
+    /** Keeps what the account has waiting from reaching a book after its orders have been cancelled. */
+    void refuseWaitingOrders(long account) {
+        if (waitingCount > 0) {
+            cutoffs.put(account, lastSerial);
+            waiters.wake();
+        }
+    }
+
     private void route(Attachment from, Request request) {
         AccountQueue queue = queues.isEmpty() ? null : queues.get(request.account);
         if (queue == null) {
@@ -83,7 +99,7 @@ final class RequestQueues {
     private void decideOrQueue(Attachment from, Request request) {
         Verdict verdict = admission.decide(from, request, false);
         if (verdict.waits()) {
-            enqueue(from, request, verdict == Verdict.WAIT_FOR_RESULTS);
+            enqueue(from, request, verdict != Verdict.WAIT_FOR_MONEY);
         }
     }
 
@@ -118,13 +134,22 @@ final class RequestQueues {
     }
 
     private Waiting copy(Attachment from, Request request) {
-        waitingCount++;
-        return new Waiting(from, request, barriers.openBatch(), waiters.deadline());
+        if (waitingCount++ == 0 && !cutoffs.isEmpty()) {
+            cutoffs.clear();
+        }
+        return new Waiting(from, request, barriers.openBatch(), waiters.deadline(), ++lastSerial);
     }
 
-    /** False if its sender has gone, or if it was answered meanwhile through a second copy. */
+    /** False if its sender has gone, if it was answered meanwhile through a second copy, or if it is cut off. */
     private boolean isUndecided(Waiting waiting) {
-        return !waiting.from.ended && !admission.repeatAnswer(waiting.from, waiting.request);
+        if (waiting.from.ended || admission.repeatAnswer(waiting.from, waiting.request)) {
+            return false;
+        }
+        boolean cutOff = !waiting.request.cancels() && waiting.serial <= cutoffs.get(waiting.request.account);
+        if (cutOff) {
+            admission.deny(waiting.from, waiting.request, Reason.RESULTS_PENDING);
+        }
+        return !cutOff;
     }
 
     private boolean releaseHeld(Attachment from) {
@@ -175,7 +200,7 @@ final class RequestQueues {
 
         private boolean tryDecide(Waiting head) {
             Verdict verdict = admission.decide(head.from, head.request, false);
-            if (verdict.waits()) {
+            if (verdict.waits() && verdict != Verdict.WAIT_FOR_SEARCH) {
                 Barriers.Wait wait = waitOf(head);
                 if (wait.isOver()) {
                     verdict = admission.decide(head.from, head.request, true);

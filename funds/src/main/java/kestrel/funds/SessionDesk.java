@@ -45,7 +45,8 @@ final class SessionDesk {
         this.prefetch = new Prefetch(state);
     }
 
-    void attach(Caller caller, long keyTag, Call.Attach attach) {
+    void attach(Caller caller, Envelope sender, Throttle throttle, Call.Attach attach) {
+        long keyTag = sender.keyTag();
         int slot = sessions.find(keyTag, attach.session());
         Status status = Status.ATTACHED;
         if (slot == NONE && attach.resuming()) {
@@ -56,7 +57,9 @@ final class SessionDesk {
             }
             slot = recorder.attach(keyTag, attach.session(), attach.epoch());
             detach(slot);
-            attachments.put(slot, new Attachment(caller, attach.session(), sessions.shortNumber(slot)));
+            attachments.put(
+                    slot,
+                    new Attachment(caller, attach.session(), sessions.shortNumber(slot), throttle, sender.openOrders));
         } else if (attachment(slot, caller.origin(), caller.connection(), attach.epoch()) == null) {
             status = Status.STALE_EPOCH;
         }
@@ -120,6 +123,9 @@ final class SessionDesk {
             return;
         }
         Reason fault = admission.fault(sender, request);
+        if (fault == null && !from.throttle.admits(request) && admission.reserveFor(request) == NONE) {
+            fault = Reason.RATE_LIMITED;
+        }
         if (fault == null) {
             queues.submit(from, request);
         } else {

@@ -40,6 +40,11 @@ final class Waiters {
         woken = true;
     }
 
+    /** Nanoseconds for which this leader has been running, as of its last turn. */
+    long now() {
+        return runningNanos;
+    }
+
     /** When a wait that starts now must end. */
     long deadline() {
         return runningNanos + waitNanos;

@@ -81,7 +81,7 @@ class CapacityTest extends Story {
 
     @Test
     void theDefaultLimitsFitTheDefaultHeapAndShrinkToFitASmallerOne() {
-        assertThat(Limits.DEFAULT.fitting(20 * GIB - (4 << 20))).isEqualTo(Limits.DEFAULT);
+        assertThat(Limits.DEFAULT.fitting(22 * GIB - (4 << 20))).isEqualTo(Limits.DEFAULT);
         Limits small = Limits.DEFAULT.fitting(3 * GIB);
         assertThat(small.tableBytes()).isLessThan(3 * GIB * 9 / 10);
         assertThat(small.accounts()).isGreaterThan(2_000_000);

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
 import kestrel.state.LongArray;
@@ -43,6 +44,7 @@ final class FakeGroup implements LeaderContext {
     Leadership leadership;
     boolean watermarkRequested;
     long bodyBytes;
+    long micros;
 
     private final int partition;
     private final Limits limits;
@@ -126,6 +128,20 @@ final class FakeGroup implements LeaderContext {
     public void requestWatermark() {
         sealRequested = true;
         watermarkRequested = true;
+    }
+
+    @Override
+    public long micros() {
+        return micros;
+    }
+
+    @Override
+    public ReportCursor resultsCursor() {
+        ReportCursor cursor = new ReportCursor(cursors.length - 1);
+        for (int shard = 0; shard < cursor.shards(); shard++) {
+            cursor.advance(shard, cursors[shard], 0);
+        }
+        return cursor;
     }
 
     @Override

@@ -11,6 +11,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Stamp;
@@ -95,7 +96,7 @@ final class FakeVenue {
     }
 
     void seal(int partition) {
-        stamp = Stamp.next(stamp, 0, partition);
+        stamp = Stamp.next(stamp, nowNanos / 1000, partition);
         batches.add(new Batch(stamp, groups.get(partition).seal(stamp, reply -> {
             Decoder in = Decoder.of(reply);
             clients.get((int) in.varint()).receive(in);
@@ -175,6 +176,7 @@ final class FakeVenue {
 
     void advanceMillis(long millis) {
         nowNanos += millis * 1_000_000;
+        groups.forEach(group -> group.micros = nowNanos / 1000);
     }
 
     /** Lets every wait time out, with only the leaders running. */
@@ -208,10 +210,18 @@ final class FakeVenue {
         groups.forEach(FakeGroup::assertCopiesEqual);
         List<OpenOrder> booked = new ArrayList<>();
         shards.forEach(shard -> shard.forEachOrder(order -> booked.add(new OpenOrder(
-                order.account(), order.clientOrderId(), order.pair(), order.side(), order.price(), order.open()))));
+                order.account(),
+                order.clientOrderId(),
+                order.pair(),
+                order.side(),
+                new OrderState("", order.price(), order.total(), order.total() - order.open(), 0),
+                0))));
         List<OpenOrder> open = new ArrayList<>();
         groups.forEach(group -> group.machine().forEachOpenOrder(open::add));
-        assertThat(open).containsExactlyInAnyOrderElementsOf(booked);
+        assertThat(open)
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields(
+                        "expiresAt", "state.label", "state.filledValue")
+                .containsExactlyInAnyOrderElementsOf(booked);
 
         long[] held = new long[listing.assets().size()];
         for (Balance row : balances()) {

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -95,7 +96,8 @@ class ReadTest extends Story {
         answers(buy(1, BTC_USD, 10, 10), replace(2, BTC_USD, 1, 20, 8));
         client.send(sell(1, BTC_USD, 20, 3));
         assertThat(client.ask(new Call.ListOrders(5, 0)))
-                .isEqualTo(new Reply.Orders(5, 0, List.of(new OpenOrder(ANN, 1, BTC_USD, Side.BUY, 20, 5))));
+                .isEqualTo(new Reply.Orders(
+                        5, 0, List.of(new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("", 20, 8, 3, 0), 0))));
     }
 
     @Test

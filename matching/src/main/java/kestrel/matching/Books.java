@@ -16,7 +16,7 @@ import kestrel.state.RecordTable;
 final class Books {
     /** The previous and the next order in the queue. */
     private static final int NEIGHBOURS = 0;
-    /** Whether the order is post-only, and its level. */
+    /** The order's {@link Traits}, and its level. */
     private static final int PLACE = 1;
 
     private static final int TOTAL = 2;
@@ -75,8 +75,8 @@ final class Books {
         return levels.price(level(order));
     }
 
-    boolean isPostOnly(int order) {
-        return Halves.high(orders.get(order, PLACE)) != 0;
+    int traits(int order) {
+        return Halves.high(orders.get(order, PLACE));
     }
 
     /** In lots, including what has filled. */
@@ -100,16 +100,19 @@ final class Books {
         return level == NONE ? 0 : levels.price(level);
     }
 
-    /** Whether {@code lots} rest on {@code side} at {@code limit} or better, ahead of any order of {@code account}. */
-    boolean offers(int pair, Side side, long limit, long lots, long account) {
+    /**
+     * Whether other accounts have {@code lots} on {@code side} at {@code limit} or better. Unless the account's own orders
+     * are passed over, only what is ahead of them counts.
+     */
+    boolean offers(int pair, Side side, long limit, long lots, long account, boolean passOwn) {
         int ladder = Levels.ladder(pair, side);
         return levels.ladderLots(ladder) >= lots
                 && levelsHold(ladder, Levels.rank(side, limit), lots)
-                && !ownsAnyOfFirst(ladder, lots, account);
+                && othersHold(ladder, Levels.rank(side, limit), lots, account, passOwn);
     }
 
     /** Puts an order at the back of its price's queue. */
-    void add(long account, long clientOrderId, int pair, Side side, long price, long total, long open, boolean post) {
+    void add(long account, long clientOrderId, int pair, Side side, long price, long total, long open, int traits) {
         Invariant.check(find(account, clientOrderId) == NONE, "an account's open orders have different ids");
         int level = levels.findOrInsert(Levels.ladder(pair, side), Levels.rank(side, price));
         int order = orders.insert(account, clientOrderId);
@@ -117,7 +120,7 @@ final class Books {
         long[] words = orders.edit(order);
         int at = orders.offset(order);
         words[at + NEIGHBOURS] = Halves.of(last, NONE);
-        words[at + PLACE] = Halves.of(post ? 1 : 0, level);
+        words[at + PLACE] = Halves.of(traits, level);
         words[at + TOTAL] = total;
         words[at + OPEN] = open;
         if (last != NONE) {
@@ -174,18 +177,23 @@ final class Books {
         return false;
     }
 
-    /** The ladder must hold at least {@code lots}. */
-    private boolean ownsAnyOfFirst(int ladder, long lots, long account) {
-        int order = levels.first(levels.best(ladder));
+    private boolean othersHold(int ladder, long worstRank, long lots, long account, boolean passOwn) {
         long missing = lots;
-        while (account(order) != account) {
-            missing -= open(order);
-            if (missing <= 0) {
-                return false;
+        for (int level = levels.best(ladder);
+                level != NONE && levels.rank(level) <= worstRank;
+                level = levels.after(level)) {
+            for (int order = levels.first(level); order != NONE; order = next(order)) {
+                if (account(order) != account) {
+                    missing -= open(order);
+                } else if (!passOwn) {
+                    return false;
+                }
+                if (missing <= 0) {
+                    return true;
+                }
             }
-            order = next(order) != NONE ? next(order) : levels.first(levels.after(level(order)));
         }
-        return true;
+        return false;
     }
 
     int level(int order) {

@@ -2,16 +2,21 @@ package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Action;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
 import kestrel.state.Invariant;
 import kestrel.state.PairRegistry;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The trading rules: turns one accepted request into its events.
@@ -22,87 +27,125 @@ import kestrel.state.PairRegistry;
 final class Matcher {
     private final PairRegistry pairs;
     private final Books books;
+    private final Extras extras;
     private final ResultWriter results;
     private final Trade trade = new Trade();
+    private final Request expiry = new Request();
 
-    // What the order being matched has left. They mean nothing between requests.
+    // The order being matched, and what it has left. They mean nothing between requests.
+    private int traits;
     private long openLots;
     private long lockedUnits;
 
-    Matcher(PairRegistry pairs, Books books, ResultWriter results) {
+    /** The latest state of the request's order, if that is tracked, until the request ends. */
+    private @Nullable OrderState reported;
+
+    private long nowMicros;
+
+    Matcher(PairRegistry pairs, Books books, Extras extras, ResultWriter results) {
         this.pairs = pairs;
         this.books = books;
+        this.extras = extras;
         this.results = results;
+    }
+
+    /** Sets the logical time of the requests that follow, and first ends the orders that have expired by then. */
+    void advanceTo(long micros) {
+        nowMicros = micros;
+        while (extras.expiries.isDue(micros)) {
+            long account = extras.expiries.firstKeyA();
+            long id = extras.expiries.firstKeyB();
+            int order = books.find(account, id);
+            Invariant.check(order != NONE, "only a resting order has an expiry time");
+            process(expiry.remove(account, books.pair(order), id, Removal.EXPIRY));
+        }
     }
 
     void process(Request request) {
         Pair pair = pairs.get(request.pair);
-        results.request(request, pairs.nextPairSeq(request.pair));
+        int target = request.action == Action.NEW ? NONE : target(request);
+        boolean inVain = request.action == Action.REMOVE && target == NONE;
+        results.request(request, inVain ? 0 : pairs.nextPairSeq(request.pair));
         switch (request.action) {
             case NEW -> place(pair, request);
-            case CANCEL -> results.done(Subject.REQUEST, request.side, cancel(pair, request), 0);
-            case REPLACE -> {
-                Outcome outcome = replace(pair, request);
-                results.done(Subject.REQUEST, request.side, outcome, outcome == Outcome.APPLIED ? 0 : request.locked);
-            }
+            case CANCEL -> endRequest(request, takeOff(pair, target, Outcome.CANCELLED, 0));
+            case REPLACE -> endRequest(request, replace(pair, request, target));
+            case REMOVE -> takeOff(pair, target, request.removal.outcome(), 0);
+            case MASS_CANCEL -> throw Invariant.broken("a shard gets a mass cancel as removals");
+        }
+        if (reported != null) {
+            reported = null;
         }
     }
 
     private void place(Pair pair, Request request) {
         Invariant.check(request.quantity > 0 && (request.market || request.price > 0), "an order's terms are positive");
+        traits = Traits.of(request);
         openLots = request.quantity;
         lockedUnits = request.locked;
+        if (Traits.has(traits, Extras.ANY)) {
+            extras.add(request, traits);
+        }
         TimeInForce tif = request.market ? TimeInForce.IOC : request.tif;
-        if (tif == TimeInForce.POST_ONLY && crosses(request)) {
-            results.done(Subject.REQUEST, request.side, Outcome.WOULD_CROSS, lockedUnits);
-        } else if (tif == TimeInForce.FOK
-                && !books.offers(pair.id(), request.side.opposite(), request.price, openLots, request.account)) {
-            results.done(Subject.REQUEST, request.side, Outcome.NOT_FILLABLE, lockedUnits);
+        if (Traits.has(traits, Traits.EXPIRES) && request.options.expiresAt() <= nowMicros) {
+            endOrder(request, Outcome.EXPIRED);
+        } else if (tif == TimeInForce.POST_ONLY && crosses(request)) {
+            endOrder(request, Outcome.WOULD_CROSS);
+        } else if (tif == TimeInForce.FOK && !isFillable(request)) {
+            endOrder(request, Outcome.NOT_FILLABLE);
         } else {
-            match(pair, request, Subject.REQUEST, tif);
+            match(pair, request, tif != TimeInForce.IOC);
         }
     }
 
-    private Outcome cancel(Pair pair, Request request) {
-        int order = target(request);
+    /** Ends a request's target, if it is there, and returns the request's own outcome. */
+    private Outcome takeOff(Pair pair, int order, Outcome outcome, long alsoReleased) {
         if (order == NONE) {
             return Outcome.TOO_LATE;
         }
-        results.done(Subject.TARGET, books.side(order), Outcome.CANCELLED, lockOf(pair, order));
-        books.remove(order);
+        if (Traits.has(books.traits(order), Traits.TRACKED)) {
+            reported = describe(order);
+            results.orderState(reported);
+        }
+        results.done(Subject.TARGET, books.side(order), outcome, Math.addExact(lockOf(pair, order), alsoReleased));
+        discard(order);
         return Outcome.APPLIED;
     }
 
     /** If it applies, the request's lock becomes part of the order's. */
-    private Outcome replace(Pair pair, Request request) {
-        int order = target(request);
+    private Outcome replace(Pair pair, Request request, int order) {
         if (order == NONE || books.side(order) != request.side) {
             return Outcome.TOO_LATE;
         }
         Invariant.check(request.price > 0, "a replace's price is positive");
         long total = books.total(order);
-        boolean postOnly = books.isPostOnly(order);
+        traits = books.traits(order);
         openLots = request.quantity - (total - books.open(order));
         lockedUnits = Math.addExact(lockOf(pair, order), request.locked);
+        if (Traits.has(traits, Traits.TRACKED)) {
+            reported = describe(order);
+        }
         if (openLots <= 0) {
-            books.remove(order);
-            results.done(Subject.TARGET, request.side, Outcome.CANCELLED, lockedUnits);
+            takeOff(pair, order, Outcome.CANCELLED, request.locked);
         } else if (request.price == books.price(order) && request.quantity <= total) {
             books.shrink(order, total - request.quantity);
             reportResting(pair, request);
         } else if (lotsPaidFor(pair, request.side, request.price) < openLots) {
             return Outcome.SHORT_LOCK;
-        } else if (postOnly && crosses(request)) {
+        } else if (Traits.has(traits, Traits.POST_ONLY) && crosses(request)) {
             return Outcome.WOULD_CROSS;
         } else {
             books.remove(order);
-            match(pair, request, Subject.TARGET, postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC);
+            match(pair, request, true);
+        }
+        if (!request.isPlain()) {
+            extras.rename(request);
         }
         return Outcome.APPLIED;
     }
 
     /** Trades what it can of the order, and then rests or ends it. */
-    private void match(Pair pair, Request request, Subject subject, TimeInForce tif) {
+    private void match(Pair pair, Request request, boolean mayRest) {
         Side side = request.side;
         long limit = request.market ? marketLimit(pair, side) : request.price;
         while (openLots > 0) {
@@ -114,32 +157,46 @@ final class Matcher {
             if (lots == 0) {
                 break;
             }
-            if (books.account(maker) == request.account) {
-                results.done(subject, side, Outcome.SELF_TRADE, lockedUnits);
+            if (books.account(maker) != request.account) {
+                fill(pair, request, maker, lots);
+            } else if (!passOwnOrder(pair, maker)) {
+                endOrder(request, Outcome.SELF_TRADE);
                 return;
             }
-            fill(pair, request, maker, lots);
         }
         if (openLots == 0) {
-            results.done(subject, side, Outcome.FILLED, lockedUnits);
-        } else if (tif == TimeInForce.IOC) {
-            results.done(subject, side, Outcome.EXPIRED, lockedUnits);
-        } else {
-            boolean postOnly = tif == TimeInForce.POST_ONLY;
-            books.add(request.account, request.order(), pair.id(), side, limit, request.quantity, openLots, postOnly);
+            endOrder(request, Outcome.FILLED);
+        } else if (mayRest) {
+            books.add(request.account, request.order(), pair.id(), side, limit, request.quantity, openLots, traits);
             reportResting(pair, request);
+        } else {
+            endOrder(request, Outcome.EXPIRED);
         }
+    }
+
+    /** Prevents a self-trade, and returns whether the order being matched goes on. */
+    private boolean passOwnOrder(Pair pair, int maker) {
+        SelfTrade choice = Traits.selfTrade(traits);
+        if (choice != SelfTrade.CANCEL_TAKER) {
+            if (Traits.has(books.traits(maker), Traits.TRACKED)) {
+                results.orderState(describe(maker));
+            }
+            results.ownMakerDone(books.clientOrderId(maker), books.side(maker), lockOf(pair, maker));
+            discard(maker);
+        }
+        return choice == SelfTrade.CANCEL_MAKER;
     }
 
     private void fill(Pair pair, Request request, int maker, long lots) {
         Side side = request.side;
         long price = books.price(maker);
         long paid = pair.paid(side, price, lots);
+        int makerTraits = books.traits(maker);
         trade.tradeSeq = pairs.nextTradeSeq(pair.id());
         trade.makerAccount = books.account(maker);
         trade.makerOrder = books.clientOrderId(maker);
         trade.makerTotal = books.total(maker);
-        trade.makerPostOnly = books.isPostOnly(maker);
+        trade.makerPostOnly = Traits.has(makerTraits, Traits.POST_ONLY);
         trade.price = price;
         trade.quantity = lots;
         trade.makerFee = Pair.fee(paid, pair.makerFeeBps());
@@ -148,19 +205,81 @@ final class Matcher {
         openLots -= lots;
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
-        results.trade(trade);
-        if (lots == books.open(maker)) {
-            books.remove(maker);
-            results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
-        } else {
-            books.fill(maker, lots);
+        if (Traits.has(traits, Traits.TRACKED)) {
+            extras.addFill(request.account, request.order(), price, lots);
+            reportState(request);
         }
+        long makerLeft = books.open(maker) - lots;
+        OrderState makerState = null;
+        if (Traits.has(makerTraits, Traits.TRACKED)) {
+            extras.addFill(trade.makerAccount, trade.makerOrder, price, lots);
+            makerState = extras.describe(trade.makerAccount, trade.makerOrder, price, trade.makerTotal, makerLeft);
+            results.makerState(makerState);
+        }
+        results.trade(trade);
+        if (makerLeft > 0) {
+            books.fill(maker, lots);
+            return;
+        }
+        discard(maker);
+        if (makerState != null) {
+            results.makerState(makerState);
+        }
+        results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
     }
 
     private void reportResting(Pair pair, Request request) {
         long excess = lockedUnits - pair.paid(request.side, request.price, openLots);
         Invariant.check(excess >= 0, "a resting order's lock pays for it");
+        reportState(request);
         results.resting(openLots, excess);
+    }
+
+    /** Ends the order being matched, which is not on the book. */
+    private void endOrder(Request request, Outcome outcome) {
+        if (Traits.has(traits, Extras.ANY)) {
+            reportState(request);
+            extras.remove(request.account, request.order(), traits);
+        }
+        results.done(
+                request.action == Action.NEW ? Subject.REQUEST : Subject.TARGET, request.side, outcome, lockedUnits);
+    }
+
+    /** Ends a cancel or replace. */
+    private void endRequest(Request request, Outcome outcome) {
+        if (reported != null) {
+            results.orderState(reported);
+        }
+        results.done(Subject.REQUEST, request.side, outcome, outcome == Outcome.APPLIED ? 0 : request.locked);
+    }
+
+    private void reportState(Request request) {
+        if (Traits.has(traits, Traits.TRACKED)) {
+            reported = extras.describe(request.account, request.order(), request.price, request.quantity, openLots);
+            results.orderState(reported);
+        }
+    }
+
+    private OrderState describe(int order) {
+        return extras.describe(
+                books.account(order),
+                books.clientOrderId(order),
+                books.price(order),
+                books.total(order),
+                books.open(order));
+    }
+
+    /** Takes an order that has ended off the book. */
+    private void discard(int order) {
+        if (Traits.has(books.traits(order), Extras.ANY)) {
+            extras.remove(books.account(order), books.clientOrderId(order), books.traits(order));
+        }
+        books.remove(order);
+    }
+
+    private boolean isFillable(Request request) {
+        boolean passOwn = Traits.selfTrade(traits) == SelfTrade.CANCEL_MAKER;
+        return books.offers(request.pair, request.side.opposite(), request.price, openLots, request.account, passOwn);
     }
 
     private int target(Request request) {

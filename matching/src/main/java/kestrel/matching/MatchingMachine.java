@@ -10,6 +10,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.Stamp;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
@@ -34,7 +35,7 @@ public final class MatchingMachine implements DerivedMachine {
         this.memory = memory;
         pairs = new PairRegistry(memory);
         books = new Books(memory);
-        matcher = new Matcher(pairs, books, results);
+        matcher = new Matcher(pairs, books, new Extras(memory), results);
         prefetch = new Prefetch(books);
     }
 
@@ -46,6 +47,8 @@ public final class MatchingMachine implements DerivedMachine {
             if (slice.isAtPair()) {
                 listPair();
             } else {
+                // Only ahead of a request, so that an entry with events always answers something that funds waits for.
+                matcher.advanceTo(Stamp.micros(stamp));
                 for (int i = 0, count = readGroup(); i < count; i++) {
                     matcher.process(group[i]);
                 }

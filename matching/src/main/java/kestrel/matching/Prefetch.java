@@ -26,7 +26,7 @@ final class Prefetch {
         } else {
             targets.addKey(request.account, request.target);
         }
-        if (request.action != Action.CANCEL) {
+        if (!request.cancels()) {
             levels.addKey(Levels.ladder(request.pair, request.side), Levels.rank(request.side, request.price));
         }
     }

@@ -4,5 +4,9 @@ package kestrel.protocol;
 public enum Action {
     NEW,
     CANCEL,
-    REPLACE
+    REPLACE,
+    /** Cancels an account's orders, in one pair or in all. Funds turns it into a {@link #REMOVE} for each. */
+    MASS_CANCEL,
+    /** Made by the venue, never by a client: takes one order off its book, for a {@link Removal}. */
+    REMOVE
 }

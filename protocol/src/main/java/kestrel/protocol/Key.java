@@ -9,7 +9,6 @@ import java.util.HexFormat;
  * A credential, of which the venue keeps only a hash.
  *
  * @param secretHash SHA-256 of the secret's UTF-8 bytes, in hexadecimal
- * @param rateLimit requests a second, or {@link #NO_RATE_LIMIT}
  * @param revoked such a key matches no secret. It stays listed so that its id is not used again
  */
 public record Key(
@@ -18,9 +17,8 @@ public record Key(
         Access access,
         long firstAccount,
         long lastAccount,
-        int rateLimit,
+        Allowance allowance,
         boolean revoked) {
-    public static final int NO_RATE_LIMIT = 0;
 
     /** Each level includes those before it. */
     public enum Access {
@@ -30,7 +28,7 @@ public record Key(
     }
 
     public Key(String id, String secretHash, Access access, long firstAccount, long lastAccount) {
-        this(id, secretHash, access, firstAccount, lastAccount, NO_RATE_LIMIT, false);
+        this(id, secretHash, access, firstAccount, lastAccount, Allowance.UNLIMITED, false);
     }
 
     public static String hash(String secret) {
@@ -57,19 +55,27 @@ public record Key(
     }
 
     public Key revoke() {
-        return new Key(id, "", access, firstAccount, lastAccount, rateLimit, true);
+        return new Key(id, "", access, firstAccount, lastAccount, allowance, true);
     }
 
     public Key withoutHash() {
-        return new Key(id, "", access, firstAccount, lastAccount, rateLimit, revoked);
+        return new Key(id, "", access, firstAccount, lastAccount, allowance, revoked);
     }
 
     public void write(Encoder out) {
         out.text(id).text(secretHash).code(access).varint(firstAccount).varint(lastAccount);
-        out.varint(rateLimit).flag(revoked);
+        allowance.write(out);
+        out.flag(revoked);
     }
 
     public static Key read(Decoder in) {
-        return new Key(in.text(), in.text(), in.code(Access.values()), in.varint(), in.varint(), in.count(), in.flag());
+        return new Key(
+                in.text(),
+                in.text(),
+                in.code(Access.values()),
+                in.varint(),
+                in.varint(),
+                Allowance.read(in),
+                in.flag());
     }
 }

@@ -27,7 +27,14 @@ public enum Reason {
     PAIR_HALTED(true),
     PAIR_CANCEL_ONLY(false),
     PAIR_POST_ONLY(false),
-    ACCOUNT_FROZEN(false);
+    ACCOUNT_FROZEN(false),
+    RATE_LIMITED(true),
+    TOO_MANY_ORDERS(false),
+    /** The request came after its {@code validUntil}. */
+    STALE(false),
+    BAD_TIME(false),
+    /** A request marked {@code once} has come before. This copy had no effect, and the first one's fate stands. */
+    REPEATED(false);
 
     private final boolean retryable;
 

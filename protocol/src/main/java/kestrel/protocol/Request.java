@@ -2,6 +2,9 @@ package kestrel.protocol;
 
 /** An order, cancel or replace. Mutable so that hot paths can reuse one; fields that don't apply are zero. */
 public final class Request {
+    /** As the pair of a mass cancel, or of a question about open orders. */
+    public static final int ALL_PAIRS = -1;
+
     public Action action = Action.NEW;
     public long account;
     public long clientOrderId;
@@ -26,6 +29,14 @@ public final class Request {
     public long number;
     /** Set by funds: the units of the paid asset that this request added to the account's locks. */
     public long locked;
+
+    public RequestOptions options = RequestOptions.NONE;
+
+    /**
+     * Only for {@link Action#REMOVE}. One that a mass cancel caused has that request's id, session and number, and as its
+     * quantity the number of removals that the request caused.
+     */
+    public Removal removal = Removal.MASS_CANCEL;
 
     public Request limit(long account, long id, int pair, Side side, TimeInForce tif, long price, long quantity) {
         reset(Action.NEW, account, id, pair);
@@ -57,6 +68,43 @@ public final class Request {
         return this;
     }
 
+    /** The pair may be {@link #ALL_PAIRS}. */
+    public Request massCancel(long account, long id, int pair) {
+        reset(Action.MASS_CANCEL, account, id, pair);
+        return this;
+    }
+
+    public Request remove(long account, int pair, long order, Removal why) {
+        reset(Action.REMOVE, account, order, pair);
+        target = order;
+        removal = why;
+        return this;
+    }
+
+    /** Call it after the method that sets the terms, which clears the options. */
+    public Request with(RequestOptions wanted) {
+        // Storing a reference costs the collector's barrier, which plain requests are spared.
+        if (!isSame(options, wanted)) {
+            options = wanted;
+        }
+        return this;
+    }
+
+    /** A quick test for the usual request. Options that are merely equal to none take the slower path to the same end. */
+    public boolean isPlain() {
+        return isSame(options, RequestOptions.NONE);
+    }
+
+    /** Whether it can only take orders off the books. */
+    public boolean cancels() {
+        return action != Action.NEW && action != Action.REPLACE;
+    }
+
+    /** Whether it is a removal that a shard made up, and so answers nothing that funds sent. */
+    public boolean isMadeByShard() {
+        return action == Action.REMOVE && removal == Removal.EXPIRY;
+    }
+
     /** The id of the order that this request places or acts on. */
     public long order() {
         return action == Action.NEW ? clientOrderId : target;
@@ -77,7 +125,15 @@ public final class Request {
         session = other.session;
         number = other.number;
         locked = other.locked;
-        return this;
+        if (action == Action.REMOVE) {
+            removal = other.removal;
+        }
+        return with(other.options);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only ever a shortcut.
+    private static boolean isSame(RequestOptions one, RequestOptions other) {
+        return one == other;
     }
 
     private void reset(Action newAction, long newAccount, long id, int newPair) {
@@ -95,6 +151,7 @@ public final class Request {
         session = 0;
         number = 0;
         locked = 0;
+        with(RequestOptions.NONE);
     }
 
     @Override

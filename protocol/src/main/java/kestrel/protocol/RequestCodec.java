@@ -5,6 +5,9 @@ package kestrel.protocol;
  *
  * <p>A request's first byte holds, from the low bit: action + 1 (2 bits), side, time in force (2), market, same
  * account, and next number of the same session. A first byte whose low two bits are zero is left to other records.
+ *
+ * <p>Anything unusual is flagged above the 32 bits of the pair's varint, so a plain request spends no byte on it. A mass
+ * cancel and a removal are written as cancels with such a flag.
  */
 public final class RequestCodec {
     private static final Action[] ACTIONS = Action.values();
@@ -15,6 +18,10 @@ public final class RequestCodec {
     private static final int MARKET = 1 << 5;
     private static final int SAME_ACCOUNT = 1 << 6;
     private static final int NEXT_NUMBER = 1 << 7;
+
+    private static final Removal[] REMOVALS = Removal.values();
+    private static final long MASS_CANCEL = 1 << RequestOptions.FLAG_BITS;
+    private static final long REMOVE = MASS_CANCEL << 1;
 
     private final boolean accepted;
     private long account;
@@ -50,7 +57,8 @@ public final class RequestCodec {
     public void write(Request request, Encoder out) {
         boolean sameAccount = request.account == account;
         boolean nextNumber = request.number == number + 1 && (!accepted || request.session == session);
-        out.u8((request.action.ordinal() + 1)
+        boolean unusual = !request.isPlain() || request.action.ordinal() > Action.REPLACE.ordinal();
+        out.u8(((request.cancels() ? Action.CANCEL : request.action).ordinal() + 1)
                 | (request.side == Side.SELL ? SELL : 0)
                 | request.tif.ordinal() << TIF_SHIFT
                 | (request.market ? MARKET : 0)
@@ -65,11 +73,12 @@ public final class RequestCodec {
             }
             out.signed(request.number - number);
         }
-        out.signed(request.clientOrderId - clientOrderId).varint(Integer.toUnsignedLong(request.pair));
+        out.signed(request.clientOrderId - clientOrderId);
+        out.varint(Integer.toUnsignedLong(request.pair) | (unusual ? flagsOf(request) << Integer.SIZE : 0));
         if (request.action != Action.NEW) {
             out.signed(request.clientOrderId - request.target);
         }
-        if (request.action != Action.CANCEL) {
+        if (!request.cancels()) {
             out.varint(request.price).varint(request.quantity);
             if (request.market) {
                 out.varint(request.maxSpend);
@@ -77,6 +86,9 @@ public final class RequestCodec {
             if (accepted) {
                 out.varint(request.locked);
             }
+        }
+        if (unusual) {
+            writeUnusual(request, out);
         }
         remember(request);
     }
@@ -95,14 +107,50 @@ public final class RequestCodec {
         request.session = accepted && !nextNumber ? in.count() : session;
         request.number = number + (nextNumber ? 1 : in.signed());
         request.clientOrderId = clientOrderId + in.signed();
-        request.pair = (int) in.varint();
+        long pairAndFlags = in.varint();
+        request.pair = (int) pairAndFlags;
         request.target = request.action == Action.NEW ? 0 : request.clientOrderId - in.signed();
         boolean priced = request.action != Action.CANCEL;
         request.price = priced ? in.varint() : 0;
         request.quantity = priced ? in.varint() : 0;
         request.maxSpend = priced && request.market ? in.varint() : 0;
         request.locked = priced && accepted ? in.varint() : 0;
+        if (pairAndFlags >>> Integer.SIZE == 0) {
+            request.with(RequestOptions.NONE);
+        } else {
+            readUnusual(pairAndFlags >>> Integer.SIZE, in, request);
+        }
         remember(request);
+    }
+
+    private static long flagsOf(Request request) {
+        return request.options.flags()
+                | (request.action == Action.MASS_CANCEL ? MASS_CANCEL : 0)
+                | (request.action == Action.REMOVE ? REMOVE : 0);
+    }
+
+    private static void writeUnusual(Request request, Encoder out) {
+        request.options.write(out);
+        if (request.action == Action.REMOVE) {
+            out.code(request.removal).varint(request.quantity);
+        }
+    }
+
+    private void readUnusual(long flags, Decoder in, Request request) {
+        int optionFlags = (int) (flags & (MASS_CANCEL - 1));
+        request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
+        long kind = flags - optionFlags;
+        if (kind == 0) {
+            return;
+        }
+        if (request.action != Action.CANCEL || kind != (accepted ? REMOVE : MASS_CANCEL)) {
+            throw new MalformedException("a request has flags that do not apply");
+        }
+        request.action = accepted ? Action.REMOVE : Action.MASS_CANCEL;
+        if (accepted) {
+            request.removal = in.code(REMOVALS);
+            request.quantity = in.varint();
+        }
     }
 
     private void remember(Request request) {

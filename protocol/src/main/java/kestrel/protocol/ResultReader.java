@@ -8,6 +8,7 @@ public final class ResultReader {
     public final Request request = new Request();
     public long pairSeq;
     public final Trade trade = new Trade();
+    public final OrderStates states = new OrderStates();
 
     /** Whose order or request a {@code resting} or {@code done} event is about. */
     public long account;
@@ -36,7 +37,7 @@ public final class ResultReader {
 
     /** Returns {@code REQUEST}, {@code TRADE}, {@code RESTING} or {@code DONE}. */
     public LaneRecord next() {
-        int firstByte = in.u8();
+        int firstByte = states.readUpToRecord(in);
         LaneRecord kind = LaneRecord.of(firstByte);
         switch (kind) {
             case REQUEST -> {
@@ -65,19 +66,16 @@ public final class ResultReader {
     }
 
     private void readDone(int firstByte) {
-        int code = firstByte >> ResultWriter.SUBJECT_SHIFT;
-        if (code >= SUBJECTS.length) {
-            throw new MalformedException("unknown subject");
-        }
-        subject = SUBJECTS[code];
+        subject = SUBJECTS[firstByte >> ResultWriter.SUBJECT_SHIFT];
+        side = (firstByte & ResultWriter.SELL) != 0 ? Side.SELL : Side.BUY;
+        outcome = in.code(OUTCOMES);
+        released = in.varint();
         account = subject == Subject.MAKER ? trade.makerAccount : request.account;
         clientOrderId = switch (subject) {
             case REQUEST -> request.clientOrderId;
             case TARGET -> request.target;
             case MAKER -> trade.makerOrder;
+            case OWN_MAKER -> in.varint();
         };
-        side = (firstByte & ResultWriter.SELL) != 0 ? Side.SELL : Side.BUY;
-        outcome = in.code(OUTCOMES);
-        released = in.varint();
     }
 }

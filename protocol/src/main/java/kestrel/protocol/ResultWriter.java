@@ -5,6 +5,8 @@ package kestrel.protocol;
  * each trade, with the maker's {@code done} if it filled; the order's {@code resting} or {@code done}; and last the
  * {@code done} of a cancel or replace.
  *
+ * <p>A removal whose order had gone has a pair sequence number of zero, and no events.
+ *
  * <p>{@code released} is always in units of the asset that the side pays, going back from locked to available.
  */
 public final class ResultWriter {
@@ -25,6 +27,16 @@ public final class ResultWriter {
         out.varint(pairSeq);
     }
 
+    /** Goes before an event of the request's order, if that is tracked. */
+    public void orderState(OrderState state) {
+        state.write(out.u8(OrderState.OF_REQUESTER));
+    }
+
+    /** Goes before a trade with a tracked maker, and before that maker's {@code done}. */
+    public void makerState(OrderState state) {
+        state.write(out.u8(OrderState.OF_MAKER));
+    }
+
     public void trade(Trade trade) {
         trade.write(out.u8(LaneRecord.TRADE.firstByte()));
     }
@@ -37,5 +49,10 @@ public final class ResultWriter {
     public void done(Subject subject, Side side, Outcome outcome, long released) {
         out.u8(LaneRecord.DONE.firstByte() | (side == Side.SELL ? SELL : 0) | subject.ordinal() << SUBJECT_SHIFT);
         out.code(outcome).varint(released);
+    }
+
+    public void ownMakerDone(long clientOrderId, Side side, long released) {
+        done(Subject.OWN_MAKER, side, Outcome.SELF_TRADE, released);
+        out.varint(clientOrderId);
     }
 }

@@ -7,5 +7,7 @@ public enum Subject {
     /** The order that a cancel or replace acts on. */
     TARGET,
     /** The maker of the trade just before. */
-    MAKER
+    MAKER,
+    /** A resting order of the request's own account, which self-trade prevention ends. The event names it. */
+    OWN_MAKER
 }

@@ -5,5 +5,9 @@ public enum TimeInForce {
     GTC,
     IOC,
     FOK,
-    POST_ONLY
+    POST_ONLY;
+
+    public boolean canRest() {
+        return this == GTC || this == POST_ONLY;
+    }
 }

@@ -78,10 +78,10 @@ class EncodingTest {
     /** Ordinals are stored in logs, so constants may only be appended. */
     @Example
     void wireCodesNeverChange() {
-        assertThat(codes(Action.values())).isEqualTo("new cancel replace");
+        assertThat(codes(Action.values())).isEqualTo("new cancel replace mass_cancel remove");
         assertThat(codes(Side.values())).isEqualTo("buy sell");
         assertThat(codes(TimeInForce.values())).isEqualTo("gtc ioc fok post_only");
-        assertThat(codes(Subject.values())).startsWith("request target maker");
+        assertThat(codes(Subject.values())).startsWith("request target maker own_maker");
         assertThat(codes(Key.Access.values())).startsWith("read trade operate");
         assertThat(codes(LaneRecord.values())).startsWith("request trade resting done pair transfer");
         assertThat(codes(Outcome.values()))

@@ -8,6 +8,7 @@ import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Wiring;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.state.Leadership;
 
 /** A leader's following of the shard logs and the ledger. What it takes is logged, and only then unpinned. */
@@ -52,6 +53,14 @@ final class Feedback {
         for (int source = 0; source < streams.length; source++) {
             streams[source].useCopies(inputs.get(source).copies());
         }
+    }
+
+    ReportCursor resultsCursor() {
+        ReportCursor cursor = new ReportCursor(ledger);
+        for (int shard = 0; shard < ledger; shard++) {
+            cursor.advance(shard, streams[shard].position(), streams[shard].chain());
+        }
+        return cursor;
     }
 
     boolean hasUnlogged() {

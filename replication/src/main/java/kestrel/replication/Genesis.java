@@ -6,6 +6,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -50,6 +51,16 @@ public final class Genesis implements LeaderContext {
 
     @Override
     public void requestWatermark() {}
+
+    @Override
+    public long micros() {
+        throw Invariant.broken("a new log holds no request");
+    }
+
+    @Override
+    public ReportCursor resultsCursor() {
+        throw Invariant.broken("a new log has no results");
+    }
 
     @Override
     public boolean isShardLive(int shard) {

@@ -12,6 +12,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -90,6 +91,16 @@ final class Sequencer implements LeaderContext {
     @Override
     public void requestWatermark() {
         watermarkRequested = true;
+    }
+
+    @Override
+    public long micros() {
+        return Math.max(Stamp.micros(log.lastStamp()), group.host.platform().wallMicros());
+    }
+
+    @Override
+    public ReportCursor resultsCursor() {
+        return feedback.resultsCursor();
     }
 
     @Override

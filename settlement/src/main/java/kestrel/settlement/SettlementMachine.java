@@ -1,6 +1,7 @@
 package kestrel.settlement;
 
 import java.util.List;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Pair;
@@ -120,7 +121,9 @@ public final class SettlementMachine implements DerivedMachine {
         while (results.hasNext()) {
             switch (results.next()) {
                 case REQUEST -> {
-                    checkSequence("pair_seq", results.pairSeq, pairs.nextPairSeq(request.pair));
+                    if (request.action != Action.REMOVE || results.pairSeq != 0) {
+                        checkSequence("pair_seq", results.pairSeq, pairs.nextPairSeq(request.pair));
+                    }
                     lock(request.account, request.side, request.locked);
                 }
                 case TRADE -> applyTrade(request, results.trade);

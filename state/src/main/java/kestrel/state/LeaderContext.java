@@ -2,6 +2,7 @@ package kestrel.state;
 
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
+import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
 /** What the frame gives a funds leader. The encoders stay the same objects for the whole term. */
@@ -22,6 +23,12 @@ public interface LeaderContext {
 
     /** As {@link #requestSeal}, and has every shard's watermark reach the batch's stamp, as a barrier needs. */
     void requestWatermark();
+
+    /** The time for deadlines, in microseconds since the Unix epoch: the wall clock, or the last stamp if that is later. */
+    long micros();
+
+    /** The place in each shard's log up to which the leader has been given results. */
+    ReportCursor resultsCursor();
 
     /** False while neither twin of the shard is live. */
     boolean isShardLive(int shard);

@@ -43,6 +43,8 @@ public final class Witness {
                             request.quantity);
                 }
             }
+            case MASS_CANCEL, REMOVE ->
+                throw new IllegalArgumentException("the checker does not know " + request.action);
             case CANCEL -> history.sentCancel(account, id, request.pair, request.target);
             case REPLACE ->
                 history.sentReplace(account, id, request.pair, request.target, request.price, request.quantity);

@@ -39,7 +39,7 @@ public final class OrderFile {
     private static final int TARGET = HEADER.column("target_client_order_id");
     private static final int MAX_SPEND = HEADER.column("max_spend");
 
-    private static final Action[] ACTIONS = Action.values();
+    private static final Action[] ACTIONS = {Action.NEW, Action.CANCEL, Action.REPLACE};
     private static final Side[] SIDES = Side.values();
     private static final Type[] TYPES = Type.values();
     private static final TimeInForce[] TIFS = TimeInForce.values();
@@ -83,8 +83,7 @@ public final class OrderFile {
         switch (action) {
             case NEW -> parseNew(row, account, id, pair);
             case CANCEL -> order.request.cancel(account, id, pair, target(row));
-            case REPLACE ->
-                order.request.replace(account, id, pair, target(row), price(row, pair), quantity(row, pair));
+            default -> order.request.replace(account, id, pair, target(row), price(row, pair), quantity(row, pair));
         }
         return order;
     }

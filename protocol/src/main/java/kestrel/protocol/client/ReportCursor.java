@@ -36,6 +36,18 @@ public final class ReportCursor {
         return chains[shard];
     }
 
+    /** Whether the events of the shard's entry that ends at this position lie before the cursor. */
+    public boolean covers(int shard, long position) {
+        return position <= positions[shard];
+    }
+
+    public ReportCursor copy() {
+        ReportCursor copy = new ReportCursor(positions.length);
+        Arrays.setAll(copy.positions, shard -> positions[shard]);
+        Arrays.setAll(copy.chains, shard -> chains[shard]);
+        return copy;
+    }
+
     /** Never moves back. */
     public void advance(int shard, long position, int chain) {
         if (position > positions[shard]) {

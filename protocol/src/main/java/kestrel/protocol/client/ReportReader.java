@@ -1,7 +1,7 @@
 package kestrel.protocol.client;
 
 import kestrel.protocol.Decoder;
-import kestrel.protocol.MalformedException;
+import kestrel.protocol.OrderStates;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
@@ -17,6 +17,7 @@ public final class ReportReader {
     public long positionAfter;
     public int chainAfter;
     public final Request request = new Request();
+    public final OrderStates states = new OrderStates();
     public int pair;
     public long pairSeq;
     public Side side = Side.BUY;
@@ -40,7 +41,7 @@ public final class ReportReader {
     }
 
     public ReportRecord next(Decoder in) {
-        int firstByte = in.u8();
+        int firstByte = states.readUpToRecord(in);
         ReportRecord kind = ReportRecord.of(firstByte);
         side = (firstByte & ReportRecord.SELL) != 0 ? Side.SELL : Side.BUY;
         switch (kind) {
@@ -62,12 +63,12 @@ public final class ReportReader {
             }
             case RESTING -> quantity = in.varint();
             case DONE -> {
-                int code = firstByte >> ReportRecord.SUBJECT_SHIFT;
-                if (code >= SUBJECTS.length) {
-                    throw new MalformedException("unknown subject");
-                }
-                subject = SUBJECTS[code];
+                subject = SUBJECTS[firstByte >> ReportRecord.SUBJECT_SHIFT];
                 outcome = in.code(OUTCOMES);
+                if (subject == Subject.OWN_MAKER) {
+                    makerAccount = request.account;
+                    makerOrder = in.varint();
+                }
             }
         }
         return kind;

@@ -2,10 +2,13 @@ package kestrel.protocol.client;
 
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
+import kestrel.protocol.Subject;
 import kestrel.protocol.Trade;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one client's part of one entry of a shard's log as a frame: the shard, the cursor after the entry, and
@@ -29,6 +32,7 @@ public final class ReportWriter {
 
     /** The reader's current record, for the account that made the request. */
     public void forRequester(LaneRecord kind, ResultReader result) {
+        state(OrderState.OF_REQUESTER, result.states.requester);
         switch (kind) {
             case REQUEST -> {
                 codec.write(result.request, out);
@@ -45,6 +49,7 @@ public final class ReportWriter {
     /** The reader's current trade, or its maker's {@code done}, for the maker. */
     public void forMaker(LaneRecord kind, ResultReader result) {
         if (kind != LaneRecord.TRADE) {
+            state(OrderState.OF_MAKER, result.states.maker);
             done(result);
             return;
         }
@@ -53,8 +58,15 @@ public final class ReportWriter {
             pairSeq = result.pairSeq;
             out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
         }
+        state(OrderState.OF_MAKER, result.states.maker);
         fill(ReportRecord.MAKER_FILL, result.request.side.opposite(), result.trade, result.trade.makerFee);
         out.varint(result.trade.makerAccount).varint(result.trade.makerOrder);
+    }
+
+    private void state(int firstByte, @Nullable OrderState state) {
+        if (state != null) {
+            state.write(out.u8(firstByte));
+        }
     }
 
     private void fill(ReportRecord kind, Side side, Trade trade, long fee) {
@@ -65,5 +77,8 @@ public final class ReportWriter {
     private void done(ResultReader result) {
         out.u8(ReportRecord.DONE.firstByte(result.side) | result.subject.ordinal() << ReportRecord.SUBJECT_SHIFT);
         out.code(result.outcome);
+        if (result.subject == Subject.OWN_MAKER) {
+            out.varint(result.clientOrderId);
+        }
     }
 }

@@ -24,7 +24,7 @@ public final class AnswerRun {
     public long session;
     public long number;
     public boolean accepted;
-    /** What an accepted request added to the account's locks. */
+    /** What an accepted request added to the account's locks. For a mass cancel, how many removals it sent. */
     public long locked;
     /** Why it was refused or rejected. Null with {@link #accepted} false means too old: funds has forgotten its fate. */
     public @Nullable Reason reason;

@@ -10,7 +10,17 @@ import kestrel.protocol.operate.Operation;
  * A client's message other than a {@link RequestRun}. Each gets one {@link Reply}. Those with a {@code callId} need no
  * session, may be sent again at any time, and may get {@link Reply.Failed}.
  */
-public sealed interface Call {
+public sealed interface Call
+        permits Call.Attach,
+                Call.Close,
+                Call.ReadBalances,
+                Call.ListBalances,
+                Call.ListOrders,
+                Call.Transfers,
+                Call.ReadProgress,
+                Call.Operate,
+                Call.ReadVenue,
+                AccountCall {
     void write(Encoder out);
 
     /** Reads a whole message. */
@@ -26,6 +36,11 @@ public sealed interface Call {
             case ReadProgress.TYPE -> new ReadProgress(in.varint());
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
+            case AccountCall.ReadFate.TYPE -> new AccountCall.ReadFate(in.varint(), in.varint(), in.varint());
+            case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
+            case AccountCall.ReadFills.TYPE -> new AccountCall.ReadFills(in.varint(), in.varint(), in.count());
+            case AccountCall.CancelAfter.TYPE ->
+                new AccountCall.CancelAfter(in.varint(), in.varint(), in.i64(), in.varint());
             default -> throw new MalformedException("unknown call " + type);
         };
         if (in.hasRemaining()) {

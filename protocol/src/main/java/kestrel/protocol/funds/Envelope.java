@@ -19,12 +19,19 @@ public final class Envelope {
     public long firstAccount;
     public long lastAccount;
 
+    /** As in the key's {@link kestrel.protocol.Allowance}. */
+    public int requestsPerSecond;
+
+    public int openOrders;
+
     private final Decoder keyId = new Decoder();
 
     /** The bytes are the same for all of a connection's messages, so a gateway can make them once. */
     public static Encoder write(long connection, Key key, Encoder out) {
         out.varint(connection).text(key.id());
-        return out.code(key.access()).varint(key.firstAccount()).varint(key.lastAccount());
+        out.code(key.access()).varint(key.firstAccount()).varint(key.lastAccount());
+        key.allowance().write(out);
+        return out;
     }
 
     /** Leaves {@code in} at the client's message. */
@@ -34,6 +41,8 @@ public final class Envelope {
         access = in.code(ACCESSES);
         firstAccount = in.varint();
         lastAccount = in.varint();
+        requestsPerSecond = in.count();
+        openOrders = in.count();
     }
 
     public boolean allows(Key.Access wanted, long account) {

@@ -6,9 +6,19 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.ReportCursor;
 
 /** The answer to a {@link Call}. */
-public sealed interface Reply {
+public sealed interface Reply
+        permits Reply.Attached,
+                Reply.Failed,
+                Reply.Balances,
+                Reply.Orders,
+                Reply.Transferred,
+                Reply.Progress,
+                Reply.Decided,
+                Reply.Configured,
+                AccountReply {
     void write(Encoder out);
 
     static Reply read(Decoder in) {
@@ -28,6 +38,12 @@ public sealed interface Reply {
             case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag());
             case Decided.TYPE -> new Decided(in.varint(), in.varint(), in.text());
             case Configured.TYPE -> new Configured(in.varint(), Venue.read(in));
+            case AccountReply.FateOf.TYPE -> new AccountReply.FateOf(in.varint(), Fate.read(in));
+            case AccountReply.OrdersPart.TYPE ->
+                new AccountReply.OrdersPart(
+                        in.varint(), in.count(), in.count(), ReportCursor.read(in), in.list(OpenOrder::read));
+            case AccountReply.Fills.TYPE -> new AccountReply.Fills(in.varint(), in.list(Fill::read));
+            case AccountReply.TimerSet.TYPE -> new AccountReply.TimerSet(in.varint(), in.flag());
             default -> throw new MalformedException("unknown reply " + type);
         };
     }

@@ -44,9 +44,7 @@ public record IssueKey(Key key) implements Operation {
                         Words.of(key.access()),
                         key.firstAccount(),
                         key.lastAccount(),
-                        key.rateLimit() == Key.NO_RATE_LIMIT
-                                ? "no rate limit"
-                                : key.rateLimit() + " requests a second");
+                        key.allowance().describe());
     }
 
     @Override

@@ -1,0 +1,87 @@
+package kestrel.client;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import kestrel.platform.Agent;
+
+/**
+ * Sets the timers that cancel an account's orders, and renews those that stand for this client's life. A timer has one
+ * call open at a time, so that a resent call cannot undo a later one.
+ */
+final class Timers {
+    private static final int RENEWALS_PER_TIMEOUT = 4;
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    @FunctionalInterface
+    interface Setter {
+        CompletableFuture<Boolean> set(long account, long name, long timeoutMillis);
+    }
+
+    private record Id(long account, long name) {}
+
+    private static final class Timer {
+        CompletableFuture<Boolean> lastCall = CompletableFuture.completedFuture(false);
+
+        /** Zero unless it is renewed from here. */
+        long renewedMillis;
+
+        long dueNanos;
+    }
+
+    private final Setter setter;
+    private final Map<Id, Timer> timers = new LinkedHashMap<>();
+    private long dueNanos = Agent.IDLE;
+
+    Timers(Setter setter) {
+        this.setter = setter;
+    }
+
+    CompletableFuture<Boolean> set(long account, long name, Duration timeout, boolean renewed) {
+        // Rounding must not turn a short timeout into the zero that stops a timer.
+        long millis = timeout.isZero()
+                ? 0
+                : timeout.compareTo(Duration.ofDays(1)) > 0 || !timeout.isPositive()
+                        ? Long.MAX_VALUE
+                        : Math.max(1, timeout.toMillis());
+        Id id = new Id(account, name);
+        Timer timer = timers.computeIfAbsent(id, _ -> new Timer());
+        timer.lastCall = timer.lastCall
+                .exceptionally(_ -> false)
+                .thenCompose(_ -> setter.set(account, name, millis))
+                .thenApply(wasRunning -> {
+                    timer.renewedMillis = renewed ? millis : 0;
+                    timer.dueNanos = 0;
+                    return wasRunning;
+                });
+        watch(timer);
+        return timer.lastCall.copy();
+    }
+
+    long step(long nowNanos) {
+        if (nowNanos >= dueNanos) {
+            dueNanos = Agent.IDLE;
+            timers.values().removeIf(timer -> timer.lastCall.isDone() && timer.renewedMillis == 0);
+            timers.forEach((id, timer) -> renew(id, timer, nowNanos));
+        }
+        return dueNanos;
+    }
+
+    private void renew(Id id, Timer timer, long nowNanos) {
+        if (!timer.lastCall.isDone()) {
+            return;
+        }
+        if (nowNanos >= timer.dueNanos) {
+            timer.dueNanos = nowNanos + timer.renewedMillis * NANOS_PER_MILLI / RENEWALS_PER_TIMEOUT;
+            timer.lastCall = setter.set(id.account, id.name, timer.renewedMillis);
+            watch(timer);
+        } else {
+            dueNanos = Math.min(dueNanos, timer.dueNanos);
+        }
+    }
+
+    private void watch(Timer timer) {
+        var _ = timer.lastCall.whenComplete((_, _) -> dueNanos = Math.min(dueNanos, timer.dueNanos));
+    }
+}

@@ -1,0 +1,159 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Action;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
+import kestrel.state.LeaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the calls with which a trader reconciles and guards one account. */
+final class AccountDesk {
+    /** Keeps a part well within a message. */
+    private static final int ROWS_PER_PART = 4096;
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Outbox outbox;
+    private final Barriers barriers;
+    private final Waiters waiters;
+    private final ReadDesk reads;
+    private final OrderFinder finder;
+    private final TimerDesk timers;
+
+    AccountDesk(
+            FundsState state,
+            LeaderContext context,
+            Outbox outbox,
+            Barriers barriers,
+            Waiters waiters,
+            ReadDesk reads,
+            OrderFinder finder,
+            TimerDesk timers) {
+        this.state = state;
+        this.context = context;
+        this.outbox = outbox;
+        this.barriers = barriers;
+        this.waiters = waiters;
+        this.reads = reads;
+        this.finder = finder;
+        this.timers = timers;
+    }
+
+    void submit(Caller caller, Envelope sender, Throttle throttle, AccountCall call) {
+        Reason obstacle = obstacle(sender, throttle, call);
+        if (obstacle != null) {
+            outbox.fail(caller, call.callId(), obstacle);
+            return;
+        }
+        switch (call) {
+            case AccountCall.CancelAfter timer -> outbox.reply(caller, timers.set(sender.keyTag(), throttle, timer));
+            case AccountCall.ReadFate read ->
+                reads.start(
+                        caller,
+                        call.callId(),
+                        waitFor(fate(read)),
+                        1,
+                        () -> new AccountReply.FateOf(call.callId(), fate(read)));
+            case AccountCall.ReadOrders read ->
+                reads.start(caller, call.callId(), waitFor(read), 1, () -> orders(caller, throttle, read));
+            case AccountCall.ReadFills read -> {
+                int limit = Math.min(read.limit(), AccountCall.ReadFills.MAX_ROWS);
+                throttle.chargeRows(limit);
+                reads.start(
+                        caller,
+                        call.callId(),
+                        barriers.current().waitFor(call.account()),
+                        limit,
+                        () -> new AccountReply.Fills(call.callId(), state.fills.of(call.account(), limit)));
+            }
+        }
+    }
+
+    private @Nullable Reason obstacle(Envelope sender, Throttle throttle, AccountCall call) {
+        boolean timer = call instanceof AccountCall.CancelAfter;
+        if (!sender.allows(timer ? Key.Access.TRADE : Key.Access.READ, call.account())) {
+            return Reason.FORBIDDEN;
+        }
+        if (!state.owns(call.account())) {
+            return Reason.UNKNOWN_ACCOUNT;
+        }
+        if (call instanceof AccountCall.ReadOrders read
+                && read.pair() != Request.ALL_PAIRS
+                && !state.isListed(read.pair())) {
+            return Reason.UNKNOWN_PAIR;
+        }
+        return timer || throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
+    }
+
+    /** A dead shard can add nothing to what is known, so it is not waited for. */
+    private Barriers.@Nullable Wait waitFor(Fate fate) {
+        if (fate.state() != Fate.State.PENDING && fate.state() != Fate.State.OPEN) {
+            return null;
+        }
+        int shard = state.pair(fate.pair()).shard();
+        return context.isShardLive(shard) ? barriers.current().waitForShard(shard) : null;
+    }
+
+    private Barriers.Wait waitFor(AccountCall.ReadOrders read) {
+        return read.pair() == Request.ALL_PAIRS
+                ? barriers.current().waitFor(read.account())
+                : barriers.current().waitForShard(state.pair(read.pair()).shard());
+    }
+
+    private Fate fate(AccountCall.ReadFate read) {
+        int receipt = state.receipts.find(read.account(), read.clientOrderId());
+        int order = state.orders.find(read.account(), read.clientOrderId());
+        // An order without a receipt of its own may have reused the id, and must not hide the first's fate.
+        if (receipt != NONE && (order == NONE || !state.orders.isOnce(order))) {
+            return state.receipts.fate(receipt);
+        }
+        if (order == NONE) {
+            return Fate.UNKNOWN;
+        }
+        OpenOrder open = state.describe(order);
+        Fate.State stage = state.isResting(order) ? Fate.State.OPEN : Fate.State.PENDING;
+        return new Fate(stage, null, null, Action.NEW, open.pair(), open.side(), 0, open.state());
+    }
+
+    /** Sends every part but the last, which it returns. Null while the account's orders are being searched for. */
+    private @Nullable Reply orders(Caller caller, Throttle throttle, AccountCall.ReadOrders read) {
+        if (!finder.isReady(read.account())) {
+            return null;
+        }
+        int count = finder.count(read.account(), read.pair());
+        if (count > AccountCall.ReadOrders.MAX_ROWS) {
+            return new Reply.Failed(read.callId(), Reason.TOO_MANY_ORDERS);
+        }
+        waiters.spend(count);
+        throttle.chargeRows(count);
+        List<OpenOrder> rows = new ArrayList<>(count);
+        finder.forEach(read.account(), read.pair(), order -> {
+            if (state.isResting(order)) {
+                rows.add(state.describe(order));
+            }
+        });
+        ReportCursor cursor = context.resultsCursor();
+        int parts = Math.max(1, Math.ceilDiv(rows.size(), ROWS_PER_PART));
+        for (int index = 0; ; index++) {
+            List<OpenOrder> some =
+                    rows.subList(index * ROWS_PER_PART, Math.min(rows.size(), (index + 1) * ROWS_PER_PART));
+            Reply part = new AccountReply.OrdersPart(read.callId(), index, parts, cursor, some);
+            if (index + 1 == parts) {
+                return part;
+            }
+            outbox.reply(caller, part);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.Fate;
+import kestrel.state.LeaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's side of {@link Receipts}: recognises repeats, keeps rejections, and forgets what is old enough. */
+final class ReceiptDesk {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long DATING_NANOS = 10_000_000;
+    private static final int DROPS_PER_TURN = 1024;
+
+    /** Dropping starts when all but one part in this many is used, so that new requests find room. */
+    private static final int HEADROOM_PART = 16;
+
+    private final Receipts receipts;
+    private final LeaderContext context;
+    private final Recorder recorder;
+    private final int capacity;
+    private long dueNanos;
+
+    ReceiptDesk(FundsState state, LeaderContext context, Recorder recorder, Limits limits) {
+        this.receipts = state.receipts;
+        this.context = context;
+        this.recorder = recorder;
+        this.capacity = limits.receipts();
+    }
+
+    /** The answer that an earlier request with the same id dictates, if any. */
+    @Nullable
+    Reason repeat(Request request) {
+        int receipt = request.options.once() ? receipts.find(request.account, request.clientOrderId) : NONE;
+        if (receipt == NONE) {
+            return null;
+        }
+        return receipts.isOf(receipt, request) ? Reason.REPEATED : Reason.DUPLICATE_ID;
+    }
+
+    boolean hasRoomFor(Request request) {
+        return !request.options.once() || receipts.size() < capacity;
+    }
+
+    /** Returns the reason to answer with. A rejection that cannot be remembered becomes a refusal. */
+    Reason keepRejection(Request request, Reason reason) {
+        if (!hasRoomFor(request)) {
+            return Reason.AT_CAPACITY;
+        }
+        if (request.options.once()) {
+            recorder.keepReceipt(
+                    request, Receipts.kind(request, Fate.State.REJECTED, reason.ordinal()), request.quantity);
+        }
+        return reason;
+    }
+
+    void keepMassCancel(Request request, int removals) {
+        if (request.options.once()) {
+            recorder.keepReceipt(request, Receipts.kind(request, Fate.State.DONE, Outcome.APPLIED.ordinal()), removals);
+        }
+    }
+
+    /** Returns whether there is more to do at once. */
+    boolean work(long nowNanos) {
+        if (nowNanos < dueNanos || receipts.size() == 0) {
+            return false;
+        }
+        long seconds = context.micros() / MICROS_PER_SECOND;
+        if (receipts.hasUndated()) {
+            recorder.dateReceipts(seconds);
+        }
+        int surplus =
+                Math.clamp(receipts.size() - (capacity - Math.ceilDiv(capacity, HEADROOM_PART)), 0, DROPS_PER_TURN);
+        int count = Math.max(
+                receipts.countBefore(seconds - Fate.MAX_WINDOW_SECONDS, DROPS_PER_TURN),
+                receipts.countBefore(seconds - Fate.MIN_WINDOW_SECONDS, surplus));
+        if (count > 0) {
+            recorder.dropReceipts(count);
+        }
+        dueNanos = count == DROPS_PER_TURN ? nowNanos : nowNanos + DATING_NANOS;
+        return count == DROPS_PER_TURN;
+    }
+}

@@ -1,0 +1,93 @@
+package kestrel.funds;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import kestrel.protocol.Removal;
+import kestrel.protocol.Request;
+import kestrel.state.LeaderContext;
+
+/** Sends the shards the removals by which the venue takes orders off the books. Each order needs only one. */
+final class Removals {
+    /** The most that are sent at once, which bounds a batch and the leader's pause. */
+    static final int MAX_AT_ONCE = 1 << 17;
+
+    private static final int EXPIRIES_PER_TURN = 512;
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Recorder recorder;
+    private final OrderFinder finder;
+    private final Request removal = new Request();
+
+    Removals(FundsState state, LeaderContext context, Recorder recorder, OrderFinder finder) {
+        this.state = state;
+        this.context = context;
+        this.recorder = recorder;
+        this.finder = finder;
+    }
+
+    /** Whether the methods below can be used for the account. If not, waiters are woken when they can. */
+    boolean isReady(long account) {
+        return finder.isReady(account);
+    }
+
+    /** The pair may be {@link Request#ALL_PAIRS}. Returns how many removals it sent. If that is {@link #MAX_AT_ONCE}, call it again in a later turn. */
+    int removeAll(long account, int pair, Removal why) {
+        int count = 0;
+        for (int order : choose(account, pair)) {
+            if (count < MAX_AT_ONCE && !state.orders.isRemoving(order)) {
+                recorder.accept(removalOf(order, why), order);
+                count++;
+            }
+        }
+        return count;
+    }
+
+    /**
+     * The orders that can rest and have had no removal. Where a shard has yet to answer earlier removals, one of their
+     * orders is chosen again, so that the answers to all those chosen show that every order has gone.
+     */
+    int[] choose(long account, int pair) {
+        IntStream.Builder chosen = IntStream.builder();
+        BitSet repeatedShards = new BitSet();
+        finder.forEach(account, pair, order -> {
+            int shard = state.pairOf(order).shard();
+            if (state.orders.isRemoving(order) && !repeatedShards.get(shard)) {
+                repeatedShards.set(shard);
+                chosen.add(order);
+            } else if (state.orders.canRest(order) && !state.orders.isRemoving(order)) {
+                chosen.add(order);
+            }
+        });
+        return chosen.build().toArray();
+    }
+
+    /** Each removal names the request, and says how many there are, so that its sender can tell when it is done. */
+    void removeFor(Request massCancel, int[] orders) {
+        for (int order : orders) {
+            removalOf(order, Removal.MASS_CANCEL).clientOrderId = massCancel.clientOrderId;
+            removal.session = massCancel.session;
+            removal.number = massCancel.number;
+            removal.quantity = orders.length;
+            recorder.accept(removal, order);
+        }
+    }
+
+    /** Reminds the shards of orders that have expired. Returns whether more are due. */
+    boolean expire() {
+        if (!state.expiries.isDue(Long.MAX_VALUE)) {
+            return false;
+        }
+        long now = context.micros();
+        for (int left = EXPIRIES_PER_TURN; left > 0 && state.expiries.isDue(now); left--) {
+            int order = state.orders.find(state.expiries.firstKeyA(), state.expiries.firstKeyB());
+            recorder.accept(removalOf(order, Removal.EXPIRY_TIMER), order);
+        }
+        return state.expiries.isDue(now);
+    }
+
+    private Request removalOf(int order, Removal why) {
+        return removal.remove(
+                state.orders.account(order), state.orders.pair(order), state.orders.clientOrderId(order), why);
+    }
+}

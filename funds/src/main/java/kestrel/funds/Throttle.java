@@ -1,0 +1,69 @@
+package kestrel.funds;
+
+import kestrel.protocol.Request;
+
+/**
+ * One key's rate limit in this partition and term. Orders, cancels and calls are counted apart, so that a flood of one
+ * never keeps out another. Each may run a second ahead of its rate.
+ */
+final class Throttle {
+    enum Kind {
+        ORDER(1),
+        /** Every order may need a cancel, and some come too late. */
+        CANCEL(2),
+        CALL(1);
+
+        private final int multiple;
+
+        Kind(int multiple) {
+            this.multiple = multiple;
+        }
+    }
+
+    private static final double SECOND_NANOS = 1e9;
+
+    /** Work on this many rows counts as one more request. */
+    private static final int ROWS_PER_REQUEST = 64;
+
+    private final Waiters clock;
+
+    /** For each kind, how many requests the key is ahead of its rate. */
+    private final double[] ahead = new double[Kind.values().length];
+
+    private long countedNanos;
+    private int perSecond;
+
+    Throttle(Waiters clock) {
+        this.clock = clock;
+    }
+
+    /** Zero is no limit. */
+    void setRate(int requestsPerSecond) {
+        perSecond = requestsPerSecond;
+    }
+
+    /** Counts the request if it is within the limit. */
+    boolean admits(Request request) {
+        return perSecond == 0 || admits(request.cancels() ? Kind.CANCEL : Kind.ORDER);
+    }
+
+    boolean admits(Kind kind) {
+        if (perSecond == 0) {
+            return true;
+        }
+        if (clock.now() > countedNanos) {
+            double earned = (clock.now() - countedNanos) / SECOND_NANOS * perSecond;
+            countedNanos = clock.now();
+            for (Kind each : Kind.values()) {
+                ahead[each.ordinal()] = Math.max(0, ahead[each.ordinal()] - earned * each.multiple);
+            }
+        }
+        boolean within = ahead[kind.ordinal()] + 1 <= (double) perSecond * kind.multiple;
+        ahead[kind.ordinal()] += within ? 1 : 0;
+        return within;
+    }
+
+    void chargeRows(int rows) {
+        ahead[Kind.CALL.ordinal()] += perSecond == 0 ? 0 : (double) rows / ROWS_PER_REQUEST;
+    }
+}

@@ -1,0 +1,59 @@
+package kestrel.matching;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Request;
+import kestrel.state.Deadlines;
+import kestrel.state.Memory;
+import kestrel.state.OrderNotes;
+
+/** What a shard keeps for orders with options: their notes and expiry times. A plain order has nothing here. */
+final class Extras {
+    /** The traits of an order that has. */
+    static final int ANY = Traits.TRACKED | Traits.EXPIRES;
+
+    final Deadlines expiries;
+
+    private final OrderNotes notes;
+
+    Extras(Memory memory) {
+        expiries = new Deadlines(memory);
+        notes = new OrderNotes(memory);
+    }
+
+    void add(Request order, int traits) {
+        if (Traits.has(traits, Traits.TRACKED)) {
+            notes.add(order);
+        }
+        if (Traits.has(traits, Traits.EXPIRES)) {
+            expiries.set(order.account, order.clientOrderId, order.options.expiresAt());
+        }
+    }
+
+    void remove(long account, long clientOrderId, int traits) {
+        if (Traits.has(traits, Traits.TRACKED)) {
+            notes.remove(notes.find(account, clientOrderId));
+        }
+        if (Traits.has(traits, Traits.EXPIRES)) {
+            expiries.remove(account, clientOrderId);
+        }
+    }
+
+    /** For a tracked order, like the methods below. */
+    void addFill(long account, long clientOrderId, long price, long lots) {
+        notes.addFill(notes.find(account, clientOrderId), price, lots);
+    }
+
+    OrderState describe(long account, long clientOrderId, long price, long total, long open) {
+        return notes.describe(notes.find(account, clientOrderId), price, total, total - open);
+    }
+
+    /** Gives an applied replace's label to its order, if that is tracked and still open. */
+    void rename(Request replace) {
+        int note = replace.options.label().isEmpty() ? NONE : notes.find(replace.account, replace.target);
+        if (note != NONE) {
+            notes.setLabel(note, replace.options.label());
+        }
+    }
+}

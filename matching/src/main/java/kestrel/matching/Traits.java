@@ -1,0 +1,38 @@
+package kestrel.matching;
+
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
+import kestrel.protocol.TimeInForce;
+
+/** What an order keeps of its request through its life and its replaces, as the bits of an int. */
+final class Traits {
+    static final int POST_ONLY = 1;
+    static final int TRACKED = 2;
+    static final int EXPIRES = 4;
+
+    private static final int SELF_TRADE_SHIFT = 3;
+    private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+
+    private Traits() {}
+
+    static int of(Request order) {
+        int traits = order.tif == TimeInForce.POST_ONLY && !order.market ? POST_ONLY : 0;
+        if (order.isPlain()) {
+            return traits;
+        }
+        RequestOptions options = order.options;
+        return traits
+                | (options.isTracked() ? TRACKED : 0)
+                | (options.expiresAt() != 0 ? EXPIRES : 0)
+                | options.selfTrade().ordinal() << SELF_TRADE_SHIFT;
+    }
+
+    static boolean has(int traits, int anyOf) {
+        return (traits & anyOf) != 0;
+    }
+
+    static SelfTrade selfTrade(int traits) {
+        return SELF_TRADES[traits >> SELF_TRADE_SHIFT];
+    }
+}

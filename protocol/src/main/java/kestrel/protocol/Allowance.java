@@ -1,0 +1,32 @@
+package kestrel.protocol;
+
+/**
+ * How much a key may ask of the venue. Zero is no limit.
+ *
+ * @param requestsPerSecond orders and replaces, in each funds partition and over all the key's connections. Cancels and
+ *     calls are counted apart
+ * @param openOrders the key can place no resting order for an account that has this many open orders
+ */
+public record Allowance(int requestsPerSecond, int openOrders) {
+    public static final Allowance UNLIMITED = new Allowance(0, 0);
+    public static final Allowance DEFAULT = new Allowance(10_000, 100_000);
+
+    public Allowance {
+        if (requestsPerSecond < 0 || openOrders < 0) {
+            throw new IllegalArgumentException("a limit cannot be negative");
+        }
+    }
+
+    public String describe() {
+        return (requestsPerSecond == 0 ? "no rate limit" : requestsPerSecond + " requests a second") + ", "
+                + (openOrders == 0 ? "no limit on open orders" : openOrders + " open orders an account");
+    }
+
+    public void write(Encoder out) {
+        out.varint(requestsPerSecond).varint(openOrders);
+    }
+
+    public static Allowance read(Decoder in) {
+        return new Allowance(in.count(), in.count());
+    }
+}

@@ -1,0 +1,31 @@
+package kestrel.protocol;
+
+/**
+ * An order's terms, and how much of it has traded.
+ *
+ * @param label that of the order, or of its last applied replace that had one
+ * @param price in ticks; zero for a market order
+ * @param total in lots, including what has filled
+ * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero unless the order
+ *     is {@linkplain RequestOptions#isTracked tracked}
+ */
+public record OrderState(String label, long price, long total, long filled, long filledValue) {
+    /** In a shard's log and in reports, a record with this first byte gives the next event its requester's order. */
+    public static final int OF_REQUESTER = 7 << 2;
+
+    /** As {@link #OF_REQUESTER}, for the maker in a trade or in a maker's {@code done}. */
+    public static final int OF_MAKER = OF_REQUESTER | 1 << 5;
+
+    public static long addValue(long filledValue, long price, long lots) {
+        long sum = filledValue + Math.multiplyExact(price, lots);
+        return sum < 0 ? Long.MAX_VALUE : sum;
+    }
+
+    public void write(Encoder out) {
+        out.text(label).varint(price).varint(total).varint(filled).varint(filledValue);
+    }
+
+    public static OrderState read(Decoder in) {
+        return new OrderState(RequestOptions.readLabel(in), in.varint(), in.varint(), in.varint(), in.varint());
+    }
+}

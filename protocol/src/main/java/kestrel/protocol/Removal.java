@@ -1,0 +1,17 @@
+package kestrel.protocol;
+
+/** Why the venue takes an order off its book. Ordinals are stored codes, so new ones go last. */
+public enum Removal {
+    MASS_CANCEL,
+    /** A timer of the account was not renewed. */
+    DISCONNECT,
+    OPERATOR,
+    /** Made by the shard itself, before anything else with a stamp at or after the order's expiry time. */
+    EXPIRY,
+    /** Sent by funds at the order's expiry time, so that a quiet shard gets such a stamp. */
+    EXPIRY_TIMER;
+
+    public Outcome outcome() {
+        return this == EXPIRY || this == EXPIRY_TIMER ? Outcome.EXPIRED : Outcome.CANCELLED;
+    }
+}

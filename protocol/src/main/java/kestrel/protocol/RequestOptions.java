@@ -1,0 +1,107 @@
+package kestrel.protocol;
+
+/**
+ * What a request may have beyond its terms. Times are microseconds since the Unix epoch, or zero for none.
+ *
+ * @param once whether funds remembers the request by account and client order id, and takes no second one
+ * @param label the client's own text id, or empty
+ * @param validUntil after this time funds rejects the request. It does not apply to a single cancel
+ * @param expiresAt when a new order ends as expired
+ * @param selfTrade for a new order, which keeps it through replaces
+ */
+public record RequestOptions(boolean once, String label, long validUntil, long expiresAt, SelfTrade selfTrade) {
+    public static final int MAX_LABEL_CHARS = 48;
+    public static final RequestOptions NONE = new RequestOptions(false, "", 0, 0, SelfTrade.CANCEL_TAKER);
+
+    /** How many bits {@link #flags} uses. */
+    static final int FLAG_BITS = 6;
+
+    private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+    private static final int SELF_TRADE_MASK = 3;
+    private static final int ONCE = 1 << 2;
+    private static final int LABEL = 1 << 3;
+    private static final int VALID_UNTIL = 1 << 4;
+    private static final int EXPIRES_AT = 1 << 5;
+
+    public RequestOptions {
+        if (!isLabel(label)) {
+            throw new IllegalArgumentException(
+                    "a label has at most " + MAX_LABEL_CHARS + " printable ASCII characters");
+        }
+    }
+
+    public static boolean isLabel(String text) {
+        boolean printable = text.length() <= MAX_LABEL_CHARS;
+        for (int i = 0; printable && i < text.length(); i++) {
+            printable = text.charAt(i) >= ' ' && text.charAt(i) <= '~';
+        }
+        return printable;
+    }
+
+    public RequestOptions withOnce() {
+        return new RequestOptions(true, label, validUntil, expiresAt, selfTrade);
+    }
+
+    public RequestOptions withLabel(String text) {
+        return new RequestOptions(once, text, validUntil, expiresAt, selfTrade);
+    }
+
+    public RequestOptions withValidUntil(long epochMicros) {
+        return new RequestOptions(once, label, epochMicros, expiresAt, selfTrade);
+    }
+
+    public RequestOptions withExpiry(long epochMicros) {
+        return new RequestOptions(once, label, validUntil, epochMicros, selfTrade);
+    }
+
+    public RequestOptions withSelfTrade(SelfTrade choice) {
+        return new RequestOptions(once, label, validUntil, expiresAt, choice);
+    }
+
+    /** Whether an order with these options has an {@link OrderState} in its reports, and its fills kept by funds. */
+    public boolean isTracked() {
+        return once || !label.isEmpty();
+    }
+
+    /** Which options are set. Zero if none is. */
+    int flags() {
+        return selfTrade.ordinal()
+                | (once ? ONCE : 0)
+                | (label.isEmpty() ? 0 : LABEL)
+                | (validUntil == 0 ? 0 : VALID_UNTIL)
+                | (expiresAt == 0 ? 0 : EXPIRES_AT);
+    }
+
+    /** What {@link #flags} leaves unsaid. */
+    void write(Encoder out) {
+        if (!label.isEmpty()) {
+            out.text(label);
+        }
+        if (validUntil != 0) {
+            out.varint(validUntil);
+        }
+        if (expiresAt != 0) {
+            out.varint(expiresAt);
+        }
+    }
+
+    static RequestOptions read(int flags, Decoder in) {
+        if ((flags & SELF_TRADE_MASK) >= SELF_TRADES.length) {
+            throw new MalformedException("unknown self-trade choice");
+        }
+        return new RequestOptions(
+                (flags & ONCE) != 0,
+                (flags & LABEL) != 0 ? readLabel(in) : "",
+                (flags & VALID_UNTIL) != 0 ? in.varint() : 0,
+                (flags & EXPIRES_AT) != 0 ? in.varint() : 0,
+                SELF_TRADES[flags & SELF_TRADE_MASK]);
+    }
+
+    public static String readLabel(Decoder in) {
+        String text = in.text();
+        if (!isLabel(text)) {
+            throw new MalformedException("a label is too long, or is not printable ASCII");
+        }
+        return text;
+    }
+}

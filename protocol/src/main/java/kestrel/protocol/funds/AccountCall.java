@@ -1,0 +1,66 @@
+package kestrel.protocol.funds;
+
+import kestrel.protocol.Encoder;
+
+/** The calls with which a trader reconciles and guards one account. They go to that account's partition. */
+public sealed interface AccountCall extends Call {
+    long callId();
+
+    long account();
+
+    /** Answered by {@link AccountReply.FateOf}. */
+    record ReadFate(long callId, long account, long clientOrderId) implements AccountCall {
+        static final int TYPE = 16;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(account).varint(clientOrderId);
+        }
+    }
+
+    /**
+     * Answered by one or more {@link AccountReply.OrdersPart}, or fails as {@code too_many_orders}.
+     *
+     * @param pair or {@link kestrel.protocol.Request#ALL_PAIRS}
+     */
+    record ReadOrders(long callId, long account, int pair) implements AccountCall {
+        public static final int MAX_ROWS = 1 << 17;
+
+        static final int TYPE = 17;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(account).signed(pair);
+        }
+    }
+
+    /** The latest fills of the account's tracked orders. Answered by {@link AccountReply.Fills}. */
+    record ReadFills(long callId, long account, int limit) implements AccountCall {
+        public static final int MAX_ROWS = 1000;
+
+        static final int TYPE = 18;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(account).varint(limit);
+        }
+    }
+
+    /**
+     * Starts or renews a timer that cancels all the account's orders. Answered by {@link AccountReply.TimerSet}.
+     *
+     * @param name tells apart the timers that one key has for one account
+     * @param timeoutMillis zero stops the timer
+     */
+    record CancelAfter(long callId, long account, long name, long timeoutMillis) implements AccountCall {
+        public static final long MIN_MILLIS = 100;
+        public static final long MAX_MILLIS = 3_600_000;
+
+        static final int TYPE = 19;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(account).i64(name).varint(timeoutMillis);
+        }
+    }
+}

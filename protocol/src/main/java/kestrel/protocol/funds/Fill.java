@@ -1,0 +1,42 @@
+package kestrel.protocol.funds;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Side;
+
+/**
+ * One account's side of a trade.
+ *
+ * @param timeMicros when funds accepted the taker's request, since the Unix epoch
+ * @param price in ticks
+ * @param quantity in lots
+ * @param fee in units of the asset received
+ */
+public record Fill(
+        long timeMicros,
+        long clientOrderId,
+        int pair,
+        long tradeSeq,
+        Side side,
+        boolean maker,
+        long price,
+        long quantity,
+        long fee) {
+    public void write(Encoder out) {
+        out.varint(timeMicros).varint(clientOrderId).varint(pair).varint(tradeSeq);
+        out.code(side).flag(maker).varint(price).varint(quantity).varint(fee);
+    }
+
+    public static Fill read(Decoder in) {
+        return new Fill(
+                in.varint(),
+                in.varint(),
+                in.count(),
+                in.varint(),
+                in.code(Side.values()),
+                in.flag(),
+                in.varint(),
+                in.varint(),
+                in.varint());
+    }
+}

@@ -1,0 +1,79 @@
+package kestrel.state;
+
+import java.nio.charset.StandardCharsets;
+import kestrel.protocol.Bytes;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+
+/** What orders with options have beyond a plain order's record, by account and client order id. */
+public final class OrderNotes {
+    private static final int FILLED_VALUE = 0;
+    private static final int EXPIRES_AT = 1;
+
+    /** The first of the words that hold the label's characters, and then zeros. */
+    private static final int LABEL = 2;
+
+    private static final int FIELDS = LABEL + RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
+
+    public static final int BYTES = RecordTable.bytesPerRecord(FIELDS);
+
+    private final RecordTable notes;
+    private final byte[] text = new byte[RequestOptions.MAX_LABEL_CHARS];
+
+    public OrderNotes(Memory memory) {
+        notes = memory.newTable(FIELDS);
+    }
+
+    public int size() {
+        return notes.size();
+    }
+
+    public int find(long account, long clientOrderId) {
+        return notes.find(account, clientOrderId);
+    }
+
+    public int add(Request order) {
+        int note = notes.insert(order.account, order.clientOrderId);
+        notes.set(note, EXPIRES_AT, order.options.expiresAt());
+        setLabel(note, order.options.label());
+        return note;
+    }
+
+    public void remove(int note) {
+        notes.remove(note);
+    }
+
+    public void setLabel(int note, String label) {
+        for (int i = 0; i < text.length; i++) {
+            text[i] = i < label.length() ? (byte) label.charAt(i) : 0;
+        }
+        for (int field = LABEL; field < FIELDS; field++) {
+            notes.set(note, field, Bytes.getLong(text, (field - LABEL) * Long.BYTES));
+        }
+    }
+
+    public void addFill(int note, long price, long lots) {
+        notes.set(note, FILLED_VALUE, OrderState.addValue(notes.get(note, FILLED_VALUE), price, lots));
+    }
+
+    public long expiresAt(int note) {
+        return notes.get(note, EXPIRES_AT);
+    }
+
+    /** Without a note, the order has no label and no value. */
+    public OrderState describe(int note, long price, long total, long filled) {
+        return new OrderState(label(note), price, total, filled, notes.get(note, FILLED_VALUE));
+    }
+
+    private String label(int note) {
+        for (int field = LABEL; field < FIELDS; field++) {
+            Bytes.putLong(text, (field - LABEL) * Long.BYTES, notes.get(note, field));
+        }
+        int length = 0;
+        while (length < text.length && text[length] != 0) {
+            length++;
+        }
+        return length == 0 ? "" : new String(text, 0, length, StandardCharsets.US_ASCII);
+    }
+}

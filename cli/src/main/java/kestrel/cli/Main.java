@@ -1,5 +1,7 @@
 package kestrel.cli;
 
+import kestrel.log.ForeignDataException;
+import kestrel.protocol.UnknownFormatException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,7 +110,7 @@ public final class Main {
             return failed(cause);
         }
         boolean expected =
-                e instanceof CommandException || e instanceof ClientException || e instanceof UncheckedIOException;
+                e instanceof CommandException || e instanceof ClientException || e instanceof ForeignDataException || e instanceof UnknownFormatException || e instanceof UncheckedIOException;
         System.err.println("kestrel: " + (e.getMessage() == null ? e : e.getMessage()));
         if (!expected) {
             e.printStackTrace(System.err);

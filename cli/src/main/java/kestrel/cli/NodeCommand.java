@@ -1,5 +1,8 @@
 package kestrel.cli;
 
+import java.util.concurrent.CompletableFuture;
+import kestrel.node.Node;
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.cluster.ClusterFolder;
@@ -11,10 +14,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** There is no orderly shutdown: every stop takes the path that a crash takes, so that path is always tested. */
+/** Asked to stop, a funds leader first hands over. After that every stop is a crash, so that path is always tested. */
 @Command(name = "node", description = "Runs one of a cluster's processes in the foreground.")
 final class NodeCommand implements Runnable {
-    /** Reachable for as long as the JVM lives, since a worker may still be writing after the loop has failed. */
+    private static final long LEAVING_MILLIS = 2000;
+
+/** Reachable for as long as the JVM lives, since a worker may still be writing after the loop has failed. */
     private static final List<ProcessLock> HELD = new ArrayList<>();
 
     @Mixin
@@ -40,5 +45,11 @@ final class NodeCommand implements Runnable {
             node.onVenue(GatewayDoors.open(folder, name, loop)::onVenue);
         }
         loop.run(node);
+CompletableFuture<Boolean> left = new CompletableFuture<>();
+Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+  loop.post(() -> node.leave(() -> left.complete(true)));
+  left.completeOnTimeout(false, LEAVING_MILLIS, TimeUnit.MILLISECONDS).join();
+}));
+try { loop.run(node); } finally { left.complete(false); }
     }
 }

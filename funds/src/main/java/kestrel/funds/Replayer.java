@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.UnknownFormatException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -46,7 +47,7 @@ final class Replayer {
     static Venue readVenue(Decoder in) {
         int version = in.u8();
         if (version != Change.FORMAT_VERSION) {
-            throw new MalformedException("unknown funds format " + version);
+            throw new UnknownFormatException("the funds state", version, Change.FORMAT_VERSION);
         }
         return Venue.read(in);
     }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.platform.DiskFile;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.UnknownFormatException;
 import kestrel.state.Memory;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,8 @@ public final class Snapshots {
         for (Kept candidate : kept.reversed()) {
             try {
                 return SnapshotFile.load(folder, path(candidate.number()), factory);
+            } catch (UnknownFormatException e) {
+                throw new ForeignDataException(path(candidate.number()) + ": " + e.getMessage());
             } catch (MalformedException e) {
                 drop(candidate.number(), e);
             }

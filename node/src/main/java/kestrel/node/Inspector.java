@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import kestrel.protocol.Decoder;
+import kestrel.pipeline.Link;
 import java.util.List;
 import java.util.function.Consumer;
 import kestrel.log.Cursor;
@@ -54,7 +56,29 @@ public final class Inspector implements Agent {
                         reply -> answer.accept(reply == null ? null : ProcessStatus.read(reply)));
     }
 
-    /** Has a process check a service's snapshots and whole log. The answer describes the damage, and is empty if none. */
+    /** Makes any call. The answer is null if the process cannot be reached, and is valid only while it is being taken. */
+public void call(String process, MessageType type, Encoder question, Consumer<@Nullable Decoder> answer) {
+ mesh.link(process).call(type, question, answer);
+}
+
+/** Keeps a process from trimming its logs for as long as the link, which must be open, stays so. */
+public void hold(String process) {
+ mesh.link(process).begin(MessageType.HOLD);
+ mesh.link(process).send();
+}
+
+/** Has every funds leader commit a later stamp, even if it is idle. */
+public void demand(long stamp) {
+ for (Link member : leaders.links()) {
+   member.begin(MessageType.DEMAND).i64(stamp);
+   member.send();
+ }
+}
+
+/** The cluster file's processes, with those that the funds log has added or moved. */
+public ClusterSpec spec() { return mesh.spec(); }
+
+/** Has a process check a service's snapshots and whole log. The answer describes the damage, and is empty if none. */
     public void verify(String process, String service, Consumer<String> answer) {
         mesh.link(process)
                 .call(

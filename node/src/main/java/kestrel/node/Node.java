@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +32,8 @@ public final class Node implements Agent {
     private final Agent role;
     private final Supplier<ProcessStatus> status;
     private final Supplier<Collection<Source>> sources;
+private final BooleanSupplier mayLeave;
+private @Nullable Runnable onLeft;
 
     /**
      * Starts to listen and to recover.
@@ -46,11 +50,13 @@ public final class Node implements Agent {
             Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
             role = gateway;
             sources = List::of;
+mayLeave = () -> true;
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of());
         } else {
             Services services = new Services(mesh, leaders, disk, archiveDisk);
             role = services;
             sources = services::sources;
+mayLeave = services::leave;
             status = services::status;
         }
         mesh.onCall(MessageType.STATUS, (_, answer) -> {
@@ -83,12 +89,20 @@ public final class Node implements Agent {
     }
 
     public ProcessStatus status() {
+    /** Prepares to stop, and says when that would cost clients least. Only a funds leader has anything to do first. */
+public void leave(Runnable done) { onLeft = done; }
+
+public ProcessStatus status() {
         return status.get();
     }
 
     @Override
     public long step(long nowNanos) {
-        long deadline = role.step(nowNanos);
+        if (onLeft != null && mayLeave.getAsBoolean()) {
+ onLeft.run();
+ onLeft = null;
+}
+long deadline = role.step(nowNanos);
         return Math.min(deadline, mesh.step(nowNanos));
     }
 }

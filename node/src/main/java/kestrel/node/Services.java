@@ -59,7 +59,9 @@ final class Services implements Agent {
         return host.sources();
     }
 
-    ProcessStatus status() {
+    boolean leave() { return replica == null || replica.leave(); }
+
+ProcessStatus status() {
         boolean live = (replica == null || replica.isReady()) && (twins == null || twins.isLive());
         List<ServiceStatus> services = host.sources().stream()
                 .filter(source -> !source.isRetired())
@@ -94,6 +96,7 @@ final class Services implements Agent {
                 || disk.freeBytes() < tuning.get(Setting.DISK_RESERVE_BYTES);
         boolean heardOfShortage = replica != null ? replica.isAnyDiskShort(diskShort) : leaders.isShortOfDisk();
         host.setShortOfDisk(diskShort || heardOfShortage);
+host.setStalled(leaders.led() + (replica != null && replica.leads() ? 1 : 0) < host.mesh().spec().partitions());
         Health now = twins == null
                 ? new Health(diskShort, List.of(), List.of())
                 : new Health(diskShort, twins.liveIndexes(), twins.wholeIndexes());

@@ -1,7 +1,11 @@
 package kestrel.pipeline;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import kestrel.platform.Tls;
+import kestrel.protocol.Enrolment;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +40,25 @@ public record ClusterSpec(
     }
 
     public ProcessSpec process(String name) {
-        return processes.stream()
-                .filter(process -> process.name().equals(name))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the cluster has no process named " + name));
+        return find(name).orElseThrow(() -> new IllegalArgumentException("the cluster has no process named " + name));
+    }
+
+    public Optional<ProcessSpec> find(String name) {
+        return processes.stream().filter(process -> process.name().equals(name)).findFirst();
+    }
+
+    /** With the processes that the funds log adds or moves. No process changes its role, and none joins a partition. */
+    public ClusterSpec with(List<Enrolment> enrolled) {
+        Map<String, ProcessSpec> byName = new LinkedHashMap<>();
+        processes.forEach(process -> byName.put(process.name(), process));
+        for (Enrolment enrolment : enrolled) {
+            ProcessSpec known = byName.get(enrolment.name());
+            ProcessSpec process = ProcessSpec.of(enrolment, known == null ? 0 : known.partition());
+            if (known == null ? process.role() != Role.FUNDS : known.role() == process.role()) {
+                byName.put(process.name(), process);
+            }
+        }
+        return new ClusterSpec(id, secret, List.copyOf(byName.values()), tuning, tls);
     }
 
     /** Whether the processes are on several hosts, so that packets are dear. */

@@ -9,6 +9,7 @@ import javax.crypto.spec.SecretKeySpec;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.UnknownFormatException;
 
 /** Each end of a new link proves that it knows the cluster's secret, without showing it. */
 final class Handshake {
@@ -34,7 +35,7 @@ final class Handshake {
         transcript.raw(hello.array(), hello.offset(), hello.remaining());
         long version = hello.varint();
         if (version != VERSION) {
-            throw new MalformedException("it speaks version " + version + " of the link protocol, not " + VERSION);
+            throw new UnknownFormatException("its link protocol", version, VERSION);
         }
         long clusterId = hello.i64();
         dialer = hello.text();
@@ -46,9 +47,17 @@ final class Handshake {
         return new Encoder().blob(nonce).blob(sign("accept"));
     }
 
+    /** In place of a challenge, for a dialer of another version. Its empty nonce must mean this in every version. */
+    static Encoder refusal() {
+        return new Encoder().blob(new Encoder()).varint(VERSION);
+    }
+
     /** The dialer's answer to the challenge. */
     Encoder proof(Decoder challenge) {
         byte[] nonce = challenge.blob();
+        if (nonce.length == 0) {
+            throw new UnknownFormatException("its link protocol", challenge.varint(), VERSION);
+        }
         transcript.raw(nonce, 0, nonce.length);
         expect("accept", challenge.blob());
         return new Encoder().blob(sign("dial"));

@@ -3,10 +3,12 @@ package kestrel.pipeline;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import kestrel.log.Block;
 import kestrel.log.Folder;
@@ -28,6 +30,7 @@ public final class Host {
     private final StreamServer streamServer;
     private final Map<String, Source> sources = new TreeMap<>();
     private final Map<String, Long> pins = new HashMap<>();
+    private final Set<Link> holders = new HashSet<>();
     private final List<Worker> loaders = new ArrayList<>();
     private final Block scrubBlock = new Block(0);
     final Worker writeWorker;
@@ -41,6 +44,7 @@ public final class Host {
     private long scrubAt;
     private long snapshotStallNanos;
     private boolean shortOfDisk;
+    private boolean stalled;
 
     public Host(Mesh mesh, Disk disk) {
         this.mesh = mesh;
@@ -53,6 +57,8 @@ public final class Host {
         snapshotWriter = new SnapshotWriter(snapshotWorker);
         streamServer = new StreamServer(this, mesh);
         CopyServer.serve(this, mesh);
+        mesh.on(MessageType.HOLD, (from, _) -> holders.add(from));
+        mesh.onLinkChange(holders::remove);
         mesh.on(MessageType.PIN, (_, message) -> pins.put(message.text() + "/" + message.text(), message.varint()));
     }
 
@@ -91,6 +97,18 @@ public final class Host {
     /** While true, services snapshot often and keep nothing that is not pinned. */
     public void setShortOfDisk(boolean value) {
         shortOfDisk = value;
+    }
+
+    /**
+     * While some funds partition has no leader, time alone makes no snapshot due. The older one is then still there for a
+     * forced recovery to go back to.
+     */
+    public void setStalled(boolean value) {
+        stalled = value;
+    }
+
+    boolean isStalled() {
+        return stalled;
     }
 
     /** As last measured. */
@@ -137,9 +155,9 @@ public final class Host {
         return sources.get(service);
     }
 
-    /** The first position that a consumer still needs. Until it has said, that is all of them. */
+    /** The first position that a consumer still needs. Until it has said, and while a backup runs, that is all of them. */
     long pin(String service, String consumer) {
-        return pins.getOrDefault(service + "/" + consumer, 0L);
+        return holders.isEmpty() || shortOfDisk ? pins.getOrDefault(service + "/" + consumer, 0L) : 0;
     }
 
     boolean isShortOfDisk() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leaders {
     private final Map<Link, Member> members = new LinkedHashMap<>();
     private final Partition[] partitions;
+    private final Mesh mesh;
     private @Nullable Venue venue;
     private long venueStamp;
 
@@ -36,6 +37,7 @@ public final class Leaders {
     }
 
     public Leaders(Mesh mesh) {
+        this.mesh = mesh;
         partitions = new Partition[mesh.spec().partitions()];
         for (int partition = 0; partition < partitions.length; partition++) {
             partitions[partition] = new Partition();
@@ -53,6 +55,15 @@ public final class Leaders {
     /** The open link to the partition's leader, or null while none is known. */
     public @Nullable Link leader(int partition) {
         return partitions[partition].leader;
+    }
+
+    /** How many partitions have another process as their leader. */
+    public int led() {
+        int count = 0;
+        for (Partition partition : partitions) {
+            count += partition.leader == null ? 0 : 1;
+        }
+        return count;
     }
 
     /** Changes whenever messages sent to the partition's leader may have been lost: a new link, member or term. */
@@ -81,6 +92,7 @@ public final class Leaders {
         if (venue == null || committed.version() > venue.version()) {
             venue = committed;
             venueStamp = stamp;
+            mesh.enrol(committed.placement().enrolled());
         }
     }
 

@@ -12,6 +12,7 @@ import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.UnknownFormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +25,17 @@ public final class Link {
     private static final int PINGS_PER_TIMEOUT = 12;
 
     private final Mesh mesh;
-    private final @Nullable Address address;
+
     private final long serial;
     private final Decoder incoming = new Decoder();
     private final Map<Long, Gate> gates = new HashMap<>();
     private final Map<Long, Consumer<@Nullable Decoder>> calls = new LinkedHashMap<>();
+    private @Nullable Address address;
     private String peer;
     private @Nullable Connection connection;
     private @Nullable Handshake handshake;
     private boolean challenged;
+    private boolean moved;
     private boolean open;
     private boolean unflushed;
     private boolean heard;
@@ -115,6 +118,12 @@ public final class Link {
         }
     }
 
+    /** An open connection is dropped at the next tick, which no message handler is in the middle of. */
+    void moveTo(Address newAddress) {
+        moved |= !newAddress.equals(address);
+        address = newAddress;
+    }
+
     Gate gate(long paceNanos) {
         return gates.computeIfAbsent(paceNanos, Gate::new);
     }
@@ -137,10 +146,11 @@ public final class Link {
         sent = false;
         if (connection == null) {
             if (address != null && nowNanos >= redialAt) {
+                moved = false;
                 heardAt = nowNanos;
                 connection = mesh.network().connect(address, listener());
             }
-        } else if (nowNanos - heardAt > timeoutNanos) {
+        } else if (nowNanos - heardAt > timeoutNanos || moved) {
             close();
         } else if (nowNanos - sentAt >= timeoutNanos / PINGS_PER_TIMEOUT) {
             begin(MessageType.PING);
@@ -176,7 +186,10 @@ public final class Link {
                 peer = steps.accept(incoming);
             }
         } catch (MalformedException e) {
-            mesh.refused(e.getMessage());
+            if (address == null && e instanceof UnknownFormatException) {
+                sendPlain(to, Handshake.refusal());
+            }
+            mesh.refused(address == null ? e.getMessage() : peer + ": " + e.getMessage());
             close();
             return;
         }

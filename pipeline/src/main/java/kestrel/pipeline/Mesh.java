@@ -11,6 +11,7 @@ import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Enrolment;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ public final class Mesh implements Agent {
 
     private final Platform platform;
     private final Network network;
-    private final ClusterSpec spec;
+    private final ClusterSpec filed;
     private final String self;
     private final long timeoutNanos;
     private final Map<String, Link> dialled = new HashMap<>();
@@ -45,6 +46,7 @@ public final class Mesh implements Agent {
     private final Map<MessageType, Handler> handlers = new EnumMap<>(MessageType.class);
     private final List<Consumer<Link>> watchers = new ArrayList<>();
     private final Encoder outgoing = new Encoder(4096);
+    private ClusterSpec spec;
     private long linkSerial;
     private long tickAt;
     private long noteAt;
@@ -54,6 +56,7 @@ public final class Mesh implements Agent {
         this.platform = platform;
         network = spec.tls() == null ? platform.network() : platform.network().secured(spec.tls());
         this.spec = spec;
+        filed = spec;
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
@@ -72,6 +75,25 @@ public final class Mesh implements Agent {
         return spec;
     }
 
+    /** Takes the funds log's word on which processes there are, and where. */
+    void enrol(List<Enrolment> enrolled) {
+        spec = filed.with(enrolled);
+        for (ProcessSpec process : spec.processes()) {
+            Link link = dialled.get(process.name());
+            if (link != null) {
+                dial(link, process);
+            }
+        }
+    }
+
+    private void dial(Link link, ProcessSpec process) {
+        link.moveTo(process.address());
+        if (!links.contains(link)) {
+            links.add(link);
+            link.tick(platform.nanos(), timeoutNanos);
+        }
+    }
+
     public String self() {
         return self;
     }
@@ -84,12 +106,11 @@ public final class Mesh implements Agent {
         });
     }
 
-    /** The link to a process, dialled from now on. */
+    /** The link to a process, dialled from now on. An old placement may name one that has gone; its link stays closed. */
     public Link link(String process) {
         return dialled.computeIfAbsent(process, name -> {
-            Link link = new Link(this, name, spec.process(name).address());
-            links.add(link);
-            link.tick(platform.nanos(), timeoutNanos);
+            Link link = new Link(this, name, null);
+            spec.find(name).ifPresent(known -> dial(link, known));
             return link;
         });
     }

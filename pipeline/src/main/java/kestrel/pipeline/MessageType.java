@@ -41,5 +41,13 @@ public enum MessageType {
     /** From a retired twin: it still has its files. The answer says whether they are no longer needed. */
     OFFER_COPY,
     /** Asks a settlement twin for entries of the ledger, from its archive or its log. */
-    READ_ARCHIVED
+    READ_ARCHIVED,
+    /** Asks a funds leader to pass the lead on. The answer says why it cannot, and is empty if it has begun. */
+    HAND_OVER,
+    /** From a leader that has stepped down, to a member that holds its whole log: stand for election now. */
+    TAKE_OVER,
+    /** Asks a funds member for its {@link Outlook}. */
+    OUTLOOK,
+    /** Asks a process to trim nothing while the caller's link stays open, unless a disk runs short. */
+    HOLD
 }

@@ -3,6 +3,9 @@ package kestrel.pipeline;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import kestrel.protocol.Enrolment;
+import java.util.Locale;
+import kestrel.protocol.Words;
 import kestrel.platform.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,16 @@ public record ProcessSpec(
     }
 
     /** How much can take both down: 2 on one host, 1 in one zone, and otherwise 0. */
+    public static ProcessSpec of(Enrolment enrolment, int partition) {
+ return new ProcessSpec(enrolment.name(), Role.valueOf(enrolment.role().toUpperCase(Locale.ROOT)), new Address(enrolment.host(), enrolment.port()), partition,
+   enrolment.clientPort() == 0 ? null : new Address(enrolment.host(), enrolment.clientPort()), enrolment.zone());
+}
+
+public Enrolment enrolment() {
+ return new Enrolment(name, Words.of(role), address.host(), address.port(), clientAddress == null ? 0 : clientAddress.port(), zone);
+}
+
+/** How much can take both down: 2 on one host, 1 in one zone, and otherwise 0. */
     public int closeness(ProcessSpec other) {
         return address.host().equals(other.address.host()) ? 2 : zone.equals(other.zone) ? 1 : 0;
     }

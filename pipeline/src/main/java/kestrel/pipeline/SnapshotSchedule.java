@@ -106,7 +106,7 @@ final class SnapshotSchedule {
             lastReplayBytes = progress.replayBytes();
             changedAt = nowNanos;
         }
-        long interval = host.tuning().nanos(Setting.SNAPSHOT_INTERVAL_MS);
+        long interval = host.isStalled() ? Long.MAX_VALUE : host.tuning().nanos(Setting.SNAPSHOT_INTERVAL_MS);
         if (nowNanos - takenAt >= scale * (host.isShortOfDisk() ? Math.min(interval, SHORT_OF_DISK_NANOS) : interval)) {
             return true;
         }

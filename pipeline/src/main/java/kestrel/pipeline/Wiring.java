@@ -9,6 +9,11 @@ import kestrel.protocol.Venue;
 public record Wiring(ClusterSpec spec, Venue venue) {
     private static final long MARK_NANOS = 200_000;
 
+    /** The placement may name processes that the cluster file does not. */
+    public Wiring {
+        spec = spec.with(venue.placement().enrolled());
+    }
+
     /** One stream, and the processes that hold it with the preferred one first. */
     public record Input(StreamSpec stream, List<String> copies) {}
 

@@ -5,9 +5,17 @@ import java.util.List;
 /**
  * Which processes hold the twins of each derived service.
  *
- * @param twins process names for each lane in order, and last for settlement
+ * @param twins process names for each lane in order, and last for settlement. While a twin is being moved there are
+ *     three: the one that leaves, the one that stays, and the new one
+ * @param enrolled what every process must add to its cluster file, or change in it
  */
-public record Placement(List<List<String>> twins) {
+public record Placement(List<List<String>> twins, List<Enrolment> enrolled, List<Aside> asides) {
+    public static final int TWINS = 2;
+
+    public Placement(List<List<String>> twins) {
+        this(twins, List.of(), List.of());
+    }
+
     public int settlementIndex() {
         return twins.size() - 1;
     }
@@ -16,11 +24,39 @@ public record Placement(List<List<String>> twins) {
         return twins.getLast();
     }
 
+    public boolean holdsTwin(String process) {
+        return twins.stream().anyMatch(holders -> holders.contains(process));
+    }
+
+    /** The stamp from which the shard is set aside now, or zero if it is not. */
+    public long asideFrom(int shard) {
+        for (Aside aside : asides) {
+            if (aside.shard() == shard && !aside.ended()) {
+                return aside.fromStamp();
+            }
+        }
+        return 0;
+    }
+
+    public Placement withTwins(List<List<String>> changed) {
+        return new Placement(List.copyOf(changed), enrolled, asides);
+    }
+
+    public Placement withEnrolled(List<Enrolment> changed) {
+        return new Placement(twins, List.copyOf(changed), asides);
+    }
+
+    public Placement withAsides(List<Aside> changed) {
+        return new Placement(twins, enrolled, List.copyOf(changed));
+    }
+
     public void write(Encoder out) {
         out.list(twins, (names, list) -> list.list(names, (name, item) -> item.text(name)));
+        out.list(enrolled, Enrolment::write).list(asides, Aside::write);
     }
 
     public static Placement read(Decoder in) {
-        return new Placement(in.list(names -> names.list(Decoder::text)));
+        return new Placement(
+                in.list(names -> names.list(Decoder::text)), in.list(Enrolment::read), in.list(Aside::read));
     }
 }

@@ -51,7 +51,9 @@ final class Census {
         return health != null && health.wholeServices().contains(service);
     }
 
-    boolean isPresent(String process) {
+    Map<String, Health> present() { return Map.copyOf(present); }
+
+boolean isPresent(String process) {
         return present.containsKey(process);
     }
 

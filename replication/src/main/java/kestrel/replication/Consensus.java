@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import java.util.function.Predicate;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import kestrel.log.Block;
@@ -31,6 +32,11 @@ final class Consensus {
     private @Nullable Follower follower;
     private @Nullable Leader leader;
 
+/** While the lead is being handed over: to whom, and until when that member may take to sync the log. */
+private @Nullable FollowerFeed successor;
+
+private long handOverBy;
+
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
      * election only while {@code couldServe}; it votes either way.
@@ -52,6 +58,7 @@ final class Consensus {
                 MessageType.PULL, (question, answer) -> Recovery.servePull(store, log, Cursor.read(question), answer));
         mesh.on(MessageType.ASK_VOTE, this::onAskVote);
         mesh.on(MessageType.VOTE, this::onVote);
+mesh.on(MessageType.TAKE_OVER, this::onTakeOver);
         mesh.on(MessageType.APPEND, this::onAppend);
         mesh.on(MessageType.APPENDED, this::onAppended);
         mesh.onLinkChange(link -> {
@@ -75,7 +82,28 @@ final class Consensus {
                 && (leader != null ? leader.isEstablished() : follower != null && follower.hasCaughtUp());
     }
 
-    void open(ReplicatedLog opened) {
+    /** Whether this member leads, but appends no more. */
+boolean isHandingOver() { return successor != null; }
+
+/**
+ * Stops appending, and passes the lead to a follower once that holds the whole log. If the follower fails, an
+ * ordinary election follows. Returns false, having changed nothing, if no wanted follower is keeping up.
+ */
+boolean handOver(Predicate<String> wanted, long nowNanos) {
+ if (leader != null && successor == null) {
+   successor = leader.successor(wanted, nowNanos);
+   if (successor != null) {
+     handOverBy = nowNanos + group.timeoutNanos;
+     beforeStepDown.run();
+   }
+ }
+ return successor != null;
+}
+
+/** Whether this member has just handed over, and has yet to hear from a new leader. */
+boolean awaitsSuccessor(long nowNanos) { return follower == null && nowNanos < handOverBy; }
+
+void open(ReplicatedLog opened) {
         log = opened;
     }
 
@@ -115,7 +143,7 @@ final class Consensus {
         }
         if (leader != null) {
             leader.advanceCommit(nowNanos);
-            return deadline;
+return successor == null ? deadline : passLead(successor, current, nowNanos);
         }
         current.log.flush();
         if (follower != null) {
@@ -125,7 +153,24 @@ final class Consensus {
         return recovery != null ? deadline : election.campaign(nowNanos, current.tail());
     }
 
-    private void onAskStanding(Link from, Decoder message) {
+    private long passLead(FollowerFeed to, ReplicatedLog current, long nowNanos) {
+ if (to.synced() < current.log.end() && nowNanos < handOverBy) { return handOverBy; }
+ Link link = group.host.mesh().link(group.name(to.member));
+ link.begin(MessageType.TAKE_OVER).varint(group.term());
+ link.send();
+ stepDown("it hands over to " + link.peer());
+ election.standDown(nowNanos + group.timeoutNanos);
+ return nowNanos;
+}
+
+private void onTakeOver(Link from, Decoder message) {
+ if (message.varint() == group.term() && log != null && recovery == null && follower != null && follower.link.equals(from) && election.takeOver(log.tail())) {
+   group.reached(RarePath.LEAD_HANDED_OVER);
+   follower = null;
+ }
+}
+
+private void onAskStanding(Link from, Decoder message) {
         int member = group.indexOf(from);
         // An append still on its way could commit here on the strength of a sync that the asker's disk has lost.
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
@@ -213,6 +258,7 @@ final class Consensus {
         if (leader != null) {
             beforeStepDown.run();
             leader = null;
+successor = null;
             group.reached(RarePath.LEADER_STEPPED_DOWN);
             group.note("no longer leads term " + group.term() + ": " + cause);
         }

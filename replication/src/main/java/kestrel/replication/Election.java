@@ -76,23 +76,30 @@ final class Election {
             return false;
         }
         if (pre && preVoting && term == group.term() + 1) {
-            preVoting = false;
-            group.record(term, group.self);
-            candidateIn = term;
-            campaignAt = group.host.platform().nanos() + group.timeoutNanos / 2;
-            ask(false, term, own);
+            stand(own);
         }
         return !pre && term == candidateIn && term == group.term();
     }
 
-    /** A request for a vote. */
+    /** Stands without a pre-vote, as the leader's chosen successor. Returns false if it is not fit to. */
+boolean takeOver(Tail own) {
+ boolean fit = mayStand(own);
+ if (fit) { stand(own); }
+ return fit;
+}
+
+/** A request for a vote. */
     record Ask(boolean pre, long term, Tail tail) {
         static Ask read(Decoder in) {
             return new Ask(in.flag(), in.varint(), Tail.read(in));
         }
     }
 
-    private boolean mayStand(Tail own) {
+    private void stand(Tail own) {
+preVoting = false; candidateIn = group.term() + 1; group.record(candidateIn, group.self); campaignAt = group.host.platform().nanos() + group.timeoutNanos / 2; ask(false, candidateIn, own);
+}
+
+private boolean mayStand(Tail own) {
         return Membership.of(own.epoch()).counts(group.self) && couldServe.getAsBoolean();
     }
 

@@ -1,5 +1,9 @@
 package kestrel.replication;
 
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Store;
 import kestrel.platform.Agent;
@@ -57,7 +61,12 @@ final class Leader {
         return true;
     }
 
-    void advanceCommit(long nowNanos) {
+    /** The follower that could lead soonest, among those that {@code wanted} accepts, or null if none keeps up. */
+@Nullable FollowerFeed successor(Predicate<String> wanted, long nowNanos) {
+ return Arrays.stream(feeds).filter(feed -> wanted.test(group.name(feed.member)) && membership.counts(feed.member) && isKeepingUp(feed, nowNanos)).max(Comparator.comparingLong(FollowerFeed::synced)).orElse(null);
+}
+
+void advanceCommit(long nowNanos) {
         long own = log.log.durable();
         long first = membership.counts(feeds[0].member) ? feeds[0].synced() : 0;
         long second = membership.counts(feeds[1].member) ? feeds[1].synced() : 0;

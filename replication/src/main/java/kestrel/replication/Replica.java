@@ -1,5 +1,7 @@
 package kestrel.replication;
 
+import kestrel.protocol.Encoder;
+import kestrel.pipeline.Outlook;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.log.Log;
@@ -49,6 +51,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private long venueStamp;
     private long venueVersion = -1;
 
+private boolean leaving;
+
     public Replica(Host host, Leaders leaders, int partition, Function<Memory, ReplicatedMachine> machines) {
         this.leaders = leaders;
         this.machines = machines;
@@ -73,7 +77,14 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 sequencer.passStamp(message.i64());
             }
         });
-        host.mesh().onLinkChange(link -> {
+        host.mesh().onCall(MessageType.HAND_OVER, (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
+host.mesh().onCall(MessageType.OUTLOOK, (_, answer) -> {
+  Encoder out = new Encoder();
+  boolean allCount = log != null && Membership.of(log.tail().epoch()).phase() == Membership.Phase.ALL;
+  new Outlook(allCount, census.present()).write(out);
+  answer.accept(out);
+});
+host.mesh().onLinkChange(link -> {
             if (sequencer != null) {
                 sequencer.onLinkClosed(link);
             }
@@ -84,7 +95,25 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         return sequencer != null;
     }
 
-    /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
+    /** Passes the lead to the named member, or with no name to either. Returns why it cannot, or an empty text. */
+public String handOver(String successor) {
+ if (consensus.leader() == null) { return group.name(group.self) + " does not lead"; }
+ if (consensus.handOver(name -> successor.isEmpty() || name.equals(successor), group.host.platform().nanos())) { return ""; }
+ return successor.isEmpty() ? "no other member is keeping up" : successor + " is not keeping up";
+}
+
+/**
+ * For a process that is about to stop: it hands over if it leads, and stands for no election. Call it every turn.
+ * Returns true once the group has no more use for it.
+ */
+public boolean leave() {
+ leaving = true;
+ if (consensus.leader() != null) { return !handOver("").isEmpty(); }
+ // Its vote may be the one that its successor needs.
+ return !consensus.awaitsSuccessor(group.host.platform().nanos());
+}
+
+/** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
     public boolean isReady() {
         return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }
@@ -100,7 +129,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         long deadline = consensus.step(nowNanos);
         Leader leader = consensus.leader();
         if (leader != null && log != null) {
-            if (sequencer == null && state != null && state.position() == log.log.end()) {
+            if (sequencer == null && state != null && state.position() == log.log.end() && !consensus.isHandingOver()) {
                 sequencer = new Sequencer(group, leader, log, state, census, leaders);
             }
             if (sequencer != null) {
@@ -279,7 +308,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** A member that is still replaying would hold the lead for seconds without answering anyone. */
     private boolean couldServe() {
-        return state != null && visible() - state.position() < SERVES_WITHIN_BYTES;
+        return !leaving && state != null && visible() - state.position() < SERVES_WITHIN_BYTES;
     }
 
     private void onTruncated(long position) {

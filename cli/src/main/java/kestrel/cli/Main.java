@@ -1,7 +1,5 @@
 package kestrel.cli;
 
-import kestrel.log.ForeignDataException;
-import kestrel.protocol.UnknownFormatException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +8,8 @@ import java.util.concurrent.CompletionException;
 import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.log.ForeignDataException;
+import kestrel.protocol.UnknownFormatException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -109,8 +109,11 @@ public final class Main {
         if (e instanceof CompletionException && e.getCause() instanceof Exception cause) {
             return failed(cause);
         }
-        boolean expected =
-                e instanceof CommandException || e instanceof ClientException || e instanceof ForeignDataException || e instanceof UnknownFormatException || e instanceof UncheckedIOException;
+        boolean expected = e instanceof CommandException
+                || e instanceof ClientException
+                || e instanceof ForeignDataException
+                || e instanceof UnknownFormatException
+                || e instanceof UncheckedIOException;
         System.err.println("kestrel: " + (e.getMessage() == null ? e : e.getMessage()));
         if (!expected) {
             e.printStackTrace(System.err);

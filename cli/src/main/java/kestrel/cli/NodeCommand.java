@@ -1,10 +1,9 @@
 package kestrel.cli;
 
-import java.util.concurrent.CompletableFuture;
-import kestrel.node.Node;
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessLock;
 import kestrel.node.Node;
@@ -19,7 +18,7 @@ import picocli.CommandLine.Parameters;
 final class NodeCommand implements Runnable {
     private static final long LEAVING_MILLIS = 2000;
 
-/** Reachable for as long as the JVM lives, since a worker may still be writing after the loop has failed. */
+    /** Reachable for as long as the JVM lives, since a worker may still be writing after the loop has failed. */
     private static final List<ProcessLock> HELD = new ArrayList<>();
 
     @Mixin
@@ -44,12 +43,15 @@ final class NodeCommand implements Runnable {
         if (role == Role.GATEWAY) {
             node.onVenue(GatewayDoors.open(folder, name, loop)::onVenue);
         }
-        loop.run(node);
-CompletableFuture<Boolean> left = new CompletableFuture<>();
-Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-  loop.post(() -> node.leave(() -> left.complete(true)));
-  left.completeOnTimeout(false, LEAVING_MILLIS, TimeUnit.MILLISECONDS).join();
-}));
-try { loop.run(node); } finally { left.complete(false); }
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            loop.post(() -> node.leave(() -> left.complete(true)));
+            left.completeOnTimeout(false, LEAVING_MILLIS, TimeUnit.MILLISECONDS).join();
+        }));
+        try {
+            loop.run(node);
+        } finally {
+            left.complete(false);
+        }
     }
 }

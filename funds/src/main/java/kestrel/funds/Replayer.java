@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.UnknownFormatException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.UnknownFormatException;
 import kestrel.protocol.Venue;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;

@@ -1,13 +1,12 @@
 package kestrel.node;
 
-import kestrel.protocol.Decoder;
-import kestrel.pipeline.Link;
 import java.util.List;
 import java.util.function.Consumer;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.Leaders;
+import kestrel.pipeline.Link;
 import kestrel.pipeline.Mesh;
 import kestrel.pipeline.MessageType;
 import kestrel.pipeline.SnapshotFetch;
@@ -17,6 +16,7 @@ import kestrel.pipeline.Upstreams;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.platform.Worker;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
@@ -57,28 +57,30 @@ public final class Inspector implements Agent {
     }
 
     /** Makes any call. The answer is null if the process cannot be reached, and is valid only while it is being taken. */
-public void call(String process, MessageType type, Encoder question, Consumer<@Nullable Decoder> answer) {
- mesh.link(process).call(type, question, answer);
-}
+    public void call(String process, MessageType type, Encoder question, Consumer<@Nullable Decoder> answer) {
+        mesh.link(process).call(type, question, answer);
+    }
 
-/** Keeps a process from trimming its logs for as long as the link, which must be open, stays so. */
-public void hold(String process) {
- mesh.link(process).begin(MessageType.HOLD);
- mesh.link(process).send();
-}
+    /** Keeps a process from trimming its logs for as long as the link, which must be open, stays so. */
+    public void hold(String process) {
+        mesh.link(process).begin(MessageType.HOLD);
+        mesh.link(process).send();
+    }
 
-/** Has every funds leader commit a later stamp, even if it is idle. */
-public void demand(long stamp) {
- for (Link member : leaders.links()) {
-   member.begin(MessageType.DEMAND).i64(stamp);
-   member.send();
- }
-}
+    /** Has every funds leader commit a later stamp, even if it is idle. */
+    public void demand(long stamp) {
+        for (Link member : leaders.links()) {
+            member.begin(MessageType.DEMAND).i64(stamp);
+            member.send();
+        }
+    }
 
-/** The cluster file's processes, with those that the funds log has added or moved. */
-public ClusterSpec spec() { return mesh.spec(); }
+    /** The cluster file's processes, with those that the funds log has added or moved. */
+    public ClusterSpec spec() {
+        return mesh.spec();
+    }
 
-/** Has a process check a service's snapshots and whole log. The answer describes the damage, and is empty if none. */
+    /** Has a process check a service's snapshots and whole log. The answer describes the damage, and is empty if none. */
     public void verify(String process, String service, Consumer<String> answer) {
         mesh.link(process)
                 .call(

@@ -1,10 +1,9 @@
 package kestrel.node;
 
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.gateway.Gateway;
@@ -25,6 +24,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /** One process of a cluster, of any role. */
 public final class Node implements Agent {
@@ -32,8 +32,8 @@ public final class Node implements Agent {
     private final Agent role;
     private final Supplier<ProcessStatus> status;
     private final Supplier<Collection<Source>> sources;
-private final BooleanSupplier mayLeave;
-private @Nullable Runnable onLeft;
+    private final BooleanSupplier mayLeave;
+    private @Nullable Runnable onLeft;
 
     /**
      * Starts to listen and to recover.
@@ -50,13 +50,13 @@ private @Nullable Runnable onLeft;
             Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
             role = gateway;
             sources = List::of;
-mayLeave = () -> true;
+            mayLeave = () -> true;
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of());
         } else {
             Services services = new Services(mesh, leaders, disk, archiveDisk);
             role = services;
             sources = services::sources;
-mayLeave = services::leave;
+            mayLeave = services::leave;
             status = services::status;
         }
         mesh.onCall(MessageType.STATUS, (_, answer) -> {
@@ -88,21 +88,22 @@ mayLeave = services::leave;
         }
     }
 
-    public ProcessStatus status() {
     /** Prepares to stop, and says when that would cost clients least. Only a funds leader has anything to do first. */
-public void leave(Runnable done) { onLeft = done; }
+    public void leave(Runnable done) {
+        onLeft = done;
+    }
 
-public ProcessStatus status() {
+    public ProcessStatus status() {
         return status.get();
     }
 
     @Override
     public long step(long nowNanos) {
         if (onLeft != null && mayLeave.getAsBoolean()) {
- onLeft.run();
- onLeft = null;
-}
-long deadline = role.step(nowNanos);
+            onLeft.run();
+            onLeft = null;
+        }
+        long deadline = role.step(nowNanos);
         return Math.min(deadline, mesh.step(nowNanos));
     }
 }

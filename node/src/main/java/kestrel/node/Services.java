@@ -59,9 +59,11 @@ final class Services implements Agent {
         return host.sources();
     }
 
-    boolean leave() { return replica == null || replica.leave(); }
+    boolean leave() {
+        return replica == null || replica.leave();
+    }
 
-ProcessStatus status() {
+    ProcessStatus status() {
         boolean live = (replica == null || replica.isReady()) && (twins == null || twins.isLive());
         List<ServiceStatus> services = host.sources().stream()
                 .filter(source -> !source.isRetired())
@@ -96,7 +98,8 @@ ProcessStatus status() {
                 || disk.freeBytes() < tuning.get(Setting.DISK_RESERVE_BYTES);
         boolean heardOfShortage = replica != null ? replica.isAnyDiskShort(diskShort) : leaders.isShortOfDisk();
         host.setShortOfDisk(diskShort || heardOfShortage);
-host.setStalled(leaders.led() + (replica != null && replica.leads() ? 1 : 0) < host.mesh().spec().partitions());
+        host.setStalled(leaders.led() + (replica != null && replica.leads() ? 1 : 0)
+                < host.mesh().spec().partitions());
         Health now = twins == null
                 ? new Health(diskShort, List.of(), List.of())
                 : new Health(diskShort, twins.liveIndexes(), twins.wholeIndexes());

@@ -53,9 +53,11 @@ public record ClusterSpec(
         processes.forEach(process -> byName.put(process.name(), process));
         for (Enrolment enrolment : enrolled) {
             ProcessSpec known = byName.get(enrolment.name());
-            ProcessSpec process = ProcessSpec.of(enrolment, known == null ? 0 : known.partition());
-            if (known == null ? process.role() != Role.FUNDS : known.role() == process.role()) {
+            ProcessSpec process = ProcessSpec.of(enrolment);
+            if (known == null && process.role() != Role.FUNDS) {
                 byName.put(process.name(), process);
+            } else if (known != null && known.role() == process.role()) {
+                byName.put(process.name(), known.movedTo(process.address(), process.zone()));
             }
         }
         return new ClusterSpec(id, secret, List.copyOf(byName.values()), tuning, tls);

@@ -1,12 +1,12 @@
 package kestrel.pipeline;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
-import kestrel.protocol.Enrolment;
-import java.util.Locale;
-import kestrel.protocol.Words;
 import kestrel.platform.Address;
+import kestrel.protocol.Enrolment;
+import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,17 +42,49 @@ public record ProcessSpec(
                 .toList();
     }
 
+    /** The same process elsewhere. Its other ports keep their distance from the first. */
+    public ProcessSpec movedTo(Address to, String newZone) {
+        if (to.equals(address)) {
+            return new ProcessSpec(name, role, address, partition, clientAddress, newZone, endpoints);
+        }
+        return new ProcessSpec(
+                name,
+                role,
+                to,
+                partition,
+                beside(clientAddress, to),
+                newZone,
+                new Endpoints(
+                        beside(endpoints.fix(), to), beside(endpoints.http(), to), beside(endpoints.metrics(), to)));
+    }
+
+    private @Nullable Address beside(@Nullable Address old, Address to) {
+        return old == null
+                ? null
+                : new Address(to.host(), Math.floorMod(old.port() + to.port() - address.port(), 1 << 16));
+    }
+
+    public static ProcessSpec of(Enrolment enrolment) {
+        return new ProcessSpec(
+                enrolment.name(),
+                Role.valueOf(enrolment.role().toUpperCase(Locale.ROOT)),
+                new Address(enrolment.host(), enrolment.port()),
+                0,
+                enrolment.clientPort() == 0 ? null : new Address(enrolment.host(), enrolment.clientPort()),
+                enrolment.zone());
+    }
+
+    public Enrolment enrolment() {
+        return new Enrolment(
+                name,
+                Words.of(role),
+                address.host(),
+                address.port(),
+                clientAddress == null ? 0 : clientAddress.port(),
+                zone);
+    }
+
     /** How much can take both down: 2 on one host, 1 in one zone, and otherwise 0. */
-    public static ProcessSpec of(Enrolment enrolment, int partition) {
- return new ProcessSpec(enrolment.name(), Role.valueOf(enrolment.role().toUpperCase(Locale.ROOT)), new Address(enrolment.host(), enrolment.port()), partition,
-   enrolment.clientPort() == 0 ? null : new Address(enrolment.host(), enrolment.clientPort()), enrolment.zone());
-}
-
-public Enrolment enrolment() {
- return new Enrolment(name, Words.of(role), address.host(), address.port(), clientAddress == null ? 0 : clientAddress.port(), zone);
-}
-
-/** How much can take both down: 2 on one host, 1 in one zone, and otherwise 0. */
     public int closeness(ProcessSpec other) {
         return address.host().equals(other.address.host()) ? 2 : zone.equals(other.zone) ? 1 : 0;
     }

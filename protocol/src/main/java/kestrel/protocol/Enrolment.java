@@ -7,11 +7,12 @@ package kestrel.protocol;
  * @param clientPort a gateway's port for clients, and otherwise zero
  */
 public record Enrolment(String name, String role, String host, int port, int clientPort, String zone) {
+    public static final String NAME = "[a-z][a-z0-9-]{0,39}";
     private static final int MAX_PORT = 65_535;
     private static final String PLACE = "[A-Za-z0-9_.:-]{1,253}";
 
     public boolean isValid() {
-        return name.matches("[a-z][a-z0-9-]{0,39}")
+        return name.matches(NAME)
                 && role.matches("gateway|funds|matching|settlement|spare")
                 && host.matches(PLACE)
                 && zone.matches(PLACE)

@@ -51,9 +51,11 @@ final class Census {
         return health != null && health.wholeServices().contains(service);
     }
 
-    Map<String, Health> present() { return Map.copyOf(present); }
+    Map<String, Health> present() {
+        return Map.copyOf(present);
+    }
 
-boolean isPresent(String process) {
+    boolean isPresent(String process) {
         return present.containsKey(process);
     }
 

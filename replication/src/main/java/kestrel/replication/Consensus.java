@@ -1,8 +1,8 @@
 package kestrel.replication;
 
-import java.util.function.Predicate;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.ClusterSpec;
@@ -32,10 +32,10 @@ final class Consensus {
     private @Nullable Follower follower;
     private @Nullable Leader leader;
 
-/** While the lead is being handed over: to whom, and until when that member may take to sync the log. */
-private @Nullable FollowerFeed successor;
+    /** While the lead is being handed over: to whom, and until when that member may take to sync the log. */
+    private @Nullable FollowerFeed successor;
 
-private long handOverBy;
+    private long handOverBy;
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
@@ -58,7 +58,7 @@ private long handOverBy;
                 MessageType.PULL, (question, answer) -> Recovery.servePull(store, log, Cursor.read(question), answer));
         mesh.on(MessageType.ASK_VOTE, this::onAskVote);
         mesh.on(MessageType.VOTE, this::onVote);
-mesh.on(MessageType.TAKE_OVER, this::onTakeOver);
+        mesh.on(MessageType.TAKE_OVER, this::onTakeOver);
         mesh.on(MessageType.APPEND, this::onAppend);
         mesh.on(MessageType.APPENDED, this::onAppended);
         mesh.onLinkChange(link -> {
@@ -83,27 +83,31 @@ mesh.on(MessageType.TAKE_OVER, this::onTakeOver);
     }
 
     /** Whether this member leads, but appends no more. */
-boolean isHandingOver() { return successor != null; }
+    boolean isHandingOver() {
+        return successor != null;
+    }
 
-/**
- * Stops appending, and passes the lead to a follower once that holds the whole log. If the follower fails, an
- * ordinary election follows. Returns false, having changed nothing, if no wanted follower is keeping up.
- */
-boolean handOver(Predicate<String> wanted, long nowNanos) {
- if (leader != null && successor == null) {
-   successor = leader.successor(wanted, nowNanos);
-   if (successor != null) {
-     handOverBy = nowNanos + group.timeoutNanos;
-     beforeStepDown.run();
-   }
- }
- return successor != null;
-}
+    /**
+     * Stops appending, and passes the lead to a follower once that holds the whole log. If the follower fails, an
+     * ordinary election follows. Returns false, having changed nothing, if no wanted follower is keeping up.
+     */
+    boolean handOver(Predicate<String> wanted, long nowNanos) {
+        if (leader != null && successor == null) {
+            successor = leader.successor(wanted, nowNanos);
+            if (successor != null) {
+                handOverBy = nowNanos + group.timeoutNanos;
+                beforeStepDown.run();
+            }
+        }
+        return successor != null;
+    }
 
-/** Whether this member has just handed over, and has yet to hear from a new leader. */
-boolean awaitsSuccessor(long nowNanos) { return follower == null && nowNanos < handOverBy; }
+    /** Whether this member has just handed over, and has yet to hear from a new leader. */
+    boolean awaitsSuccessor(long nowNanos) {
+        return follower == null && nowNanos < handOverBy;
+    }
 
-void open(ReplicatedLog opened) {
+    void open(ReplicatedLog opened) {
         log = opened;
     }
 
@@ -143,7 +147,7 @@ void open(ReplicatedLog opened) {
         }
         if (leader != null) {
             leader.advanceCommit(nowNanos);
-return successor == null ? deadline : passLead(successor, current, nowNanos);
+            return successor == null ? deadline : passLead(successor, current, nowNanos);
         }
         current.log.flush();
         if (follower != null) {
@@ -154,23 +158,30 @@ return successor == null ? deadline : passLead(successor, current, nowNanos);
     }
 
     private long passLead(FollowerFeed to, ReplicatedLog current, long nowNanos) {
- if (to.synced() < current.log.end() && nowNanos < handOverBy) { return handOverBy; }
- Link link = group.host.mesh().link(group.name(to.member));
- link.begin(MessageType.TAKE_OVER).varint(group.term());
- link.send();
- stepDown("it hands over to " + link.peer());
- election.standDown(nowNanos + group.timeoutNanos);
- return nowNanos;
-}
+        if (to.synced() < current.log.end() && nowNanos < handOverBy) {
+            return handOverBy;
+        }
+        Link link = group.host.mesh().link(group.name(to.member));
+        link.begin(MessageType.TAKE_OVER).varint(group.term());
+        link.send();
+        stepDown("it hands over to " + link.peer());
+        election.standDown(nowNanos + group.timeoutNanos);
+        return nowNanos;
+    }
 
-private void onTakeOver(Link from, Decoder message) {
- if (message.varint() == group.term() && log != null && recovery == null && follower != null && follower.link.equals(from) && election.takeOver(log.tail())) {
-   group.reached(RarePath.LEAD_HANDED_OVER);
-   follower = null;
- }
-}
+    private void onTakeOver(Link from, Decoder message) {
+        if (message.varint() == group.term()
+                && log != null
+                && recovery == null
+                && follower != null
+                && follower.link.equals(from)
+                && election.takeOver(log.tail())) {
+            group.reached(RarePath.LEAD_HANDED_OVER);
+            follower = null;
+        }
+    }
 
-private void onAskStanding(Link from, Decoder message) {
+    private void onAskStanding(Link from, Decoder message) {
         int member = group.indexOf(from);
         // An append still on its way could commit here on the strength of a sync that the asker's disk has lost.
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
@@ -258,7 +269,7 @@ private void onAskStanding(Link from, Decoder message) {
         if (leader != null) {
             beforeStepDown.run();
             leader = null;
-successor = null;
+            successor = null;
             group.reached(RarePath.LEADER_STEPPED_DOWN);
             group.note("no longer leads term " + group.term() + ": " + cause);
         }

@@ -82,13 +82,15 @@ final class Election {
     }
 
     /** Stands without a pre-vote, as the leader's chosen successor. Returns false if it is not fit to. */
-boolean takeOver(Tail own) {
- boolean fit = mayStand(own);
- if (fit) { stand(own); }
- return fit;
-}
+    boolean takeOver(Tail own) {
+        boolean fit = mayStand(own);
+        if (fit) {
+            stand(own);
+        }
+        return fit;
+    }
 
-/** A request for a vote. */
+    /** A request for a vote. */
     record Ask(boolean pre, long term, Tail tail) {
         static Ask read(Decoder in) {
             return new Ask(in.flag(), in.varint(), Tail.read(in));
@@ -96,10 +98,14 @@ boolean takeOver(Tail own) {
     }
 
     private void stand(Tail own) {
-preVoting = false; candidateIn = group.term() + 1; group.record(candidateIn, group.self); campaignAt = group.host.platform().nanos() + group.timeoutNanos / 2; ask(false, candidateIn, own);
-}
+        preVoting = false;
+        candidateIn = group.term() + 1;
+        group.record(candidateIn, group.self);
+        campaignAt = group.host.platform().nanos() + group.timeoutNanos / 2;
+        ask(false, candidateIn, own);
+    }
 
-private boolean mayStand(Tail own) {
+    private boolean mayStand(Tail own) {
         return Membership.of(own.epoch()).counts(group.self) && couldServe.getAsBoolean();
     }
 

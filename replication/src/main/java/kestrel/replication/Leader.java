@@ -2,13 +2,13 @@ package kestrel.replication;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Store;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's replication for one term: it feeds the followers, finds what has committed, and marks members out and in. */
 final class Leader {
@@ -62,11 +62,17 @@ final class Leader {
     }
 
     /** The follower that could lead soonest, among those that {@code wanted} accepts, or null if none keeps up. */
-@Nullable FollowerFeed successor(Predicate<String> wanted, long nowNanos) {
- return Arrays.stream(feeds).filter(feed -> wanted.test(group.name(feed.member)) && membership.counts(feed.member) && isKeepingUp(feed, nowNanos)).max(Comparator.comparingLong(FollowerFeed::synced)).orElse(null);
-}
+    @Nullable
+    FollowerFeed successor(Predicate<String> wanted, long nowNanos) {
+        return Arrays.stream(feeds)
+                .filter(feed -> wanted.test(group.name(feed.member))
+                        && membership.counts(feed.member)
+                        && isKeepingUp(feed, nowNanos))
+                .max(Comparator.comparingLong(FollowerFeed::synced))
+                .orElse(null);
+    }
 
-void advanceCommit(long nowNanos) {
+    void advanceCommit(long nowNanos) {
         long own = log.log.durable();
         long first = membership.counts(feeds[0].member) ? feeds[0].synced() : 0;
         long second = membership.counts(feeds[1].member) ? feeds[1].synced() : 0;

@@ -1,7 +1,5 @@
 package kestrel.replication;
 
-import kestrel.protocol.Encoder;
-import kestrel.pipeline.Outlook;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.log.Log;
@@ -10,6 +8,7 @@ import kestrel.log.Restored;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Leaders;
 import kestrel.pipeline.MessageType;
+import kestrel.pipeline.Outlook;
 import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Source;
@@ -19,6 +18,8 @@ import kestrel.pipeline.Wiring;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
@@ -51,7 +52,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private long venueStamp;
     private long venueVersion = -1;
 
-private boolean leaving;
+    private boolean leaving;
 
     public Replica(Host host, Leaders leaders, int partition, Function<Memory, ReplicatedMachine> machines) {
         this.leaders = leaders;
@@ -77,14 +78,17 @@ private boolean leaving;
                 sequencer.passStamp(message.i64());
             }
         });
-        host.mesh().onCall(MessageType.HAND_OVER, (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
-host.mesh().onCall(MessageType.OUTLOOK, (_, answer) -> {
-  Encoder out = new Encoder();
-  boolean allCount = log != null && Membership.of(log.tail().epoch()).phase() == Membership.Phase.ALL;
-  new Outlook(allCount, census.present()).write(out);
-  answer.accept(out);
-});
-host.mesh().onLinkChange(link -> {
+        host.mesh()
+                .onCall(
+                        MessageType.HAND_OVER,
+                        (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
+        host.mesh().onCall(MessageType.OUTLOOK, (_, answer) -> {
+            Encoder out = new Encoder();
+            boolean allCount = log != null && Membership.of(log.tail().epoch()).phase() == Membership.Phase.ALL;
+            new Outlook(allCount, census.present()).write(out);
+            answer.accept(out);
+        });
+        host.mesh().onLinkChange(link -> {
             if (sequencer != null) {
                 sequencer.onLinkClosed(link);
             }
@@ -96,24 +100,32 @@ host.mesh().onLinkChange(link -> {
     }
 
     /** Passes the lead to the named member, or with no name to either. Returns why it cannot, or an empty text. */
-public String handOver(String successor) {
- if (consensus.leader() == null) { return group.name(group.self) + " does not lead"; }
- if (consensus.handOver(name -> successor.isEmpty() || name.equals(successor), group.host.platform().nanos())) { return ""; }
- return successor.isEmpty() ? "no other member is keeping up" : successor + " is not keeping up";
-}
+    public String handOver(String successor) {
+        if (consensus.leader() == null) {
+            return group.name(group.self) + " does not lead";
+        }
+        if (consensus.handOver(
+                name -> successor.isEmpty() || name.equals(successor),
+                group.host.platform().nanos())) {
+            return "";
+        }
+        return successor.isEmpty() ? "no other member is keeping up" : successor + " is not keeping up";
+    }
 
-/**
- * For a process that is about to stop: it hands over if it leads, and stands for no election. Call it every turn.
- * Returns true once the group has no more use for it.
- */
-public boolean leave() {
- leaving = true;
- if (consensus.leader() != null) { return !handOver("").isEmpty(); }
- // Its vote may be the one that its successor needs.
- return !consensus.awaitsSuccessor(group.host.platform().nanos());
-}
+    /**
+     * For a process that is about to stop: it hands over if it leads, and stands for no election. Call it every turn.
+     * Returns true once the group has no more use for it.
+     */
+    public boolean leave() {
+        leaving = true;
+        if (consensus.leader() != null) {
+            return !handOver("").isEmpty();
+        }
+        // Its vote may be the one that its successor needs.
+        return !consensus.awaitsSuccessor(group.host.platform().nanos());
+    }
 
-/** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
+    /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
     public boolean isReady() {
         return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }
@@ -298,8 +310,10 @@ public boolean leave() {
             return;
         }
         if (group.partition == 0) {
-            group.reached(RarePath.TWIN_REPLACED);
-            group.note("moves the twins of a process that has stayed away: "
+            boolean moving =
+                    leading.venue().placement().twins().stream().anyMatch(holders -> holders.size() > Placement.TWINS);
+            group.reached(moving ? RarePath.TWIN_MOVED : RarePath.TWIN_REPLACED);
+            group.note("ends a move, or replaces twins that have stayed away: "
                     + next.placement().twins());
         }
         leading.passStamp(leaders.venueStamp());

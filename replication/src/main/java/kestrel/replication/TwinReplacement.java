@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
@@ -11,7 +12,10 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
-/** Moves the twins of a process that stays away, so that one dead machine cannot pin the logs until disks fill. */
+/**
+ * Moves the twins of a process that stays away, so that one dead machine cannot pin the logs until disks fill, and ends
+ * the moves that operators begin.
+ */
 final class TwinReplacement {
     /** Settlement's share of a process, against one for a lane. */
     private static final int SETTLEMENT_LOAD = 20;
@@ -23,6 +27,16 @@ final class TwinReplacement {
         long patience = spec.tuning().nanos(Setting.REPLACE_TWIN_MS);
         List<List<String>> twins = new ArrayList<>(venue.placement().twins());
         for (int service = 0; service < twins.size(); service++) {
+            if (twins.get(service).size() > Placement.TWINS) {
+                twins.set(
+                        service,
+                        afterMove(
+                                census,
+                                service,
+                                twins.get(service),
+                                name -> census.absentNanos(name, nowNanos) > patience));
+                continue;
+            }
             for (int copy = 0; copy < twins.get(service).size(); copy++) {
                 List<String> holders = twins.get(service);
                 // The new twin copies a whole one. Without one, the absent twin's disk is needed.
@@ -34,7 +48,18 @@ final class TwinReplacement {
         }
         return twins.equals(venue.placement().twins())
                 ? null
-                : venue.withPlacement(new Placement(List.copyOf(twins))).nextVersion();
+                : venue.withPlacement(venue.placement().withTwins(twins)).nextVersion();
+    }
+
+    /** Of three copies, the leaver goes once the others are whole, or else one that stays away. */
+    private static List<String> afterMove(Census census, int service, List<String> holders, Predicate<String> isLost) {
+        List<String> rest = new ArrayList<>(holders);
+        if (holders.stream().skip(1).allMatch(holder -> census.isWhole(service, holder))) {
+            rest.removeFirst();
+        } else if (hasWholeTwin(census, service, holders)) {
+            holders.stream().filter(isLost).findFirst().ifPresent(rest::remove);
+        }
+        return List.copyOf(rest);
     }
 
     private static boolean hasWholeTwin(Census census, int service, List<String> holders) {

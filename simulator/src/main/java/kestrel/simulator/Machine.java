@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine of the cluster, with the supervisor that starts its node again whenever it stops. */
 final class Machine {
+    private static final Duration LEAVING_TIME = Duration.ofSeconds(2);
+
     final ProcessSpec process;
     final Host host;
     private final World world;
@@ -70,6 +72,22 @@ final class Machine {
         }
         downUntilNanos = Math.max(downUntilNanos, world.nanos() + outage.toNanos());
         world.after(outage.toNanos(), this::startIfDue);
+    }
+
+    /** As a supervisor does: it asks, and kills the node when that is ready or its time is up. */
+    void leave(Duration outage) {
+        Node asked = node;
+        if (!host.isRunning() || asked == null) {
+            return;
+        }
+        world.note(name(), "* is asked to stop");
+        Runnable end = () -> {
+            if (asked.equals(node) && host.isRunning()) {
+                stop(false, outage);
+            }
+        };
+        asked.leave(() -> world.after(0, end));
+        world.after(LEAVING_TIME.toNanos(), end);
     }
 
     void destroy() {

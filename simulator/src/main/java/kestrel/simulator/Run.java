@@ -52,6 +52,7 @@ public final class Run {
     private final Treasurer treasurer;
     private final List<Trader> traders;
     private final Storm storm;
+    private final Operator operator;
     private boolean funded;
 
     private Run(long seed, int machines, @Nullable Trace trace) {
@@ -73,6 +74,7 @@ public final class Run {
                 .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, grace, index))
                 .toList();
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
+        operator = new Operator(seed, world, scenario, cluster, treasurer);
     }
 
     /** With zero machines, the seed picks a small number. */
@@ -110,8 +112,10 @@ public final class Run {
         });
         world.runFor(Dice.millis(random, 50, 1000));
         storm.start();
+        operator.start();
         world.runFor(scenario.storm());
         storm.stop();
+        operator.stop();
     }
 
     private void recover() {

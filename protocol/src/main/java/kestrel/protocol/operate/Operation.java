@@ -22,7 +22,11 @@ public interface Operation {
         SET_FEES(SetFees::read),
         SET_PAIR_STATE(SetPairState::read),
         SET_FROZEN(SetFrozen::read),
-        REVERSE_TRADE(ReverseTrade::read);
+        REVERSE_TRADE(ReverseTrade::read),
+        ENROL(Enrol::read),
+        DISMISS(Dismiss::read),
+        MOVE_TWIN(MoveTwin::read),
+        REMARK(Remark::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

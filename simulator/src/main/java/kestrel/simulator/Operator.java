@@ -1,0 +1,92 @@
+package kestrel.simulator;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Placement;
+import kestrel.protocol.operate.Enrol;
+import kestrel.protocol.operate.MoveTwin;
+import kestrel.protocol.operate.Operation;
+import kestrel.simworld.World;
+
+/** Moves twins and hands over the lead during the storm, with no regard for what else is going wrong. */
+final class Operator {
+    private final World world;
+    private final Scenario scenario;
+    private final Cluster cluster;
+    private final Treasurer treasurer;
+    private final RandomGenerator random;
+    private boolean over;
+
+    /** It draws from a stream of its own, so that a seed has the same shape and storm with and without it. */
+    Operator(long seed, World world, Scenario scenario, Cluster cluster, Treasurer treasurer) {
+        this.world = world;
+        this.scenario = scenario;
+        this.cluster = cluster;
+        this.treasurer = treasurer;
+        random = new SplittableRandom(~seed);
+    }
+
+    /** It works in half of the runs. */
+    void start() {
+        if (random.nextBoolean()) {
+            schedule();
+        }
+    }
+
+    void stop() {
+        over = true;
+    }
+
+    private void schedule() {
+        world.after(Dice.gapNanos(random, scenario.faultGap().multipliedBy(2)), () -> {
+            if (!over) {
+                switch (random.nextInt(4)) {
+                    case 0 -> handOver();
+                    case 1 -> stopGracefully();
+                    default -> moveTwin();
+                }
+                schedule();
+            }
+        });
+    }
+
+    private void handOver() {
+        cluster.machines.stream().filter(Machine::leads).forEach(leader -> {
+            world.note(leader.name(), "* is asked to hand over");
+            cluster.inspector.call(leader.name(), MessageType.HAND_OVER, new Encoder().text(""), _ -> {});
+        });
+    }
+
+    private void stopGracefully() {
+        Machine member = Dice.pick(
+                random, cluster.machines.stream().filter(Machine::isFunds).toList());
+        member.leave(Dice.millis(random, 5, 500));
+    }
+
+    /** Any move that is under way is called off instead. */
+    private void moveTwin() {
+        List<List<String>> twins = cluster.wiring().venue().placement().twins();
+        int service = random.nextInt(twins.size());
+        List<String> holders = twins.get(service);
+        if (holders.size() > Placement.TWINS) {
+            operate(new MoveTwin(service, holders.getLast(), holders.getFirst()));
+            return;
+        }
+        ProcessSpec to = Dice.pick(
+                random,
+                cluster.blueprint.spec().processes().stream()
+                        .filter(process -> process.enrolment().runsTwins() && !holders.contains(process.name()))
+                        .toList());
+        operate(new Enrol(to.enrolment()));
+        operate(new MoveTwin(service, Dice.pick(random, holders), to.name()));
+    }
+
+    private void operate(Operation operation) {
+        world.note("operator", "* " + operation.describe(cluster.blueprint.listing()));
+        var _ = treasurer.ask(client -> client.operate(operation));
+    }
+}

@@ -14,9 +14,12 @@ public final class RecordFile implements AutoCloseable {
     private static final int PIECE_BYTES = 64 * 1024;
 
     private final DiskFile file;
-    private final Encoder buffer = new Encoder();
+    private Encoder buffer = new Encoder();
     private final DiskFile direct;
     private final Encoder unwritten;
+    /** When it was opened. */
+    private final long size;
+
     private long offset = Preamble.BYTES;
     private int chain;
 
@@ -24,6 +27,7 @@ public final class RecordFile implements AutoCloseable {
         this.unwritten = unwritten;
         this.file = file;
         this.direct = direct;
+        size = file.size();
     }
 
     static RecordFile create(Folder folder, String path) {
@@ -72,6 +76,7 @@ public final class RecordFile implements AutoCloseable {
     }
 
     void append(byte[] bytes, int length) {
+        makeRoom(length);
         buffer.clear().i32(chain).i32(length).raw(bytes, 0, length);
         chain = Bytes.crc32c(buffer.array(), 0, buffer.size());
         buffer.i32(chain);
@@ -84,6 +89,8 @@ public final class RecordFile implements AutoCloseable {
     Decoder next() {
         buffer.clear().i32(chain);
         int length = Bytes.getInt(buffer.array(), take(Integer.BYTES));
+        requireLeft(length);
+        makeRoom(length);
         int start = take(length);
         chain = Bytes.crc32c(buffer.array(), 0, buffer.size());
         int stored = take(Integer.BYTES);
@@ -117,10 +124,22 @@ public final class RecordFile implements AutoCloseable {
         }
     }
 
-    private int take(int length) {
-        if (length < 0 || length > file.size() - offset) {
+    /** Doubling would make an array so large that the JVM puts it where no routine collection frees it. */
+    private void makeRoom(int length) {
+        int needed = length + 3 * Integer.BYTES;
+        if (needed > buffer.array().length) {
+            buffer = new Encoder(needed).raw(buffer.array(), 0, Math.min(buffer.size(), 2 * Integer.BYTES));
+        }
+    }
+
+    private void requireLeft(int length) {
+        if (length < 0 || length > size - offset) {
             throw new MalformedException("it is cut short at byte " + offset);
         }
+    }
+
+    private int take(int length) {
+        requireLeft(length);
         int start = buffer.reserve(length);
         offset += file.read(offset, buffer.array(), start, length);
         return start;

@@ -17,7 +17,7 @@ import kestrel.state.StateMachine;
 
 /**
  * Reads a snapshot, which is a {@link RecordFile}: the header, then the machine's small state, then groups of pages
- * compressed with zstd, then an empty record. A page is its array, its number, and its words. Every call blocks, and
+ * compressed with zstd, then an empty record. A page is its array, its number, and its words as {@link RowDeltas}. Every call blocks, and
  * throws {@link MalformedException} if the file is damaged.
  */
 public final class SnapshotFile {
@@ -26,7 +26,7 @@ public final class SnapshotFile {
     static final int GROUP_BYTES = 128 * PAGE_BYTES;
 
     private static final int SHARES = 8;
-    private static final int SHARE_BYTES = 900 * 1024;
+    private static final int SHARE_GROUPS = 48;
 
     private SnapshotFile() {}
 
@@ -54,7 +54,7 @@ public final class SnapshotFile {
             M machine = factory.apply(memory);
             loadPages(file, memory);
             small.skip(1);
-            memory.loadCounters(small);
+            memory.finishLoad(small);
             machine.load(small);
             return new Restored<>(machine, memory, header);
         }
@@ -81,18 +81,20 @@ public final class SnapshotFile {
 
     /** Consecutive groups for one thread to load. */
     private static final class Share {
+        private final Memory memory;
         private final Memory.Loader loader;
         private final Encoder packed = new Encoder();
         private final ByteBuffer group = ByteBuffer.allocate(GROUP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
 
         Share(Memory memory) {
+            this.memory = memory;
             loader = memory.new Loader();
         }
 
         /** Returns false at the end of the file. */
         boolean fill(RecordFile file) {
             packed.clear();
-            while (packed.size() < SHARE_BYTES) {
+            for (int groups = 0; groups < SHARE_GROUPS; groups++) {
                 Decoder next = file.next();
                 if (!next.hasRemaining()) {
                     return false;
@@ -108,6 +110,7 @@ public final class SnapshotFile {
             while (groups.hasRemaining()) {
                 int size = unpack(groups.blob(new Decoder()), group.array());
                 for (int at = 0; at + PAGE_BYTES <= size; at += PAGE_BYTES) {
+                    RowDeltas.decode(words, at / Long.BYTES + 1, memory.width(group.getInt(at)));
                     loader.loadPage(
                             group.getInt(at), group.getInt(at + Integer.BYTES), words.position(at / Long.BYTES + 1));
                 }

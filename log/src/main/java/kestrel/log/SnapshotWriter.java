@@ -6,6 +6,8 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.platform.Worker;
 import kestrel.protocol.Encoder;
 import kestrel.state.Invariant;
@@ -18,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * pages, a few each turn; a worker compresses and writes them.
  */
 public final class SnapshotWriter {
-    private static final int PAGES_PER_TURN = 240;
+    private static final int PAGES_PER_TURN = 128;
     private static final int MAX_QUEUED_GROUPS = 16;
+    private static final int SWAMPED_GROUPS = 256;
 
     private final Worker worker;
     private final ArrayDeque<Group> unused = new ArrayDeque<>();
@@ -27,9 +30,29 @@ public final class SnapshotWriter {
     private final Encoder unwritten = new Encoder();
     private @Nullable Job job;
     private int queuedGroups;
+    private long writtenBytes;
 
     public SnapshotWriter(Worker worker) {
         this.worker = worker;
+        // Starting the worker's thread takes time that the first snapshot should not have to spend.
+        worker.submit(() -> {}, () -> {});
+    }
+
+    /**
+     * Begins a snapshot that goes nowhere, of a state that is not yet in use. Code takes milliseconds the first time that
+     * it runs, which a real snapshot would take from the service.
+     */
+    public static void rehearse(Folder folder, Restored<?> state) {
+        SnapshotWriter writer = new SnapshotWriter(new Worker() {
+            @Override
+            public <T> void submit(Supplier<T> task, Consumer<T> done) {}
+
+            @Override
+            public void drain() {}
+        });
+        Job job = writer.start(folder, "", state, () -> {});
+        writer.work();
+        job.cancel();
     }
 
     public boolean isBusy() {
@@ -46,6 +69,18 @@ public final class SnapshotWriter {
     /** Returns true if it could do more at once. */
     public boolean work() {
         return job != null && job.sweep();
+    }
+
+    /** Whether the machine changes pages faster than the worker takes them, so that their copies pile up. */
+    public boolean isSwamped() {
+        return queuedGroups >= SWAMPED_GROUPS;
+    }
+
+    /** What has gone to disk since the last call. */
+    public long takeWrittenBytes() {
+        long bytes = writtenBytes;
+        writtenBytes = 0;
+        return bytes;
     }
 
     private static final class Group {
@@ -72,7 +107,7 @@ public final class SnapshotWriter {
             Encoder small = new Encoder().u8(0);
             memory.startCapture(small, this::addPage);
             state.machine().save(small);
-            output = new Output(folder, path);
+            output = new Output(folder, path, memory);
             worker.submit(() -> output.begin(header, small), () -> {});
         }
 
@@ -120,7 +155,8 @@ public final class SnapshotWriter {
 
         private void submit(Group group) {
             queuedGroups++;
-            worker.submit(() -> output.add(group), () -> {
+            worker.submit(() -> output.add(group), bytes -> {
+                writtenBytes += bytes;
                 queuedGroups--;
                 group.size = 0;
                 unused.push(group);
@@ -136,12 +172,14 @@ public final class SnapshotWriter {
     private final class Output {
         private final Folder folder;
         private final String path;
+        private final Memory memory;
         /** Made by the worker, since the first one unpacks and loads a native library. */
         private @Nullable ZstdCompressCtx zstd;
 
         private @Nullable RecordFile file;
 
-        Output(Folder folder, String path) {
+        Output(Folder folder, String path, Memory memory) {
+            this.memory = memory;
             this.folder = folder;
             this.path = path;
         }
@@ -153,12 +191,14 @@ public final class SnapshotWriter {
             file.append(small.array(), small.size());
         }
 
-        void add(Group group) {
-            RecordFile open = Objects.requireNonNull(file);
-            open.append(
-                    packed,
-                    Objects.requireNonNull(zstd)
-                            .compressByteArray(packed, 0, packed.length, group.bytes.array(), 0, group.size));
+        int add(Group group) {
+            for (int at = 0; at < group.size; at += SnapshotFile.PAGE_BYTES) {
+                RowDeltas.encode(group.words, at / Long.BYTES + 1, memory.width(group.bytes.getInt(at)));
+            }
+            int length = Objects.requireNonNull(zstd)
+                    .compressByteArray(packed, 0, packed.length, group.bytes.array(), 0, group.size);
+            Objects.requireNonNull(file).append(packed, length);
+            return length;
         }
 
         void end(boolean whole) {

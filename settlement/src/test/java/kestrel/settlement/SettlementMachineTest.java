@@ -150,7 +150,7 @@ class SettlementMachineTest {
             reloaded.loadPage(array, page, LongBuffer.wrap(altered));
         });
         memory.sweep(Integer.MAX_VALUE);
-        reloaded.loadCounters(new Decoder().wrap(counters));
+        reloaded.finishLoad(new Decoder().wrap(counters));
 
         assertStops("accounts hold 1002 units of asset 4", () -> copy.load(new Decoder().wrap(saved)));
     }

@@ -24,10 +24,11 @@ final class Buckets {
     private static final long HIGH_BITS = LOW_BITS << (TAG_BITS - 1);
     private static final long SLOT_MASK = 0xFFFF_FFFFL;
 
-    private final LongArray rows;
+    /** No {@link Memory} knows of it, so no snapshot holds it. */
+    private final LongArray rows = new LongArray(-1, WORDS, 0);
 
-    Buckets(LongArray rows) {
-        this.rows = rows;
+    long bytes() {
+        return rows.bytes();
     }
 
     /** The entries that have the hash's tag, as bits for {@link #firstEntry}. A few of the later ones may not. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LongArray {
     public static final int PAGE_WORDS = 64;
+    static final long ALL_BITS = -1;
     private static final int PAGE_SHIFT = 6;
     private static final int MAX_CHUNK_WORDS = 1 << 15;
     private static final long[] UNWRITTEN = new long[MAX_CHUNK_WORDS];
@@ -22,18 +23,24 @@ public final class LongArray {
     private final int rowShift;
     private final int rowMask;
     private final int chunkPages;
+    private final long savedBits;
+    private final long[] maskedPage = new long[PAGE_WORDS];
     private long[][] chunks = NO_CHUNKS;
     private int chunkCount;
 
-    private final BitSet owedPages = new BitSet();
+    // A snapshot is owed the pages from the sweep's place up to the limit, but for those handed over ahead of it.
+    private final BitSet handedAhead = new BitSet();
+    private int pageLimit;
     private @Nullable PageSink sink;
     private int sweptPages;
 
-    LongArray(int id, int width) {
+    /** Of each row's first field, a snapshot holds only {@code savedBits}. */
+    LongArray(int id, int width, long savedBits) {
         Invariant.check(width > 0 && width <= MAX_CHUNK_WORDS / PAGE_WORDS, "a chunk holds whole rows and pages");
         int chunkRows = Integer.highestOneBit(MAX_CHUNK_WORDS / width);
         this.id = id;
         this.width = width;
+        this.savedBits = savedBits;
         rowShift = Integer.numberOfTrailingZeros(chunkRows);
         rowMask = chunkRows - 1;
         chunkPages = chunkRows * width / PAGE_WORDS;
@@ -105,6 +112,10 @@ public final class LongArray {
         return (long) chunkCount * chunkPages * PAGE_WORDS * Long.BYTES;
     }
 
+    int width() {
+        return width;
+    }
+
     int chunkPages() {
         return chunkPages;
     }
@@ -123,11 +134,7 @@ public final class LongArray {
     }
 
     void startCapture(PageSink newSink) {
-        for (int chunk = 0; chunk < chunks.length; chunk++) {
-            if (isWritten(chunks[chunk])) {
-                owedPages.set(chunk * chunkPages, (chunk + 1) * chunkPages);
-            }
-        }
+        pageLimit = chunks.length * chunkPages;
         sweptPages = 0;
         sink = newSink;
     }
@@ -136,12 +143,17 @@ public final class LongArray {
     int sweep(int maxPages) {
         int left = maxPages;
         while (sink != null && left > 0) {
-            int page = owedPages.nextSetBit(sweptPages);
-            if (page < 0) {
+            if (sweptPages == pageLimit) {
                 sink = null;
+            } else if (!isWritten(chunks[sweptPages / chunkPages])) {
+                sweptPages += chunkPages;
             } else {
-                handOver(page, sink);
-                sweptPages = page + 1;
+                if (handedAhead.get(sweptPages)) {
+                    handedAhead.clear(sweptPages);
+                } else {
+                    handOver(sweptPages, sink);
+                }
+                sweptPages++;
                 left--;
             }
         }
@@ -149,7 +161,7 @@ public final class LongArray {
     }
 
     void stopCapture() {
-        owedPages.clear();
+        handedAhead.clear();
         sink = null;
     }
 
@@ -160,7 +172,8 @@ public final class LongArray {
             int firstPage = chunk * chunkPages + (offset(row) >>> PAGE_SHIFT);
             int lastPage = chunk * chunkPages + ((offset(row) + width - 1) >>> PAGE_SHIFT);
             for (int page = firstPage; page <= lastPage; page++) {
-                if (owedPages.get(page)) {
+                if (page >= sweptPages && page < pageLimit && !handedAhead.get(page)) {
+                    handedAhead.set(page);
                     handOver(page, to);
                 }
             }
@@ -193,11 +206,22 @@ public final class LongArray {
     }
 
     private void handOver(int page, PageSink to) {
-        owedPages.clear(page);
         long[] chunk = chunks[page / chunkPages];
         int from = page % chunkPages * PAGE_WORDS;
-        if (!Arrays.equals(chunk, from, from + PAGE_WORDS, UNWRITTEN, 0, PAGE_WORDS)) {
-            to.page(id, page, chunk, from);
+        if (savedBits == ALL_BITS) {
+            handOverUnlessEmpty(page, chunk, from, to);
+            return;
+        }
+        System.arraycopy(chunk, from, maskedPage, 0, PAGE_WORDS);
+        for (int at = Math.floorMod(-from, width); at < PAGE_WORDS; at += width) {
+            maskedPage[at] &= savedBits;
+        }
+        handOverUnlessEmpty(page, maskedPage, 0, to);
+    }
+
+    private void handOverUnlessEmpty(int page, long[] words, int from, PageSink to) {
+        if (!Arrays.equals(words, from, from + PAGE_WORDS, UNWRITTEN, 0, PAGE_WORDS)) {
+            to.page(id, page, words, from);
         }
     }
 }

@@ -12,6 +12,8 @@ import kestrel.protocol.MalformedException;
  * same order, and the frame captures them page by page while the machine keeps running.
  */
 public final class Memory {
+    private static final int LARGE_TABLE = 1 << 18;
+
     private final List<LongArray> arrays = new ArrayList<>();
     private final List<RecordTable> tables = new ArrayList<>();
 
@@ -21,7 +23,11 @@ public final class Memory {
 
     /** An array whose rows have this many fields. */
     public LongArray newArray(int fields) {
-        LongArray array = new LongArray(arrays.size(), fields);
+        return newArray(fields, LongArray.ALL_BITS);
+    }
+
+    LongArray newArray(int fields, long savedBitsOfFirst) {
+        LongArray array = new LongArray(arrays.size(), fields, savedBitsOfFirst);
         arrays.add(array);
         return array;
     }
@@ -45,6 +51,9 @@ public final class Memory {
         for (LongArray array : arrays) {
             total += array.bytes();
         }
+        for (RecordTable table : tables) {
+            total += table.indexBytes();
+        }
         return total;
     }
 
@@ -67,8 +76,20 @@ public final class Memory {
         arrays.forEach(LongArray::stopCapture);
     }
 
-    public void loadCounters(Decoder counters) {
+    /** The fields in a row of one of the arrays. */
+    public int width(int array) {
+        if (array < 0 || array >= arrays.size()) {
+            throw new MalformedException("the machine has no array " + array);
+        }
+        return arrays.get(array).width();
+    }
+
+    /** Follows the last page. It builds the tables' indexes, which a snapshot leaves out. */
+    public void finishLoad(Decoder counters) {
         tables.forEach(table -> table.load(counters));
+        boolean large =
+                tables.stream().filter(table -> table.size() > LARGE_TABLE).count() > 1;
+        (large ? tables.parallelStream() : tables.stream()).forEach(RecordTable::buildIndex);
     }
 
     public void loadPage(int array, int page, LongBuffer words) {

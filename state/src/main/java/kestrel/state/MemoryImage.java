@@ -33,8 +33,8 @@ public final class MemoryImage {
     /** Finishes the capture, and loads it into a new memory with the same arrays and tables. */
     public void restore(Memory target) {
         source.sweep(Integer.MAX_VALUE);
-        target.loadCounters(new Decoder().wrap(counters));
         pages.forEach(page -> target.loadPage(page.array, page.number, page.words.duplicate()));
+        target.finishLoad(new Decoder().wrap(counters));
     }
 
     public void restore(Memory target, StateMachine machine) {

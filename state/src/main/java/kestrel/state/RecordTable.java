@@ -2,12 +2,16 @@ package kestrel.state;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
 
 /**
  * Records of a fixed number of long fields, found by a key of two longs. A record keeps its slot until it is removed,
  * so records can refer to each other by slot. The same calls in the same order give the same slots.
  *
  * <p>It grows by linear hashing: an insert splits at most one bucket, so growth never stalls.
+ *
+ * <p>The index, which is the buckets and the records' links, looks random and would be most of a compressed snapshot.
+ * So it is left out and built anew, and copies of a table may differ in it.
  */
 public final class RecordTable {
     /** No record has this slot. */
@@ -31,7 +35,7 @@ public final class RecordTable {
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
     private final LongArray records;
-    private final Buckets buckets;
+    private final Buckets buckets = new Buckets();
     /** A stack. A list through the records would make each insert wait for a load from a cold one. */
     private final LongArray freeSlots;
 
@@ -42,8 +46,7 @@ public final class RecordTable {
     private long saltB = ODD_B;
 
     RecordTable(Memory memory, int fields) {
-        records = memory.newArray(FIELDS + fields);
-        buckets = new Buckets(memory.newArray(Buckets.WORDS));
+        records = memory.newArray(FIELDS + fields, IN_USE);
         freeSlots = memory.newArray();
     }
 
@@ -189,6 +192,44 @@ public final class RecordTable {
         saltB = in.i64();
     }
 
+    long indexBytes() {
+        return buckets.bytes();
+    }
+
+    /** Enters the loaded records into the empty index, a group at a time so that their cache misses overlap. */
+    void buildIndex() {
+        Lookahead lookahead = new Lookahead(this);
+        int indexed = 0;
+        for (int first = 1; first < slotLimit; first += Lookahead.GROUP) {
+            indexed += indexGroup(first, Math.min(slotLimit, first + Lookahead.GROUP), lookahead);
+        }
+        if (indexed != size) {
+            throw new MalformedException("a table of " + size + " records holds " + indexed);
+        }
+    }
+
+    private int indexGroup(int first, int limit, Lookahead lookahead) {
+        for (int slot = first; slot < limit; slot++) {
+            if (inUse(slot)) {
+                lookahead.addKey(keyA(slot), keyB(slot));
+            }
+        }
+        lookahead.fetchBuckets();
+        lookahead.clear();
+        int indexed = 0;
+        for (int slot = first; slot < limit; slot++) {
+            if (inUse(slot)) {
+                index(slot);
+                indexed++;
+            }
+        }
+        return indexed;
+    }
+
+    private void index(int slot) {
+        records.set(slot, LINK, enter(slot, hash(keyA(slot), keyB(slot))));
+    }
+
     private boolean hasKey(int slot, long keyA, long keyB) {
         long[] words = records.read(slot);
         int at = records.offset(slot);
@@ -235,7 +276,7 @@ public final class RecordTable {
         while (waiting != NONE) {
             int slot = waiting;
             waiting = next(slot);
-            records.set(slot, LINK, enter(slot, hash(keyA(slot), keyB(slot))));
+            index(slot);
         }
     }
 

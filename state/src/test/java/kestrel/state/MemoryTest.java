@@ -66,6 +66,21 @@ class MemoryTest {
     }
 
     @Test
+    void aPageHandedOverEarlyIsOwedAgainToTheNextCapture() {
+        array.set(3 * PAGE, 1);
+        for (int round = 2; round <= 4; round++) {
+            startCapture();
+            array.set(3 * PAGE, round);
+            if (round == 3) {
+                memory.stopCapture();
+            }
+            memory.sweep(1_000);
+        }
+
+        assertThat(handedOver).containsExactly("3=1", "3=2", "3=3");
+    }
+
+    @Test
     void aStoppedCaptureHandsOverNothingMore() {
         array.set(0, 1);
         startCapture();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,9 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -61,6 +66,39 @@ class RecordTableTest {
             churn(copy, atCapture, new Random(seed + round), 16_000, 200);
         }
         assertThat(contents(copy)).as("the same calls give the same slots").isEqualTo(model);
+    }
+
+    @Example
+    void aSnapshotLeavesOutTheIndexSoDifferentSaltsGiveTheSamePages() {
+        List<List<Long>> saved = new ArrayList<>();
+        for (long salt = 1; salt <= 2; salt++) {
+            Memory memory = new Memory();
+            RecordTable table = memory.newTable(2);
+            memory.salt(salt);
+            churn(table, new HashMap<>(), new Random(1), 8_000, 20_000);
+            List<Long> words = new ArrayList<>();
+            memory.startCapture(
+                    new Encoder(),
+                    (_, _, page, at) ->
+                            Arrays.stream(page, at, at + LongArray.PAGE_WORDS).forEach(words::add));
+            memory.sweep(Integer.MAX_VALUE);
+            saved.add(words);
+        }
+
+        assertThat(saved.getFirst()).isNotEmpty().isEqualTo(saved.getLast());
+    }
+
+    @Example
+    void aSnapshotThatLacksRecordsIsNotLoaded() {
+        Memory memory = new Memory();
+        memory.newTable(2).insert(1, 2);
+        Encoder counters = new Encoder();
+        memory.startCapture(counters, (_, _, _, _) -> {});
+        Memory reloaded = new Memory();
+        reloaded.newTable(2);
+
+        assertThatExceptionOfType(MalformedException.class)
+                .isThrownBy(() -> reloaded.finishLoad(new Decoder().wrap(counters)));
     }
 
     @Example

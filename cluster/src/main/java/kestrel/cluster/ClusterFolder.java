@@ -299,7 +299,7 @@ public final class ClusterFolder {
         Files.createDirectories(path.resolve("jvm"));
         for (ProcessSpec member : members()) {
             Files.createDirectories(dataDir(member.name()));
-            writeDurably(jvmOptionsFile(member.name()), JvmOptions.of(member.role()), "rw-r--r--");
+            writeDurably(jvmOptionsFile(member.name()), JvmOptions.of(member.role(), members()), "rw-r--r--");
         }
         List<Key> keys =
                 List.of(key(operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT), key(trader(), Key.Access.TRADE, 1));

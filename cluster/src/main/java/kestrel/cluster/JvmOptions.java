@@ -1,12 +1,30 @@
 package kestrel.cluster;
 
+import java.util.List;
+import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 
 /** The JVM options that each process starts with. They are written to the cluster's folder, where they can be edited. */
 final class JvmOptions {
+    /** More matching processes than this each have little to do. */
+    private static final int FEW_PROCESSES = 8;
+
+    private static final String LESS_INLINING = """
+            # This process is one of many. Less inlining costs it a few percent of its speed, and saves three quarters of
+            # the compiler's work, which would otherwise take every core for seconds when they all start together.
+            -XX:InlineSmallCode=700
+            -XX:FreqInlineSize=80
+            -XX:MaxInlineLevel=6
+            """;
+
     private JvmOptions() {}
 
-    static String of(Role role) {
+    static String of(Role role, List<ProcessSpec> members) {
+        long alike = members.stream().filter(member -> member.role() == role).count();
+        return of(role) + (role == Role.MATCHING && alike > FEW_PROCESSES ? LESS_INLINING : "");
+    }
+
+    private static String of(Role role) {
         // Each GiB that the heap may reach costs 4 MiB of tables at once. These sizes hold all that funds' limits
         // admit, even with every order on one shard and at a price of its own.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;

@@ -15,17 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a process's logs to their consumers, live and in replay. */
 final class StreamServer implements Agent {
-    /** Shared by the consumers that are behind, so that a storm of replays cannot hold up the live ones for long. */
-    private static final int ENTRIES_PER_TURN = 1024;
-
-    private static final int LEAST_ENTRIES = 24;
+    private static final int ENTRIES_PER_SEND = 1024;
 
     private final Host host;
     private final Subscription.Scratch scratch =
             new Subscription.Scratch(new Entry(), new Encoder(), new ArrayDeque<>());
     private final Map<Link, Map<Integer, Subscription>> bySlot = new HashMap<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
-    private int behind;
+    private int lastReplayed;
 
     StreamServer(Host host, Mesh mesh) {
         this.host = host;
@@ -51,14 +48,14 @@ final class StreamServer implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        int allowance = Math.max(LEAST_ENTRIES, ENTRIES_PER_TURN / Math.max(1, behind));
+        int replayed = nextReplay();
         long deadline = IDLE;
         boolean anyEnded = false;
-        behind = 0;
         for (int i = 0; i < subscriptions.size(); i++) {
             Subscription subscription = subscriptions.get(i);
-            long due = subscription.serve(nowNanos, allowance);
-            behind += due <= nowNanos || subscription.isBehind() ? 1 : 0;
+            long due = i != replayed && subscription.wantsReplay()
+                    ? nowNanos
+                    : subscription.serve(nowNanos, ENTRIES_PER_SEND);
             anyEnded |= subscription.isEnded();
             deadline = Math.min(deadline, due);
         }
@@ -66,6 +63,19 @@ final class StreamServer implements Agent {
             subscriptions.removeIf(Subscription::isEnded);
         }
         return deadline;
+    }
+
+    /** Replays take turns, one a turn, so a storm of them holds up live consumers little and still sends full messages. */
+    private int nextReplay() {
+        for (int i = 1; i <= subscriptions.size(); i++) {
+            int next = lastReplayed + i;
+            next = next < subscriptions.size() ? next : next % subscriptions.size();
+            if (subscriptions.get(next).wantsReplay()) {
+                lastReplayed = next;
+                return next;
+            }
+        }
+        return -1;
     }
 
     private void onSubscribe(Link from, Decoder message) {

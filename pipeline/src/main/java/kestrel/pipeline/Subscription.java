@@ -16,6 +16,7 @@ final class Subscription {
     static final int LIVE = 1;
     static final int BUSY = 2;
     private static final int MESSAGE_BYTES = 64 * 1024;
+    private static final int REPLAY_BYTES = 1 << 20;
     private static final int LINK_BACKLOG_BYTES = 2 << 20;
 
     /** Buffers that all of a process's subscriptions share. */
@@ -96,8 +97,14 @@ final class Subscription {
         return ended;
     }
 
-    boolean isBehind() {
-        return active && fromDisk != null;
+    /** Whether it is far behind, and could be sent entries now. */
+    boolean wantsReplay() {
+        return active
+                && source.visible() - position > REPLAY_BYTES
+                && !ended
+                && !reading
+                && sentBytes < grantedBytes
+                && link.unsentBytes() <= LINK_BACKLOG_BYTES;
     }
 
     void grant(long totalBytes) {

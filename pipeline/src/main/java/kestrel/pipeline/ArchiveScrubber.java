@@ -41,6 +41,7 @@ final class ArchiveScrubber {
     private boolean busy;
     private boolean gapNoted;
     private boolean suspected;
+    private boolean urgent;
     private long restUntil;
     private long dueAt;
     private long passStartedAt = -1;
@@ -63,6 +64,7 @@ final class ArchiveScrubber {
     /** The archive should hold all that lies before {@code end}. */
     long step(long nowNanos, long end) {
         if (passStartedAt < 0 && (suspected || (restUntil > 0 && nowNanos >= restUntil))) {
+            urgent = suspected;
             suspected = false;
             restUntil = 0;
             cursor = Cursor.START;
@@ -80,7 +82,7 @@ final class ArchiveScrubber {
         onWorker(() -> check(from, end), gap -> {
             if (gap.first().position() > from.position()) {
                 cursor = gap.first();
-                resume(host.bookScrub(host.platform().nanos()));
+                resume(host.bookScrub(cursor.position() - from.position(), urgent || suspected || gapNoted));
             } else {
                 noteGap();
                 fetch(gap, from);

@@ -243,7 +243,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         long step(long nowNanos) {
             long limit = appliedBytes + INPUT_BYTES_PER_TURN;
-            while (appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {
+            // A replay could copy pages for a snapshot faster than they are written, and so double the memory.
+            boolean held = !live && host.snapshotWriter.isSwamped();
+            while (!held && appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {
                 long next = merge.nextStamp();
                 if (next == Merge.NOT_YET) {
                     break;
@@ -252,6 +254,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 stamp = next;
                 appliedBytes += merge.take(next, this);
             }
+            machine.finishRun();
             watermark = Math.max(watermark, merge.watermark());
             // The output can be recomputed, so it is published at once, and synced only for a snapshot or in a lull.
             if (nowNanos >= flushAt) {
@@ -277,7 +280,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         @Override
         public void apply(int source, long entryStamp, Decoder entry) {
-            machine.apply(source, entryStamp, entry, out.clear());
+            machine.applyInRun(source, entryStamp, entry, out.clear());
             if (out.isEmpty()) {
                 return;
             }

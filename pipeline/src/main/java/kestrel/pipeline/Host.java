@@ -22,17 +22,20 @@ import org.jspecify.annotations.Nullable;
 /** What the services of one process share: its disk, workers and links, and the serving of their logs. */
 public final class Host {
     private static final int LOADERS = 4;
-    private static final long SCRUB_GAP_NANOS = 1_000_000;
+    private static final int URGENT_SCRUB_FACTOR = 16;
 
     private final Mesh mesh;
     private final Disk disk;
     private final Upstreams upstreams;
     private final StreamServer streamServer;
     private final Map<String, Source> sources = new TreeMap<>();
-    private final Map<String, Long> pins = new HashMap<>();
+    private final Map<String, Map<String, Long>> pins = new HashMap<>();
     private final Set<Link> holders = new HashSet<>();
     private final List<Worker> loaders = new ArrayList<>();
     private final Block scrubBlock = new Block(0);
+    private final Throttle snapshotPace;
+    private final Throttle routineScrubPace;
+    private final Throttle urgentScrubPace;
     final Worker writeWorker;
     final Worker upkeepWorker;
     final Worker readWorker;
@@ -41,8 +44,8 @@ public final class Host {
     final SequencedSet<SnapshotSchedule> snapshotQueue = new LinkedHashSet<>();
     private int loads;
     private long diskBytes;
-    private long scrubAt;
     private long snapshotStallNanos;
+    private long untakenStallNanos;
     private boolean shortOfDisk;
     private boolean stalled;
 
@@ -50,6 +53,10 @@ public final class Host {
         this.mesh = mesh;
         this.disk = disk;
         upstreams = new Upstreams(mesh);
+        Tuning tuning = mesh.spec().tuning();
+        snapshotPace = new Throttle(tuning.get(Setting.SNAPSHOT_BYTES_PER_SECOND));
+        routineScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND));
+        urgentScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND) * URGENT_SCRUB_FACTOR);
         writeWorker = mesh.platform().newWorker("log-writer");
         upkeepWorker = mesh.platform().newWorker("log-upkeep");
         readWorker = mesh.platform().newWorker("log-reader");
@@ -59,7 +66,7 @@ public final class Host {
         CopyServer.serve(this, mesh);
         mesh.on(MessageType.HOLD, (from, _) -> holders.add(from));
         mesh.onLinkChange(holders::remove);
-        mesh.on(MessageType.PIN, (_, message) -> pins.put(message.text() + "/" + message.text(), message.varint()));
+        mesh.on(MessageType.PIN, (_, message) -> pinsOn(message.text()).put(message.text(), message.varint()));
     }
 
     public Mesh mesh() {
@@ -135,6 +142,10 @@ public final class Host {
         if (!snapshotWriter.isBusy()) {
             return Agent.IDLE;
         }
+        long openAt = snapshotPace.book(nowNanos, snapshotWriter.takeWrittenBytes());
+        if (nowNanos < openAt) {
+            return openAt;
+        }
         long sinceNanos = platform().nanos();
         boolean more = snapshotWriter.work();
         stalledForSnapshot(sinceNanos);
@@ -147,7 +158,16 @@ public final class Host {
     }
 
     void stalledForSnapshot(long sinceNanos) {
-        snapshotStallNanos = Math.max(snapshotStallNanos, platform().nanos() - sinceNanos);
+        long stallNanos = platform().nanos() - sinceNanos;
+        snapshotStallNanos = Math.max(snapshotStallNanos, stallNanos);
+        untakenStallNanos = Math.max(untakenStallNanos, stallNanos);
+    }
+
+    /** The longest stall since the last call. Snapshots are written one at a time, so that is one snapshot's. */
+    long takeStallNanos() {
+        long stallNanos = untakenStallNanos;
+        untakenStallNanos = 0;
+        return stallNanos;
     }
 
     @Nullable
@@ -157,7 +177,11 @@ public final class Host {
 
     /** The first position that a consumer still needs. Until it has said, and while a backup runs, that is all of them. */
     long pin(String service, String consumer) {
-        return holders.isEmpty() || shortOfDisk ? pins.getOrDefault(service + "/" + consumer, 0L) : 0;
+        return holders.isEmpty() || shortOfDisk ? pinsOn(service).getOrDefault(consumer, 0L) : 0;
+    }
+
+    private Map<String, Long> pinsOn(String service) {
+        return pins.computeIfAbsent(service, _ -> new HashMap<>());
     }
 
     boolean isShortOfDisk() {
@@ -176,9 +200,8 @@ public final class Host {
         return scrubBlock;
     }
 
-    /** Books a background read, and returns when it may start, so that all logs together are checked gently. */
-    long bookScrub(long nowNanos) {
-        scrubAt = Math.max(scrubAt, nowNanos) + SCRUB_GAP_NANOS;
-        return scrubAt;
+    /** Books a background read, and returns when the next may start, so that all logs together are checked gently. */
+    long bookScrub(long bytes, boolean urgent) {
+        return (urgent ? urgentScrubPace : routineScrubPace).book(platform().nanos(), bytes);
     }
 }

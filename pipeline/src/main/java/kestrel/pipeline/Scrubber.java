@@ -24,6 +24,7 @@ final class Scrubber {
     private boolean busy;
     private boolean whole;
     private boolean passAgain;
+    private boolean urgent;
     private boolean damageNoted;
     private long dueAt;
     private long passEnd;
@@ -64,6 +65,7 @@ final class Scrubber {
         }
         if (!inPass) {
             inPass = true;
+            urgent = passAgain;
             passAgain = false;
             passEnd = store.settled();
             cursor = null;
@@ -94,7 +96,8 @@ final class Scrubber {
         inPass = false;
         peerStart = 0;
         whole = true;
-        dueAt = nowNanos + intervalNanos;
+        // Processes that started together should not all check together.
+        dueAt = nowNanos + intervalNanos - host.platform().random().nextLong(intervalNanos / 2);
     }
 
     private Optional<Cursor> check(@Nullable Cursor known, long position, long limit) {
@@ -110,7 +113,7 @@ final class Scrubber {
         List<String> peers = store.peers();
         if (reached.isPresent()) {
             cursor = reached.get();
-            resume(host.bookScrub(host.platform().nanos()));
+            resume(host.bookScrub(cursor.position() - position, urgent || passAgain || !whole));
         } else if (position < log.start() || isClosed()) {
             resume(0);
         } else {

@@ -14,6 +14,7 @@ import kestrel.protocol.Encoder;
  * @param loadedAt where the snapshot that it started from ended, or zero
  * @param regeneratedBytes log that it produced again after starting, and found identical
  * @param snapshotDuePercent how near its next snapshot is
+ * @param snapshotStallNanos the longest that its latest snapshot held the process's thread at once
  */
 public record ServiceStatus(
         String service,
@@ -27,6 +28,7 @@ public record ServiceStatus(
         long loadedAt,
         long regeneratedBytes,
         int snapshotDuePercent,
+        long snapshotStallNanos,
         List<Snapshots.Kept> snapshots) {
     public void write(Encoder out) {
         out.text(service)
@@ -37,6 +39,7 @@ public record ServiceStatus(
                 .varint(settled)
                 .i64(watermark);
         out.varint(diskBytes).varint(loadedAt).varint(regeneratedBytes).signed(snapshotDuePercent);
+        out.varint(snapshotStallNanos);
         out.list(
                 snapshots,
                 (kept, item) -> kept.header().write(item.varint(kept.number()).varint(kept.bytes())));
@@ -55,6 +58,7 @@ public record ServiceStatus(
                 in.varint(),
                 in.varint(),
                 (int) in.signed(),
+                in.varint(),
                 in.list(ServiceStatus::readKept));
     }
 

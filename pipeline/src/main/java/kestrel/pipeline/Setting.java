@@ -31,6 +31,10 @@ public enum Setting {
     RESUME_GRACE_MS(30_000, 0),
     /** The time between background checks of each log and its snapshots. */
     SCRUB_INTERVAL_MS(600_000, 1),
+    /** The most that a process writes of snapshots each second, unless requests change pages faster than that. */
+    SNAPSHOT_BYTES_PER_SECOND(32 << 20, 1 << 20),
+    /** What a process reads each second for routine checks. A check that something waits for goes 16 times as fast. */
+    SCRUB_BYTES_PER_SECOND(8 << 20, 1 << 20),
     /** What one process may hold. New orders are refused at three quarters of it. */
     DISK_BUDGET_BYTES(8L << 30, 4096),
     /** New orders are also refused when the device has less than this free. */

@@ -100,6 +100,7 @@ public final class Store<M extends StateMachine> {
     private int fetches;
     private long fetchAt;
     private long tickAt;
+    private long stallNanos;
     private @Nullable SnapshotHeader loadedFrom;
 
     public Store(
@@ -253,6 +254,7 @@ public final class Store<M extends StateMachine> {
                 loadedFrom == null ? 0 : loadedFrom.output().position(),
                 source.regeneratedBytes(),
                 log == null ? 0 : (int) Math.min(100, 100 * schedule.owed(owner.progress())),
+                stallNanos,
                 kept);
     }
 
@@ -349,6 +351,7 @@ public final class Store<M extends StateMachine> {
     private Opened<M> recover() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
         Restored<M> state = loadState(files);
+        rehearseSnapshot(state, files);
         Segments segments = new Segments(logFolder);
         // This stops the process if the files are another cluster's.
         segments.starts().forEach(segments::startCursor);
@@ -442,14 +445,26 @@ public final class Store<M extends StateMachine> {
         long sinceNanos = host.platform().nanos();
         schedule.restart(nowNanos, progress);
         SnapshotHeader header = state.header();
-        if (!header.equals(files.fallback()) && !header.equals(SnapshotHeader.empty(owner.inputCount()))) {
+        if (isNew(header, files)) {
             long end = header.output().position();
-            job = host.snapshotWriter.start(
-                    snapshotFolder, snapshotFolder.file(WRITING), state, () -> pendingEnd = end);
+            job = host.snapshotWriter.start(snapshotFolder, snapshotFolder.file(WRITING), state, () -> {
+                pendingEnd = end;
+                stallNanos = host.takeStallNanos();
+            });
             host.stalledForSnapshot(sinceNanos);
         } else {
             schedule.onKept();
         }
+    }
+
+    private boolean isNew(SnapshotHeader header, Snapshots files) {
+        return !header.equals(SnapshotHeader.empty(owner.inputCount())) && !header.equals(files.fallback());
+    }
+
+    /** Runs the start of a snapshot on the loader, since code is slow the first time. */
+    private void rehearseSnapshot(Restored<M> state, Snapshots files) {
+        var _ = isNew(state.header(), files);
+        SnapshotWriter.rehearse(snapshotFolder, state);
     }
 
     private void finishSnapshot(Log current, Snapshots files) {

@@ -66,14 +66,25 @@ final class Balances {
 
     void flush() {
         int count = gathered;
+        if (count == 0) {
+            return;
+        }
         gathered = 0;
         lookahead.fetchBuckets();
         lookahead.fetchRecords();
         lookahead.clear();
         for (int i = 0; i < count; i++) {
             int slot = table.findOrInsert(accounts[i], assets[i]);
-            change(slot, FREE, freeChanges[i]);
-            change(slot, LOCKED, lockedChanges[i]);
+            long[] words = table.edit(slot);
+            int at = table.offset(slot);
+            long free = Math.addExact(words[at + FREE], freeChanges[i]);
+            long locked = Math.addExact(words[at + LOCKED], lockedChanges[i]);
+            if ((free | locked) < 0) {
+                throw Invariant.broken("account %d would have a negative %s balance of asset %d"
+                        .formatted(accounts[i], free < 0 ? "free" : "locked", assets[i]));
+            }
+            words[at + FREE] = free;
+            words[at + LOCKED] = locked;
         }
     }
 
@@ -128,13 +139,6 @@ final class Balances {
         lookahead.addKey(account, asset);
         if (++gathered == Lookahead.GROUP) {
             flush();
-        }
-    }
-
-    private void change(int slot, int field, long units) {
-        if (table.add(slot, field, units) < 0) {
-            throw Invariant.broken("account %d would have a negative %s balance of asset %d"
-                    .formatted(table.keyA(slot), field == FREE ? "free" : "locked", table.keyB(slot)));
         }
     }
 

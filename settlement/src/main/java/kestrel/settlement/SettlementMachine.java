@@ -42,12 +42,22 @@ public final class SettlementMachine implements DerivedMachine {
 
     @Override
     public void apply(int source, long stamp, Decoder in, Encoder out) {
+        applyInRun(source, stamp, in, out);
+        finishRun();
+    }
+
+    @Override
+    public void applyInRun(int source, long stamp, Decoder in, Encoder out) {
         ledger.wrap(out, source);
         if (source == transferLane) {
             applyTransfers(in);
         } else {
             applyResults(in);
         }
+    }
+
+    @Override
+    public void finishRun() {
         balances.flush();
     }
 

@@ -13,4 +13,14 @@ public interface DerivedMachine extends StateMachine {
      * @param out empty; whatever is written to it becomes one entry of this service's log, with the same stamp
      */
     void apply(int source, long stamp, Decoder in, Encoder out);
+
+    /**
+     * As {@link #apply}, but changes that the output does not depend on may wait for {@link #finishRun}, so that the
+     * cache misses of many short entries overlap. Until then the output is not published, nor the state read.
+     */
+    default void applyInRun(int source, long stamp, Decoder in, Encoder out) {
+        apply(source, stamp, in, out);
+    }
+
+    default void finishRun() {}
 }

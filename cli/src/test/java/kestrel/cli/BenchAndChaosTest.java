@@ -89,6 +89,7 @@ class BenchAndChaosTest {
         "torn-tail-funds-leader, faults",
         "old-disk-matching, faults",
         "snapshot-stall, stall_us",
+        "restart-times, funds_restart_ms settlement_restart_ms cluster_restart_ms",
         "replay-storm-corrupt, recovery_ms",
         "settlement-lag-shard-kills, lag_requests drain_ms max_disk_bytes",
         "settlement-lag-small-budget, refused"

@@ -62,6 +62,7 @@ public final class Chaos {
             try {
                 stage.awaitHealthy();
                 scenario.play(stage, scale);
+                PeakMemory.report(stage);
             } catch (CommandException e) {
                 return run.abandon(String.valueOf(e.getMessage()));
             }
@@ -76,6 +77,7 @@ public final class Chaos {
         all.put("replay-storm", new ReplayStorm(ReplayStorm.Variant.ALL));
         all.put("replay-storm-one-twin", new ReplayStorm(ReplayStorm.Variant.ONE_TWIN));
         all.put("replay-storm-corrupt", new ReplayStorm(ReplayStorm.Variant.CORRUPT));
+        all.put("restart-times", new RestartTimes());
         all.put("settlement-lag", new SettlementLag(SettlementLag.Variant.PLAIN));
         all.put("settlement-lag-small-budget", new SettlementLag(SettlementLag.Variant.SMALL_BUDGET));
         all.put("settlement-lag-shard-kills", new SettlementLag(SettlementLag.Variant.SHARD_KILLS));

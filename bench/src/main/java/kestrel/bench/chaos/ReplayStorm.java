@@ -1,6 +1,5 @@
 package kestrel.bench.chaos;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.bench.Settings;
-import kestrel.bench.load.Load;
 import kestrel.cluster.Layout;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.ServiceStatus;
@@ -17,11 +15,6 @@ import kestrel.pipeline.Setting;
 
 /** Matching processes are killed just before the deep shard's snapshot is due, and started together. */
 record ReplayStorm(Variant variant) implements Scenario {
-    private static final int NEARLY_DUE_PERCENT = 90;
-    private static final Duration LONGEST_CYCLE = Duration.ofMinutes(10);
-    /** Below this rate the usual limits would take minutes to reach. */
-    private static final long FULL_SIZE_RATE = 200_000;
-
     enum Variant {
         ALL,
         /** As many as leave every shard one live twin. */
@@ -38,11 +31,7 @@ record ReplayStorm(Variant variant) implements Scenario {
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
         settings.deepOrders = scale.restingOrders();
-        return settings.rate >= FULL_SIZE_RATE
-                ? Map.of()
-                : Map.of(
-                        Setting.SNAPSHOT_REPLAY_BYTES, settings.rate * 20,
-                        Setting.SNAPSHOT_PINNED_BYTES, settings.rate * 60);
+        return Scenario.snapshotsWithinSeconds(settings);
     }
 
     @Override
@@ -52,7 +41,7 @@ record ReplayStorm(Variant variant) implements Scenario {
         int snapshots = variant == Variant.CORRUPT ? 2 : 1;
         stage.expect(
                 snapshots + " snapshots of every shard",
-                LONGEST_CYCLE,
+                Stage.LONGEST_SNAPSHOT_CYCLE,
                 () -> services(stage, victims)
                         .allMatch(status -> status.snapshots().size() >= snapshots));
         List<Runnable> damage = new ArrayList<>();
@@ -64,16 +53,15 @@ record ReplayStorm(Variant variant) implements Scenario {
                         proofs.add(() -> SnapshotDamage.confirmNoticed(stage, victim, path));
                     })));
         }
-        awaitWorstMoment(stage, victims);
+        String shard = stage.busiestShard();
+        stage.awaitSnapshotNearlyDue(
+                stage.holders(shard).stream().filter(victims::contains).toList(), shard);
 
         stage.run.load().beginPhase("down");
         stage.kill(victims);
         damage.forEach(Runnable::run);
         stage.run.load().beginPhase("during");
-        long startNanos = System.nanoTime();
-        stage.start(victims);
-        stage.awaitLive(victims, Load.PATIENCE);
-        stage.run.figure("recovery_ms", (System.nanoTime() - startNanos) / 1_000_000);
+        stage.run.figure("recovery_ms", stage.timeStart(victims).toMillis());
 
         stage.run.load().beginPhase("after");
         proofs.forEach(Runnable::run);
@@ -89,18 +77,6 @@ record ReplayStorm(Variant variant) implements Scenario {
         stage.run.figure("resting_orders", scale.restingOrders());
         stage.awaitHealthy();
         stage.run.pass(scale.outage());
-    }
-
-    private static void awaitWorstMoment(Stage stage, List<String> victims) {
-        String shard = stage.busiestShard();
-        List<String> twins =
-                stage.holders(shard).stream().filter(victims::contains).toList();
-        stage.expect(
-                "a snapshot of " + shard + " nearly due",
-                LONGEST_CYCLE,
-                () -> services(stage, twins)
-                        .anyMatch(status ->
-                                status.service().equals(shard) && status.snapshotDuePercent() >= NEARLY_DUE_PERCENT));
     }
 
     /** Starts with a twin of the deep shard, and adds every process that shares no service with those chosen. */

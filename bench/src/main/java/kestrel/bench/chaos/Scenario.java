@@ -18,6 +18,15 @@ interface Scenario {
 
     void play(Stage stage, Scale scale);
 
+    /** The usual limits near full size. At a low rate they would take minutes to reach, so they shrink with it. */
+    static Map<Setting, Long> snapshotsWithinSeconds(Settings settings) {
+        return settings.rate >= 200_000
+                ? Map.of()
+                : Map.of(
+                        Setting.SNAPSHOT_REPLAY_BYTES, settings.rate * 20,
+                        Setting.SNAPSHOT_PINNED_BYTES, settings.rate * 60);
+    }
+
     /** Small segments and frequent snapshots, so that trimming is in play within seconds. */
     static Map<Setting, Long> churning(Settings settings) {
         return Map.of(

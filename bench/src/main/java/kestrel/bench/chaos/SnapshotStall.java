@@ -32,14 +32,17 @@ final class SnapshotStall implements Scenario {
         String shard = stage.busiestShard();
         List<String> twins = stage.holders(shard);
         stage.run.load().beginPhase("both_twins");
-        twins.forEach(twin -> awaitSnapshots(stage, twin, shard, twin.equals(twins.getFirst()) ? SNAPSHOTS : 1));
-        long stallMicros = stallMicros(stage, twins);
+        long bothNanos = Math.max(
+                awaitSnapshots(stage, twins.getFirst(), shard, SNAPSHOTS),
+                awaitSnapshots(stage, twins.getLast(), shard, 1));
+        long processMicros = stallMicros(stage, twins);
 
         stage.run.load().beginPhase("one_twin");
         List<String> dead = List.of(twins.getFirst());
         stage.kill(dead);
-        awaitSnapshots(stage, twins.getLast(), shard, SNAPSHOTS);
-        stage.run.figure("stall_us", Math.max(stallMicros, stallMicros(stage, List.of(twins.getLast()))));
+        long aloneNanos = awaitSnapshots(stage, twins.getLast(), shard, SNAPSHOTS);
+        stage.run.figure("stall_us", Math.ceilDiv(Math.max(bothNanos, aloneNanos), 1000));
+        stage.run.figure("process_stall_us", Math.max(processMicros, stallMicros(stage, List.of(twins.getLast()))));
         stage.run.figure("funds_stall_us", stallMicros(stage, stage.processes(Role.FUNDS)));
         stage.run.figure("settlement_stall_us", stallMicros(stage, stage.processes(Role.SETTLEMENT)));
         stage.run.figure("resting_orders", scale.restingOrders());
@@ -49,12 +52,18 @@ final class SnapshotStall implements Scenario {
         stage.awaitHealthy();
     }
 
-    private static void awaitSnapshots(Stage stage, String process, String shard, int count) {
+    /** Returns the longest stall of any of them. */
+    private static long awaitSnapshots(Stage stage, String process, String shard, int count) {
+        long stallNanos = 0;
         long first = newest(stage, process, shard);
         for (int i = 1; i <= count; i++) {
             long wanted = first + i;
             stage.expect("a snapshot of " + shard + " on " + process, () -> newest(stage, process, shard) >= wanted);
+            stallNanos = Math.max(
+                    stallNanos,
+                    stage.answer(process).service(shard).orElseThrow().snapshotStallNanos());
         }
+        return stallNanos;
     }
 
     private static long newest(Stage stage, String process, String shard) {

@@ -32,6 +32,9 @@ import kestrel.runtime.FolderDisk;
  * fault that did not bite or a recovery that did not finish, fails the scenario.
  */
 final class Stage {
+    static final Duration LONGEST_SNAPSHOT_CYCLE = Duration.ofMinutes(10);
+    private static final int NEARLY_DUE_PERCENT = 90;
+
     final Run run;
     final Target target;
     final RandomGenerator random;
@@ -120,6 +123,24 @@ final class Stage {
 
     void start(Collection<String> names) {
         names.forEach(target.processes()::start);
+    }
+
+    /** Starts them, and returns how long it took until all were live. */
+    Duration timeStart(List<String> names) {
+        long startNanos = System.nanoTime();
+        start(names);
+        awaitLive(names, Load.PATIENCE);
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    /** Waits for the worst moment to kill one of these copies, when it would have the most to replay. */
+    void awaitSnapshotNearlyDue(List<String> copies, String service) {
+        expect(
+                "a snapshot of " + service + " nearly due",
+                LONGEST_SNAPSHOT_CYCLE,
+                () -> copies.stream()
+                        .flatMap(copy -> answer(copy).service(service).stream())
+                        .anyMatch(status -> status.snapshotDuePercent() >= NEARLY_DUE_PERCENT));
     }
 
     void requireRunning(Collection<String> names) {

@@ -1,0 +1,45 @@
+package kestrel.bench.chaos;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import kestrel.pipeline.Role;
+
+/** The most resident memory that any running process of each kind has had since it started. Only Linux tells. */
+final class PeakMemory {
+    private static final String FIELD = "VmHWM:";
+
+    private PeakMemory() {}
+
+    static void report(Stage stage) {
+        List<String> busiest = stage.holders(stage.busiestShard());
+        report(stage, "funds", stage.processes(Role.FUNDS));
+        report(stage, "settlement", stage.processes(Role.SETTLEMENT));
+        report(stage, "busiest_shard", busiest);
+        report(
+                stage,
+                "other_matching",
+                stage.processes(member -> member.role() == Role.MATCHING && !busiest.contains(member.name())));
+    }
+
+    private static void report(Stage stage, String kind, List<String> processes) {
+        processes.stream()
+                .flatMapToLong(process -> stage.target.processes().pid(process).stream())
+                .map(PeakMemory::kibibytes)
+                .filter(peak -> peak > 0)
+                .max()
+                .ifPresent(peak -> stage.run.figure(kind + "_peak_mib", peak / 1024));
+    }
+
+    private static long kibibytes(long pid) {
+        try {
+            return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+                    .filter(line -> line.startsWith(FIELD))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
+                    .sum();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+}

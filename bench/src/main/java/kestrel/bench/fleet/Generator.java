@@ -23,6 +23,7 @@ import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +118,8 @@ public final class Generator {
                 load.awaitConnections();
             }
             case CANCEL ->
-                load().cancel(question.list(in -> new OpenOrder(in.varint(), in.varint(), in.count(), Side.BUY, 0, 0)));
+                load().cancel(question.list(in -> new OpenOrder(
+                        in.varint(), in.varint(), in.count(), Side.BUY, new OrderState("", 0, 0, 0, 0), 0)));
             case TELL_ORIGIN -> origin.write(answer);
             case RECORD -> {
                 origin.include(question);

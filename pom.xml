@@ -30,6 +30,7 @@
     <module>cluster</module>
     <module>doors</module>
     <module>web</module>
+    <module>marketdata</module>
     <module>audit</module>
     <module>checker</module>
     <module>witness</module>

@@ -44,11 +44,18 @@ final class Books {
     }
 
     void forEach(IntConsumer action) {
-        for (int order = 1; order < orders.slotLimit(); order++) {
+        forEach(1, Integer.MAX_VALUE, action);
+    }
+
+    /** Visits the orders in a range of slots. Returns the slot after it, or NONE if no order has a higher one. */
+    int forEach(int firstSlot, int slots, IntConsumer action) {
+        int end = (int) Math.min((long) firstSlot + slots, orders.slotLimit());
+        for (int order = firstSlot; order < end; order++) {
             if (orders.inUse(order)) {
                 action.accept(order);
             }
         }
+        return end < orders.slotLimit() ? end : NONE;
     }
 
     int find(long account, long clientOrderId) {

@@ -108,6 +108,10 @@ final class Levels {
         return found;
     }
 
+    int find(int ladder, long rank) {
+        return levels.find(ladder, rank);
+    }
+
     int findOrInsert(int ladder, long rank) {
         int level = levels.find(ladder, rank);
         if (level != NONE) {

@@ -93,6 +93,10 @@ public final class MatchingMachine implements DerivedMachine {
         books.forEach(order -> action.accept(describe(order)));
     }
 
+    Books books() {
+        return books;
+    }
+
     private void listPair() {
         slice.next();
         if (pairs.isEmpty()) {

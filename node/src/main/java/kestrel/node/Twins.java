@@ -37,6 +37,11 @@ final class Twins implements Agent {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().flag(service != null && service.onOffer(question.text())));
         });
+        host.mesh()
+                .onCall(
+                        MessageType.READ_BOOK,
+                        (question, answer) ->
+                                answer.accept(BookServer.answer(byIndex.get(question.count()), question.count())));
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
         if (saved != null) {

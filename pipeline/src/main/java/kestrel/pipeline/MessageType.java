@@ -49,5 +49,7 @@ public enum MessageType {
     /** Asks a funds member for its {@link Outlook}. */
     OUTLOOK,
     /** Asks a process to trim nothing while the caller's link stays open, unless a disk runs short. */
-    HOLD
+    HOLD,
+    /** Asks a shard's twin for a page of its resting orders. */
+    READ_BOOK
 }

@@ -1,0 +1,149 @@
+package kestrel.marketdata;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import kestrel.matching.PriceLevels;
+import kestrel.protocol.Side;
+import kestrel.protocol.Trade;
+import kestrel.state.RecordTable;
+import org.jspecify.annotations.Nullable;
+
+/** One pair as the public sees it, and its subscribers. Updates are put together only while it has some. */
+final class Market {
+    static final int RECENT_TRADES = 256;
+
+    final Set<Feed> feeds = new LinkedHashSet<>();
+    private final int pair;
+    private final PriceLevels levels;
+    private final NavigableSet<Long> touchedBids = new TreeSet<>();
+    private final NavigableSet<Long> touchedAsks = new TreeSet<>();
+    private final List<Print> prints = new ArrayList<>();
+    private final Print[] recent = new Print[RECENT_TRADES];
+    private long tradesSeen;
+    private long seq;
+    private long publishedSeq;
+    private @Nullable Level bestBid;
+    private @Nullable Level bestAsk;
+    private @Nullable Depth whole;
+
+    Market(int pair, PriceLevels levels) {
+        this.pair = pair;
+        this.levels = levels;
+    }
+
+    void startAt(long pairSeq) {
+        seq = pairSeq;
+        publishedSeq = pairSeq;
+    }
+
+    /** Returns whether this is the pair's first request since it was last published. */
+    boolean onRequest(long pairSeq) {
+        boolean first = seq == publishedSeq;
+        seq = pairSeq;
+        return first;
+    }
+
+    void change(Side side, long price, long lots, int orders) {
+        levels.add(pair, side, price, lots, orders);
+        if (!feeds.isEmpty()) {
+            (side == Side.BUY ? touchedBids : touchedAsks).add(price);
+        }
+    }
+
+    void onTrade(Trade trade, Side takerSide, long timeMicros) {
+        Print print = new Print(trade.tradeSeq, timeMicros, trade.price, trade.quantity, takerSide);
+        recent[(int) (tradesSeen++ % RECENT_TRADES)] = print;
+        if (!feeds.isEmpty()) {
+            prints.add(print);
+        }
+    }
+
+    void publish(long timeMicros) {
+        long previous = publishedSeq;
+        publishedSeq = seq;
+        whole = null;
+        if (feeds.isEmpty()) {
+            return;
+        }
+        boolean bestChanged = refreshBest();
+        Update update = new Update(
+                pair,
+                previous,
+                seq,
+                timeMicros,
+                takeTouched(Side.BUY, touchedBids.descendingSet()),
+                takeTouched(Side.SELL, touchedAsks),
+                List.copyOf(prints),
+                bestBid,
+                bestAsk,
+                bestChanged);
+        prints.clear();
+        feeds.forEach(feed -> feed.offer(update));
+    }
+
+    /** Starts or restarts a feed. Subscribers that arrive together share one depth. */
+    void start(Feed feed, long timeMicros) {
+        if (whole == null) {
+            whole = depth(Integer.MAX_VALUE, timeMicros);
+        }
+        refreshBest();
+        feeds.add(feed);
+        feed.offer(whole);
+    }
+
+    Depth depth(int count, long timeMicros) {
+        return new Depth(pair, seq, timeMicros, ladder(Side.BUY, count), ladder(Side.SELL, count));
+    }
+
+    List<Print> recentTrades() {
+        List<Print> trades = new ArrayList<>();
+        for (long i = Math.max(0, tradesSeen - RECENT_TRADES); i < tradesSeen; i++) {
+            trades.add(recent[(int) (i % RECENT_TRADES)]);
+        }
+        return List.copyOf(trades);
+    }
+
+    private boolean refreshBest() {
+        Level bid = best(Side.BUY);
+        Level ask = best(Side.SELL);
+        boolean changed = !Objects.equals(bid, bestBid) || !Objects.equals(ask, bestAsk);
+        bestBid = bid;
+        bestAsk = ask;
+        return changed;
+    }
+
+    private @Nullable Level best(Side side) {
+        int level = levels.best(pair, side);
+        return level == RecordTable.NONE ? null : describe(level);
+    }
+
+    private List<Level> ladder(Side side, int count) {
+        List<Level> ladder = new ArrayList<>();
+        for (int level = levels.best(pair, side);
+                level != RecordTable.NONE && ladder.size() < count;
+                level = levels.after(level)) {
+            ladder.add(describe(level));
+        }
+        return List.copyOf(ladder);
+    }
+
+    private List<Level> takeTouched(Side side, Set<Long> prices) {
+        Level[] touched = new Level[prices.size()];
+        int count = 0;
+        for (long price : prices) {
+            int level = levels.find(pair, side, price);
+            touched[count++] = level == RecordTable.NONE ? new Level(price, 0, 0) : describe(level);
+        }
+        prices.clear();
+        return List.of(touched);
+    }
+
+    private Level describe(int level) {
+        return new Level(levels.price(level), levels.lots(level), levels.orders(level));
+    }
+}

@@ -1,0 +1,134 @@
+package kestrel.marketdata;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's market data. It has a thread and links of its own, but only while it is in use. Any thread may call it;
+ * futures complete, and subscribers are woken, on its thread, which they must not hold up. A future that fails does so
+ * with a {@link MarketDataException}.
+ */
+public final class MarketData implements AutoCloseable {
+    private final ClusterSpec spec;
+    private final String gateway;
+    private final Consumer<Throwable> onFailure;
+    private final Feed.Source source = new Feed.Source() {
+        @Override
+        public void start(Feed feed) {
+            post(publisher -> publisher.start(feed));
+        }
+
+        @Override
+        public void stop(Feed feed) {
+            post(publisher -> publisher.stop(feed));
+        }
+    };
+    private @Nullable Run run;
+    private boolean closed;
+
+    /** A failure of its thread stops the process. */
+    public MarketData(ClusterSpec spec, String gateway) {
+        this(spec, gateway, failure -> {
+            failure.printStackTrace();
+            Runtime.getRuntime().halt(1);
+        });
+    }
+
+    public MarketData(ClusterSpec spec, String gateway, Consumer<Throwable> onFailure) {
+        this.spec = spec;
+        this.gateway = gateway;
+        this.onFailure = onFailure;
+    }
+
+    /** At most {@code levels} of each side. */
+    public CompletableFuture<Depth> depth(int pair, int levels) {
+        return ask(pair, mirror -> mirror.market(pair).depth(levels, mirror.timeMicros()));
+    }
+
+    /** The latest trades that this gateway has seen, oldest first. */
+    public CompletableFuture<List<Print>> trades(int pair) {
+        return ask(pair, mirror -> mirror.market(pair).recentTrades());
+    }
+
+    /** {@code wake} runs when the feed has its first item, and whenever it has one after a poll that found none. */
+    public Feed subscribe(int pair, Runnable wake) {
+        Feed feed = new Feed(pair, wake, source);
+        source.start(feed);
+        return feed;
+    }
+
+    @Override
+    public void close() {
+        Run last;
+        synchronized (this) {
+            closed = true;
+            last = run;
+            run = null;
+        }
+        if (last != null) {
+            last.thread.close();
+        }
+    }
+
+    private <T> CompletableFuture<T> ask(int pair, Function<Mirror, T> reading) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        post(publisher -> publisher.ask(pair, reading, answer));
+        return answer;
+    }
+
+    private synchronized void post(Consumer<Publisher> task) {
+        if (closed) {
+            return;
+        }
+        if (run == null) {
+            run = new Run();
+        }
+        run.post(task);
+    }
+
+    /** The thread, from its start until it finds nothing to do. */
+    private final class Run {
+        final LoopThread thread;
+        /** Guarded by the {@link MarketData}. */
+        private long posted;
+
+        // Only the thread uses these two.
+        private long handled;
+        private @Nullable Publisher publisher;
+
+        Run() {
+            thread = LoopThread.start("market-data", EventLoop.Options.defaults(), loop -> {
+                publisher = new Publisher(loop, spec, gateway, () -> stopIfIdle(loop));
+                return publisher;
+            });
+            var _ = thread.ended().exceptionally(failure -> {
+                onFailure.accept(failure);
+                return null;
+            });
+        }
+
+        void post(Consumer<Publisher> task) {
+            posted++;
+            thread.post(() -> {
+                handled++;
+                task.accept(Objects.requireNonNull(publisher));
+            });
+        }
+
+        private void stopIfIdle(EventLoop loop) {
+            synchronized (MarketData.this) {
+                if (handled == posted && equals(run)) {
+                    run = null;
+                    loop.stop();
+                }
+            }
+        }
+    }
+}

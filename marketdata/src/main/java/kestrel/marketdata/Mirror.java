@@ -1,0 +1,134 @@
+package kestrel.marketdata;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.matching.BookPage;
+import kestrel.matching.PriceLevels;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
+import kestrel.state.Invariant;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * A copy of one shard's books. It holds every order, because the log names a cancelled order but not its price.
+ *
+ * <p>It is filled while the shard trades: from the log, and from pages that are each merged at the log position where
+ * they were read. An order that rests after the copy began is in the log, and one that only fills keeps its slot and so
+ * is in some page. Until the last page, events for orders that are not here yet are passed over.
+ */
+final class Mirror {
+    private static final int PAIR = 0;
+    /** The price, negated for a bid. */
+    private static final int RANK = 1;
+
+    private static final int OPEN = 2;
+
+    private final RecordTable orders;
+    private final PriceLevels levels;
+    private final Int2ObjectHashMap<Market> markets = new Int2ObjectHashMap<>();
+    private final List<Market> changed = new ArrayList<>();
+    private final ResultReader result = new ResultReader();
+    private boolean whole;
+    private long timeMicros;
+
+    Mirror(long salt) {
+        Memory memory = new Memory();
+        orders = memory.newTable(OPEN + 1);
+        levels = new PriceLevels(memory);
+        memory.salt(salt);
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    long timeMicros() {
+        return timeMicros;
+    }
+
+    Market market(int pair) {
+        Market market = markets.get(pair);
+        if (market == null) {
+            market = new Market(pair, levels);
+            markets.put(pair, market);
+        }
+        return market;
+    }
+
+    void merge(BookPage page) {
+        for (BookPage.Order order : page.orders()) {
+            rest(order.account(), order.id(), order.pair(), order.side(), order.price(), order.open());
+        }
+        page.sequences().forEach(last -> market(last.pair()).startAt(last.pairSeq()));
+        whole = page.isLast();
+    }
+
+    void apply(long stamp, Decoder entry) {
+        timeMicros = Stamp.micros(stamp);
+        result.wrap(entry);
+        while (result.hasNext()) {
+            LaneRecord kind = result.next();
+            if (kind == LaneRecord.REQUEST && result.pairSeq != 0) {
+                Market market = market(result.request.pair);
+                if (market.onRequest(result.pairSeq)) {
+                    changed.add(market);
+                }
+            } else if (kind == LaneRecord.TRADE) {
+                onTrade();
+            } else if (kind == LaneRecord.RESTING) {
+                rest(
+                        result.account,
+                        result.clientOrderId,
+                        result.request.pair,
+                        result.side,
+                        result.request.price,
+                        result.quantity);
+            } else if (kind == LaneRecord.DONE && result.endsOrder()) {
+                remove(orders.find(result.account, result.clientOrderId));
+            }
+        }
+        for (int i = 0; i < changed.size(); i++) {
+            changed.get(i).publish(timeMicros);
+        }
+        changed.clear();
+    }
+
+    private void onTrade() {
+        market(result.request.pair).onTrade(result.trade, result.request.side, timeMicros);
+        int maker = orders.find(result.trade.makerAccount, result.trade.makerOrder);
+        if (maker == NONE) {
+            Invariant.check(!whole, "a trade's maker is on the book");
+            return;
+        }
+        Invariant.check(orders.add(maker, OPEN, -result.trade.quantity) >= 0, "a maker has what it trades");
+        change(maker, -result.trade.quantity, 0);
+    }
+
+    private void rest(long account, long id, int pair, Side side, long price, long open) {
+        remove(orders.find(account, id));
+        int order = orders.insert(account, id);
+        orders.set(order, PAIR, pair);
+        orders.set(order, RANK, side == Side.BUY ? -price : price);
+        orders.set(order, OPEN, open);
+        change(order, open, 1);
+    }
+
+    private void remove(int order) {
+        if (order != NONE) {
+            change(order, -orders.get(order, OPEN), -1);
+            orders.remove(order);
+        }
+    }
+
+    private void change(int order, long lots, int count) {
+        long rank = orders.get(order, RANK);
+        market((int) orders.get(order, PAIR)).change(rank < 0 ? Side.BUY : Side.SELL, Math.abs(rank), lots, count);
+    }
+}

@@ -1,0 +1,149 @@
+package kestrel.marketdata;
+
+import java.util.List;
+import kestrel.log.Cursor;
+import kestrel.matching.BookPage;
+import kestrel.pipeline.Link;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.StreamSpec;
+import kestrel.pipeline.Upstream;
+import kestrel.pipeline.Upstreams;
+import kestrel.platform.Agent;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** Fills a {@link Mirror} from whichever twin of a shard answers, and then keeps it up with the shard's log. */
+final class ShardFollower implements Agent {
+    /** Spares a busy shard a write for each entry. */
+    private static final long PACE_NANOS = 1_000_000;
+
+    private static final long RETRY_NANOS = 10_000_000;
+    private static final long PAGE_TIMEOUT_NANOS = 300_000_000;
+    private static final int BYTES_PER_STEP = 64 << 10;
+
+    final Mirror mirror;
+    private final Mesh mesh;
+    private final Upstreams upstreams;
+    private final int shard;
+    private List<String> twins;
+    private @Nullable Upstream log;
+    private @Nullable BookPage page;
+    private long pagePosition;
+    private int nextSlot = BookPage.FIRST_SLOT;
+    private int twinInUse;
+    private boolean asked;
+    private long askNanos;
+    private long progressNanos;
+
+    ShardFollower(Mesh mesh, Upstreams upstreams, int shard, List<String> twins) {
+        this.mesh = mesh;
+        this.upstreams = upstreams;
+        this.shard = shard;
+        this.twins = twins;
+        mirror = new Mirror(mesh.platform().random().nextLong());
+        progressNanos = mesh.platform().nanos();
+    }
+
+    /** Whether the mirror has all that a live twin was last known to have published. */
+    boolean isCurrent() {
+        return mirror.isWhole() && log != null && log.hasLiveCopy() && !log.hasNext();
+    }
+
+    /** Whether the log no longer reaches back to the mirror, which must then be replaced. */
+    boolean isLost() {
+        return log != null && (log.isTrimmed() || log.isUnreadableEverywhere());
+    }
+
+    /** When a page was last merged. */
+    long progressNanos() {
+        return progressNanos;
+    }
+
+    void useTwins(List<String> placed) {
+        twins = placed;
+        if (log != null) {
+            log.useCopies(placed);
+        }
+    }
+
+    void close() {
+        nextSlot = -1;
+        if (log != null) {
+            log.close();
+        }
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        if (log != null && !follow(log)) {
+            return nowNanos;
+        }
+        if (page != null && log != null && log.position() == pagePosition) {
+            mirror.merge(page);
+            nextSlot = page.nextSlot();
+            page = null;
+            askNanos = nowNanos;
+            progressNanos = nowNanos;
+            if (mirror.isWhole()) {
+                return nowNanos;
+            }
+        }
+        if (mirror.isWhole() || page != null) {
+            return IDLE;
+        }
+        if (nowNanos >= askNanos) {
+            ask(nowNanos);
+        }
+        return askNanos;
+    }
+
+    /** While pages are due, the log is held at the last one, so that the next is never behind it. */
+    private boolean follow(Upstream stream) {
+        stream.requireOneHistory();
+        long end = mirror.isWhole() ? Long.MAX_VALUE : pagePosition;
+        long limit = stream.position() + BYTES_PER_STEP;
+        while (stream.position() < end && stream.hasNext()) {
+            if (stream.position() >= limit) {
+                return false;
+            }
+            mirror.apply(stream.stamp(), stream.entry());
+            stream.advance();
+        }
+        return true;
+    }
+
+    private void ask(long nowNanos) {
+        if (asked) {
+            twinInUse++;
+        }
+        asked = true;
+        askNanos = nowNanos + PAGE_TIMEOUT_NANOS;
+        int slot = nextSlot;
+        Link twin = mesh.link(twins.get(Math.floorMod(twinInUse, twins.size())));
+        twin.call(MessageType.READ_BOOK, new Encoder().varint(shard).varint(slot), answer -> {
+            if (slot == nextSlot && page == null) {
+                onAnswer(answer);
+            }
+        });
+    }
+
+    private void onAnswer(@Nullable Decoder answer) {
+        long position = answer == null || !answer.hasRemaining() ? -1 : answer.varint();
+        if (answer == null || position < pagePosition) {
+            askNanos = mesh.platform().nanos() + RETRY_NANOS;
+            return;
+        }
+        Cursor recent = Cursor.read(answer);
+        if (log == null) {
+            StreamSpec spec =
+                    new StreamSpec(ServiceNames.shard(shard), StreamSpec.WHOLE, PACE_NANOS, StreamSpec.TIP_NANOS);
+            log = upstreams.open(spec, twins, recent);
+        }
+        page = BookPage.read(answer);
+        pagePosition = position;
+        asked = false;
+    }
+}

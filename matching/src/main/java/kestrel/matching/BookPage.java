@@ -1,0 +1,50 @@
+package kestrel.matching;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Side;
+import kestrel.state.RecordTable;
+
+/**
+ * The resting orders in a range of a shard's slots, which is few enough that reading them does not hold up matching.
+ * Twins use the same slots, so the pages of one reading may come from either.
+ *
+ * @param sequences each pair's last {@code pair_seq}, on the last page only
+ */
+public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequences) {
+    public static final int FIRST_SLOT = 1;
+
+    private static final int SLOTS = 2048;
+    private static final Side[] SIDES = Side.values();
+
+    public record Order(long account, long id, int pair, Side side, long price, long open) {}
+
+    public record Sequence(int pair, long pairSeq) {}
+
+    public boolean isLast() {
+        return nextSlot == RecordTable.NONE;
+    }
+
+    public static void write(MatchingMachine machine, int firstSlot, Encoder out) {
+        Books books = machine.books();
+        int next = books.forEach(firstSlot, SLOTS, order -> {
+            out.flag(true).varint(books.account(order)).varint(books.clientOrderId(order));
+            out.varint(books.pair(order)).code(books.side(order));
+            out.varint(books.price(order)).varint(books.open(order));
+        });
+        out.flag(false).varint(next);
+        out.list(
+                next == RecordTable.NONE ? machine.pairs() : List.of(),
+                (pair, to) -> to.varint(pair.id()).varint(machine.lastPairSeq(pair.id())));
+    }
+
+    public static BookPage read(Decoder in) {
+        List<Order> orders = new ArrayList<>();
+        while (in.flag()) {
+            orders.add(new Order(in.varint(), in.varint(), in.count(), in.code(SIDES), in.varint(), in.varint()));
+        }
+        return new BookPage(in.count(), orders, in.list(from -> new Sequence(from.count(), from.varint())));
+    }
+}

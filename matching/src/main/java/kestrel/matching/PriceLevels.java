@@ -1,0 +1,52 @@
+package kestrel.matching;
+
+import kestrel.protocol.Side;
+import kestrel.state.Invariant;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+
+/** The sums at each price, without the queues, for a copy of the books. A level is a slot, or {@code NONE}. */
+public final class PriceLevels {
+    private final Levels levels;
+    private final LongArray orders;
+
+    public PriceLevels(Memory memory) {
+        levels = new Levels(memory);
+        orders = memory.newArray();
+    }
+
+    /** A level lasts while it has orders. */
+    public void add(int pair, Side side, long price, long lots, int count) {
+        int level = levels.findOrInsert(Levels.ladder(pair, side), Levels.rank(side, price));
+        levels.addLots(level, lots);
+        if (orders.add(level, count) == 0) {
+            Invariant.check(levels.lots(level) == 0, "a level without orders has no lots");
+            levels.remove(level);
+        }
+    }
+
+    public int find(int pair, Side side, long price) {
+        return levels.find(Levels.ladder(pair, side), Levels.rank(side, price));
+    }
+
+    public int best(int pair, Side side) {
+        return levels.best(Levels.ladder(pair, side));
+    }
+
+    /** The next worse level of the same side. */
+    public int after(int level) {
+        return levels.after(level);
+    }
+
+    public long price(int level) {
+        return levels.price(level);
+    }
+
+    public long lots(int level) {
+        return levels.lots(level);
+    }
+
+    public int orders(int level) {
+        return (int) orders.get(level);
+    }
+}

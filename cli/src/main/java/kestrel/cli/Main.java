@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
         name = "kestrel",
         description = "Runs and uses a Kestrel Exchange cluster.",
         synopsisSubcommandLabel = "COMMAND",
-        footer = "%nAlso: kestrel test [--all] checks the format, lints and tests.")
+        footer =
+                "%nIn a checkout, kestrel test [--all] checks the format, lints and tests, and kestrel dist builds a release.")
 public final class Main {
     private static final int FAILED = 1;
     private static final int MISUSED = 2;

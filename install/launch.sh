@@ -1,0 +1,71 @@
+# shellcheck shell=bash
+# What the launchers of a checkout and of an installed release share.
+java_options=(--enable-native-access=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED)
+
+fail() {
+  echo "kestrel: $*" >&2
+  exit 1
+}
+
+find_jdk() {
+  local home on_path=''
+  if command -v javac >/dev/null; then
+    on_path=$(dirname "$(dirname "$(readlink -f "$(command -v javac)")")")
+  fi
+  for home in "${JAVA_HOME:-}" "$on_path" /usr/lib/jvm/* /opt/* "${HOME:-}"/.sdkman/candidates/java/* \
+    "${HOME:-}"/.jdks/* /Library/Java/JavaVirtualMachines/*/Contents/Home; do
+    if [[ -x $home/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$home/release"; then
+      export JAVA_HOME=$home
+      return
+    fi
+  done
+  fail "JDK 25 was not found; install it, or set JAVA_HOME to it"
+}
+
+# record_cache LIB CACHE. The JDK's ahead-of-time cache only speeds up starts, so a failure to record it is no error.
+record_cache() {
+  [[ -z ${KESTREL_NO_CACHE:-} ]] || return 0
+  local lib=$1 cache=$2 scratch
+  scratch=$(mktemp -d "$cache.XXXXXX") || return 0
+  if "$JAVA_HOME/bin/java" -XX:+UseSerialGC -Xmx1g -XX:AOTCacheOutput="$scratch/cache" "${java_options[@]}" \
+    -cp "$lib/*" kestrel.cli.Rehearsal "$scratch/rehearsal" >"$cache.log" 2>&1 </dev/null; then
+    mv "$scratch/cache" "$cache" 2>>"$cache.log" || true
+  fi
+  rm -rf "$scratch"
+}
+
+# A node runs with the JVM options that its cluster folder holds for it.
+choose_jvm_options() {
+  jvm_options=(-XX:+UseParallelGC -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=24g -XX:-UsePerfData)
+  [[ ${1:-} == node ]] || return 0
+  shift
+  local dir='' name=''
+  while (($#)); do
+    case $1 in
+      --dir) dir=${2:-} && (($# > 1)) && shift ;;
+      --dir=*) dir=${1#--dir=} ;;
+      -*) ;;
+      *) name=$1 ;;
+    esac
+    shift
+  done
+  if [[ -f $dir/jvm/$name.options ]]; then jvm_options=("@$dir/jvm/$name.options"); fi
+}
+
+# launch LIB CACHE ARGUMENT...
+launch() {
+  local lib=$1 cache=$2
+  shift 2
+  choose_jvm_options "$@"
+  if [[ ${1:-} == bench || ${1:-} == generate || ${1:-} == chaos ]]; then
+    # A pause in the load generator would count as the cluster's latency. This collector cannot use the cache.
+    jvm_options[0]=-XX:+UseZGC
+  elif [[ -f $cache ]]; then
+    jvm_options+=(-XX:AOTCache="$cache")
+  fi
+  if [[ -f $cache ]]; then jvm_options+=(-Dkestrel.cache="$cache"); fi
+  read -r -a extra_options <<<"${KESTREL_JAVA_OPTIONS:-}"
+  # The JVM's own warnings would otherwise land among the results, on standard output.
+  exec "$JAVA_HOME/bin/java" -Xlog:disable -Xlog:all=warning:stderr "${jvm_options[@]}" \
+    ${extra_options[@]+"${extra_options[@]}"} "${java_options[@]}" -cp "$lib/*" kestrel.cli.Main "$@"
+}

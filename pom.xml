@@ -19,6 +19,7 @@
     <module>runtime</module>
     <module>simworld</module>
     <module>log</module>
+    <module>bucket</module>
     <module>pipeline</module>
     <module>replication</module>
     <module>funds</module>

@@ -39,5 +39,10 @@
       <classifier>linux-x86_64</classifier>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-bucket</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

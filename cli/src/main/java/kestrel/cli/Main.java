@@ -38,6 +38,7 @@ public final class Main {
         commands.add(DownCommand.class);
         commands.add(InitCommand.class);
         commands.add(CertifyCommand.class);
+        commands.add(ArchiveCommand.class);
         commands.add(NodeCommand.class);
         commands.add(StatusCommand.class);
         commands.add(TransferCommand.Deposit.class);

@@ -24,6 +24,7 @@ import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.platform.Address;
+import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.platform.Tls;
 import kestrel.protocol.Key;
@@ -139,15 +140,19 @@ public final class ClusterFolder {
 
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
-        return newNode(name, platform, archiveDir());
+        return newNode(name, platform, new ArchivePlace(this).open());
     }
 
     /** The same, with another folder as the archive. */
     public Node newNode(String name, Platform platform, Path archive) {
-        return new Node(spec(member(name)), name, platform, new FolderDisk(dataDir(name)), new FolderDisk(archive));
+        return newNode(name, platform, new FolderDisk(archive));
     }
 
-    /** Where settlement keeps the ledger's sealed segments. */
+    private Node newNode(String name, Platform platform, Disk archive) {
+        return new Node(spec(member(name)), name, platform, new FolderDisk(dataDir(name)), archive);
+    }
+
+    /** Where sealed segments are kept, unless {@link ArchivePlace} names a bucket. */
     public Path archiveDir() {
         return path.resolve("archive");
     }

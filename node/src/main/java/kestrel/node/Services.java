@@ -15,6 +15,7 @@ import kestrel.pipeline.Mesh;
 import kestrel.pipeline.MessageType;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
+import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.ServiceStatus;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Source;
@@ -44,7 +45,15 @@ final class Services implements Agent {
         ProcessSpec process = mesh.spec().process(mesh.self());
         int partition = process.partition();
         if (process.role() == Role.FUNDS) {
-            replica = new Replica(host, leaders, partition, memory -> Machines.funds(memory, partition));
+            Archive archive = host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) == 0
+                    ? null
+                    : new Archive(
+                            new Folder(
+                                    archiveDisk,
+                                    ServiceNames.funds(partition),
+                                    mesh.spec().id()),
+                            mesh.self());
+            replica = new Replica(host, leaders, partition, memory -> Machines.funds(memory, partition), archive);
             twins = null;
         } else {
             replica = null;

@@ -15,6 +15,7 @@ final class Archiver {
     private static final long RETRY_NANOS = 1_000_000_000;
 
     private final Platform platform;
+    private final Store<?> store;
     private final Archive archive;
     private final Worker worker;
     private final Block scratch = new Block(256 * 1024);
@@ -26,6 +27,7 @@ final class Archiver {
 
     Archiver(Host host, Store<?> store, Archive archive) {
         platform = host.platform();
+        this.store = store;
         this.archive = archive;
         worker = platform.newWorker("archive");
         scrubber = new ArchiveScrubber(host, store, archive, worker, scratch);
@@ -44,7 +46,7 @@ final class Archiver {
         long start = Math.max(archived, log.start());
         Long segment = log.segments().starts().floor(start);
         Long end = log.segments().starts().higher(start);
-        if (busy || nowNanos < retryAt || segment == null || end == null || end > log.durable()) {
+        if (busy || nowNanos < retryAt || segment == null || end == null || end > store.settled()) {
             return;
         }
         busy = true;
@@ -61,7 +63,9 @@ final class Archiver {
                 platform.note(
                         failing
                                 ? "the archive works again"
-                                : "cannot archive the ledger, which stays here: " + failure);
+                                : "cannot archive the " + store.service()
+                                        + " log, which stays here until the archive works; restore it before this disk fills: "
+                                        + failure);
             }
             failing = !failure.isEmpty();
         });

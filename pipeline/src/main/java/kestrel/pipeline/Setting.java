@@ -29,6 +29,8 @@ public enum Setting {
     SNAPSHOT_INTERVAL_MS(120_000, 1),
     /** How long shard logs are kept for clients that resume, while the disk has room. */
     RESUME_GRACE_MS(30_000, 0),
+    /** 1 keeps the whole funds log in the archive, as the ledger is. */
+    ARCHIVE_FUNDS_LOG(0, 0),
     /** The time between background checks of each log and its snapshots. */
     SCRUB_INTERVAL_MS(600_000, 1),
     /** If 1, twins take turns to stop for their snapshots, instead of copying pages as they run. For comparison. */

@@ -270,8 +270,9 @@ public final class Store<M extends StateMachine> {
         return snapshots;
     }
 
+    /** Whether consumers are served from the archive. A lane that funds has left behind takes a snapshot instead. */
     boolean isArchived() {
-        return archiver != null;
+        return archiver != null && service.equals(ServiceNames.SETTLEMENT);
     }
 
     List<String> peers() {

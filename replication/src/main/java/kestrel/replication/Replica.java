@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.List;
 import java.util.function.Function;
+import kestrel.log.Archive;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
@@ -54,7 +55,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     private boolean leaving;
 
-    public Replica(Host host, Leaders leaders, int partition, Function<Memory, ReplicatedMachine> machines) {
+    public Replica(
+            Host host,
+            Leaders leaders,
+            int partition,
+            Function<Memory, ReplicatedMachine> machines,
+            @Nullable Archive archive) {
         this.leaders = leaders;
         this.machines = machines;
         group = new Group(host, partition);
@@ -65,7 +71,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES),
                 (int) tuning.get(Setting.FUNDS_CACHE_BYTES),
                 SPARE_SEGMENTS);
-        store = new Store<>(host, ServiceNames.funds(partition), options, 0, null, this);
+        store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
         consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
         host.add(store.service(), this);
         host.mesh().on(MessageType.DESK, (from, message) -> {

@@ -1,0 +1,225 @@
+package kestrel.bucket;
+
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_PARTIAL;
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.davidmoten.aws.lw.client.Client;
+import com.github.davidmoten.aws.lw.client.HttpMethod;
+import com.github.davidmoten.aws.lw.client.Request;
+import com.github.davidmoten.aws.lw.client.ResponseInputStream;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import kestrel.platform.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/** The four S3 requests that an archive needs. One thread at a time may call it; failures are {@link UncheckedIOException}. */
+final class Bucket {
+    private static final int TIMEOUT_SECONDS = 30;
+    /** A socket's writes have no timeout, so an upload slower than this is cut off. */
+    private static final long LEAST_BYTES_PER_SECOND = 256 * 1024;
+
+    private static final int MAX_ERROR_BYTES = 4096;
+    private static final int MAX_LISTING_BYTES = 16 << 20;
+    private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,80})</Code>");
+
+    private final BucketSpec spec;
+    private final Client client;
+    private final byte[] piece = new byte[32 * 1024];
+
+    Bucket(BucketSpec spec) {
+        this.spec = spec;
+        client = Client.s3()
+                .region(spec.region())
+                .accessKey(spec.accessKey())
+                .secretKey(spec.secretKey())
+                .baseUrlFactory((_, _) -> spec.endpoint() + "/")
+                .httpClient((url, method, headers, _, _, _) -> answerOf(connect(url, method, headers)))
+                // The archiver retries, and tells the operator the cause.
+                .retryCondition(_ -> false)
+                .retryException(_ -> false)
+                .build();
+    }
+
+    /** Empty if there is no such object. */
+    OptionalLong size(String path) {
+        try (ResponseInputStream answer = object(path).method(HttpMethod.HEAD).responseInputStream()) {
+            if (answer.statusCode() == HTTP_NOT_FOUND) {
+                return OptionalLong.empty();
+            }
+            expect(HTTP_OK, answer);
+            return OptionalLong.of(
+                    Long.parseLong(answer.header("Content-Length").orElse("no length")));
+        } catch (IOException | UncheckedIOException | NumberFormatException e) {
+            throw failed("find", path, e);
+        }
+    }
+
+    /** The range must lie within the object. */
+    void read(String path, long position, byte[] into, int length) {
+        Request request = object(path).header("Range", "bytes=" + position + "-" + (position + length - 1));
+        try (ResponseInputStream answer = request.responseInputStream()) {
+            expect(position == 0 && answer.statusCode() == HTTP_OK ? HTTP_OK : HTTP_PARTIAL, answer);
+            if (answer.readNBytes(into, 0, length) < length) {
+                throw new IOException("the answer ended early");
+            }
+        } catch (IOException | UncheckedIOException e) {
+            throw failed("read", path, e);
+        }
+    }
+
+    /** The names of the objects under a folder that sort after {@code after}, which may be empty. */
+    List<String> list(String folder, String after) {
+        String start = key(folder.isEmpty() ? "" : folder + "/");
+        List<String> names = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            Request request = client.path(spec.bucket()).query("list-type", "2").query("prefix", start);
+            String last = names.isEmpty() ? after : names.getLast();
+            if (!last.isEmpty()) {
+                request.query("start-after", start + last);
+            }
+            try (ResponseInputStream answer = request.responseInputStream()) {
+                expect(HTTP_OK, answer);
+                XmlElement page = XmlElement.parse(new String(answer.readNBytes(MAX_LISTING_BYTES), UTF_8));
+                List<XmlElement> found = page.childrenWithName("Contents");
+                found.forEach(object -> names.add(object.content("Key").substring(start.length())));
+                more = page.content("IsTruncated").equals("true");
+                if (more && (found.isEmpty() || names.getLast().compareTo(last) <= 0)) {
+                    throw new IOException("the server's pages do not advance");
+                }
+            } catch (IOException | RuntimeException e) {
+                throw failed("list", folder, e);
+            }
+        }
+        return names;
+    }
+
+    /**
+     * Returns false if {@code onlyIfAbsent} and the object exists. The library signs the request, but it sends only
+     * whole arrays, and one of a segment's size would stay in the process's old generation. So the file is streamed.
+     */
+    boolean put(String path, DiskFile file, boolean onlyIfAbsent) {
+        try {
+            Map<String, String> headers = new HashMap<>();
+            headers.put("Content-MD5", md5(file));
+            if (onlyIfAbsent) {
+                headers.put("If-None-Match", "*");
+            }
+            // With any body, the library signs it as unsigned. The signed MD5 protects the real one.
+            Request request =
+                    object(path).method(HttpMethod.PUT).requestBody(new byte[1]).unsignedPayload();
+            headers.forEach(request::header);
+            headers.put("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
+            headers.put("Content-Type", "application/octet-stream");
+            // The library leaves the semicolons between signed headers unescaped, and servers written in Go drop those.
+            URL url = URI.create(request.presignedUrl(15, TimeUnit.MINUTES).replace(";", "%3B"))
+                    .toURL();
+            return upload(connect(url, "PUT", headers), file);
+        } catch (IOException e) {
+            throw failed("store", path, e);
+        }
+    }
+
+    private boolean upload(HttpURLConnection connection, DiskFile file) throws IOException {
+        connection.setDoOutput(true);
+        connection.setFixedLengthStreamingMode(file.size());
+        CompletableFuture<Boolean> tooSlow = new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, TIMEOUT_SECONDS + file.size() / LEAST_BYTES_PER_SECOND, TimeUnit.SECONDS);
+        var _ = tooSlow.thenRun(connection::disconnect);
+        try {
+            try (OutputStream body = connection.getOutputStream()) {
+                copy(file, body);
+            }
+            try (ResponseInputStream answer = answerOf(connection)) {
+                if (answer.statusCode() == HTTP_PRECON_FAILED) {
+                    return false;
+                }
+                expect(HTTP_OK, answer);
+                return true;
+            }
+        } finally {
+            tooSlow.cancel(false);
+        }
+    }
+
+    private String md5(DiskFile file) throws IOException {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("MD5");
+            copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+            return Base64.getEncoder().encodeToString(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has MD5", e);
+        }
+    }
+
+    private void copy(DiskFile file, OutputStream to) throws IOException {
+        for (long at = 0, size = file.size(); at < size; at += piece.length) {
+            to.write(piece, 0, file.read(at, piece, 0, piece.length));
+        }
+    }
+
+    private Request object(String path) {
+        return client.path((spec.bucket() + "/" + key(path)).split("/", -1));
+    }
+
+    private String key(String path) {
+        return spec.prefix() + "/" + path;
+    }
+
+    /** Requests go to the configured endpoint and nowhere else, so a redirect is an error. */
+    private static HttpURLConnection connect(URL url, String method, Map<String, String> headers) throws IOException {
+        HttpURLConnection connection = (HttpURLConnection) url.openConnection();
+        connection.setRequestMethod(method);
+        connection.setInstanceFollowRedirects(false);
+        connection.setConnectTimeout(TIMEOUT_SECONDS * 1000);
+        connection.setReadTimeout(TIMEOUT_SECONDS * 1000);
+        headers.forEach(connection::setRequestProperty);
+        return connection;
+    }
+
+    private static ResponseInputStream answerOf(HttpURLConnection connection) throws IOException {
+        int status = connection.getResponseCode();
+        InputStream given = status / 100 == 2 ? connection.getInputStream() : connection.getErrorStream();
+        InputStream body = given == null ? InputStream.nullInputStream() : given;
+        return new ResponseInputStream(body, status, connection.getHeaderFields(), body);
+    }
+
+    private static void expect(int status, ResponseInputStream answer) throws IOException {
+        if (answer.statusCode() != status) {
+            Matcher code = ERROR_CODE.matcher(new String(answer.readNBytes(MAX_ERROR_BYTES), UTF_8));
+            throw new IOException(
+                    "the server answered " + answer.statusCode() + (code.find() ? " " + code.group(1) : ""));
+        }
+    }
+
+    private UncheckedIOException failed(String verb, String path, Exception e) {
+        Throwable cause = e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e;
+        return new UncheckedIOException(
+                "cannot " + verb + " " + spec + "/" + path + ": " + describe(cause), new IOException(cause));
+    }
+
+    private static @Nullable String describe(Throwable cause) {
+        return cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
+    }
+}

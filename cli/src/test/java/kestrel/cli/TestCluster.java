@@ -1,0 +1,84 @@
+package kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import kestrel.cli.input.ListingFiles;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.pipeline.ServiceStatus;
+import kestrel.protocol.Listing;
+
+/** The fewest real processes, with the demo's four pairs and its traffic. */
+final class TestCluster implements AutoCloseable {
+    private static final int SHARDS = 2;
+
+    final ClusterFolder folder;
+    final Cluster handle;
+    private final Path dir;
+    private final Listing listing = ListingFiles.read(null, null, 1, SHARDS);
+    private long lastId;
+
+    TestCluster(Path dir, String... options) {
+        this.dir = dir;
+        List<String> all = new ArrayList<>(List.of("--test", "--shards=" + SHARDS, "--matching=2", "--gateways=1"));
+        all.addAll(List.of(options));
+        succeed("init", all.toArray(String[]::new));
+        folder = ClusterFolder.open(dir);
+        handle = new Cluster(folder);
+    }
+
+    /** The test's own timeout ends the wait. */
+    static void await(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.currentThread().isInterrupted()).as("timed out").isFalse();
+            LockSupport.parkNanos(50_000_000);
+        }
+    }
+
+    void upAndFund() {
+        succeed("up");
+        succeed("deposit", "--batch=first", "--file=" + DemoFiles.writeDeposits(dir.resolve("deposits.csv"), listing));
+    }
+
+    void trade(int requests) {
+        succeed("send", "--file=" + DemoFiles.writeOrders(dir.resolve("orders.csv"), listing, lastId, requests, 4000));
+        lastId += requests;
+    }
+
+    ServiceStatus logOf(String process, String service) {
+        return Objects.requireNonNull(handle.status(List.of(process), Duration.ofMinutes(1))
+                        .getFirst()
+                        .status())
+                .service(service)
+                .orElseThrow();
+    }
+
+    void deleteArchiveFolder() {
+        ClusterFolder.deleteTree(folder.archiveDir());
+    }
+
+    String succeed(String command, String... options) {
+        Invocation result = run(command, options);
+        assertThat(result.code()).as(result.err()).isZero();
+        return result.out();
+    }
+
+    Invocation run(String command, String... options) {
+        List<String> line = new ArrayList<>(List.of(command, "--dir=" + dir));
+        line.addAll(List.of(options));
+        return Invocation.of(line.toArray(String[]::new));
+    }
+
+    @Override
+    public void close() {
+        handle.processes().kill(folder.names());
+        handle.close();
+    }
+}

@@ -1,0 +1,141 @@
+package kestrel.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.UUID;
+import kestrel.bucket.BucketDisk;
+import kestrel.bucket.BucketSpec;
+import kestrel.platform.Disk;
+import kestrel.platform.DiskFile;
+import kestrel.runtime.FolderDisk;
+
+/** Where a cluster's archive is: in the bucket that {@code credentials/archive.toml} names, or else in a folder. */
+public final class ArchivePlace {
+    private static final String STAGING = "staging";
+    private static final String PROBE = "probe";
+
+    private final Path folder;
+    private final Path file;
+
+    public ArchivePlace(ClusterFolder cluster) {
+        folder = cluster.archiveDir();
+        file = cluster.path().resolve("credentials").resolve("archive.toml");
+    }
+
+    public Path file() {
+        return file;
+    }
+
+    public Optional<BucketSpec> bucket() {
+        return Files.notExists(file) ? Optional.empty() : Optional.of(TomlFile.read(file, ArchivePlace::read));
+    }
+
+    public Disk open() {
+        Optional<BucketSpec> bucket = bucket();
+        return bucket.isPresent() ? disk(bucket.get()) : new FolderDisk(folder);
+    }
+
+    /** Checks that the bucket behaves as an archive needs, and makes it the archive of processes that start later. */
+    public void use(BucketSpec spec) {
+        bucket().filter(old ->
+                        !old.bucket().equals(spec.bucket()) || !old.prefix().equals(spec.prefix()))
+                .ifPresent(old -> {
+                    throw new CommandException(
+                            "the archive is already in " + old + "; to move it, copy its objects and edit " + file);
+                });
+        probe(disk(spec));
+        Path next = Path.of(file + ".new");
+        try {
+            ClusterFolder.writeDurably(next, toml(spec), "rw-------");
+            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw CommandException.cannot("write", file, e);
+        }
+        new FolderDisk(file.resolve("..")).syncFolder("");
+    }
+
+    /** Copies the folder's segments that the bucket lacks, and returns how many. The folder keeps them. */
+    public int upload(BucketSpec spec) {
+        Disk local = new FolderDisk(folder);
+        BucketDisk bucket = disk(spec);
+        int copied = 0;
+        for (String log : local.list("")) {
+            if (log.equals(STAGING) || !Files.isDirectory(folder.resolve(log))) {
+                continue;
+            }
+            for (String name : local.list(log)) {
+                String path = log + "/" + name;
+                if (name.endsWith(".segment") && !bucket.exists(path)) {
+                    try (DiskFile segment = local.open(path)) {
+                        copied += bucket.putIfAbsent(path, segment) ? 1 : 0;
+                    }
+                }
+            }
+        }
+        return copied;
+    }
+
+    /** Twins race to store a segment, and the loser must not replace what the winner has already relied on. */
+    private static void probe(BucketDisk bucket) {
+        bucket.list(PROBE);
+        String local = PROBE + "/" + UUID.randomUUID();
+        String stored = local + ".txt";
+        byte[] text = "Kestrel checked this bucket. This object may be deleted.\n".getBytes(UTF_8);
+        try (DiskFile probe = bucket.create(local)) {
+            probe.write(0, text, 0, text.length);
+            if (!bucket.putIfAbsent(stored, probe) || bucket.putIfAbsent(stored, probe)) {
+                throw new CommandException("the server ignores If-None-Match, so twins could overwrite each other");
+            }
+        } finally {
+            bucket.delete(local);
+        }
+        byte[] readBack = new byte[text.length];
+        try (DiskFile probe = bucket.open(stored)) {
+            probe.read(0, readBack, 0, readBack.length);
+        }
+        if (!Arrays.equals(text, readBack) || !bucket.list(PROBE).contains(stored.substring(PROBE.length() + 1))) {
+            throw new CommandException("the server does not give back what was just stored");
+        }
+    }
+
+    private BucketDisk disk(BucketSpec spec) {
+        return new BucketDisk(spec, new FolderDisk(folder.resolve(STAGING)));
+    }
+
+    private static BucketSpec read(TomlFile toml) {
+        toml.only("version", "endpoint", "region", "bucket", "prefix", "access_key", "secret_key");
+        return new BucketSpec(
+                toml.text("endpoint"),
+                toml.text("region"),
+                toml.text("bucket"),
+                toml.text("prefix"),
+                toml.text("access_key"),
+                toml.text("secret_key"));
+    }
+
+    /** Every value has been checked to need no escaping. */
+    private static String toml(BucketSpec spec) {
+        return """
+                version = %s
+                endpoint = "%s"
+                region = "%s"
+                bucket = "%s"
+                prefix = "%s"
+                access_key = "%s"
+                secret_key = "%s"
+                """.formatted(
+                        TomlFile.VERSION,
+                        spec.endpoint(),
+                        spec.region(),
+                        spec.bucket(),
+                        spec.prefix(),
+                        spec.accessKey(),
+                        spec.secretKey());
+    }
+}

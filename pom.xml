@@ -32,6 +32,7 @@
     <module>doors</module>
     <module>web</module>
     <module>marketdata</module>
+    <module>metrics</module>
     <module>audit</module>
     <module>checker</module>
     <module>witness</module>

@@ -41,6 +41,7 @@ public final class Main {
         commands.add(ArchiveCommand.class);
         commands.add(NodeCommand.class);
         commands.add(StatusCommand.class);
+        commands.add(TargetsCommand.class);
         commands.add(TransferCommand.Deposit.class);
         commands.add(TransferCommand.Withdraw.class);
         commands.add(SendCommand.class);

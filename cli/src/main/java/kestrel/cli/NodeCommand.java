@@ -6,8 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessLock;
+import kestrel.metrics.MetricsPort;
+import kestrel.metrics.Monitor;
 import kestrel.node.Node;
 import kestrel.pipeline.Role;
+import kestrel.platform.Address;
 import kestrel.runtime.EventLoop;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +45,11 @@ final class NodeCommand implements Runnable {
         Node node = folder.newNode(name, loop);
         if (role == Role.GATEWAY) {
             node.onVenue(GatewayDoors.open(folder, name, loop)::onVenue);
+        }
+        Address metrics = folder.member(name).endpoints().metrics();
+        if (metrics != null) {
+            Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE);
+            MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
         }
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

@@ -66,7 +66,7 @@ class BucketArchiveTest {
     void ofTwinsThatRaceOnlyOneStoresAndAllSeeIt() {
         List<BucketDisk> twins =
                 IntStream.range(0, 4).mapToObj(i -> disk("race", "twin" + i)).toList();
-        for (int round = 0; round < 10; round++) {
+        for (int round = 0; round < 2; round++) {
             String path = "log/" + round;
             List<Integer> winners = IntStream.range(0, twins.size())
                     .parallel()

@@ -156,6 +156,7 @@ final class Admission {
     }
 
     private Verdict answerDenied(Attachment from, Request request, Reason reason) {
+        context.onDenied(reason);
         recorder.deny(from.slot(), request.number, reason);
         outbox.answer(from, request.number, Sessions.denied(reason));
         return Verdict.NO_EFFECT;

@@ -10,12 +10,14 @@ import kestrel.protocol.Subject;
 /** Decodes an entry of a shard's log once, and hands each record to the subscriptions of the account it concerns. */
 final class EntryRouter {
     private final SubscriptionIndex index;
+    private final Stopwatch stopwatch;
     private final ResultReader result = new ResultReader();
     private final SubscriptionIndex.Matches requesters = new SubscriptionIndex.Matches();
     private final SubscriptionIndex.Matches makers = new SubscriptionIndex.Matches();
     private final List<Subscription> served = new ArrayList<>();
 
-    EntryRouter(SubscriptionIndex index) {
+    EntryRouter(SubscriptionIndex index, Stopwatch stopwatch) {
+        this.stopwatch = stopwatch;
         this.index = index;
     }
 
@@ -29,6 +31,9 @@ final class EntryRouter {
         result.wrap(entry);
         while (result.hasNext()) {
             LaneRecord kind = result.next();
+            if (kind == LaneRecord.REQUEST) {
+                stopwatch.onResult(result.request);
+            }
             if (kind == LaneRecord.REQUEST && result.request.account != requester) {
                 requester = result.request.account;
                 index.find(requester, feed, requesters);

@@ -40,7 +40,8 @@ final class Forwarder implements Backend.Listener {
             if (partition >= partitions) {
                 throw new MalformedException("there is no partition " + partition);
             }
-            check.checkMessage(view.wrap(message.array(), message.offset(), message.remaining()));
+            int requests = check.checkMessage(view.wrap(message.array(), message.offset(), message.remaining()));
+            stopwatch.onForwarded(requests, check.request);
             long unsent = backend.unsentBytes(partition);
             if (unsent > LIMIT_BYTES) {
                 return false;
@@ -63,6 +64,7 @@ final class Forwarder implements Backend.Listener {
 
     private final Backend backend;
     private final int partitions;
+    private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final Set<Route> paused = new LinkedHashSet<>();
     private final RequestRun check = new RequestRun();
@@ -70,7 +72,8 @@ final class Forwarder implements Backend.Listener {
     private final Encoder out = new Encoder();
     private long lastId;
 
-    Forwarder(Backend backend, int partitions) {
+    Forwarder(Backend backend, int partitions, Stopwatch stopwatch) {
+        this.stopwatch = stopwatch;
         this.backend = backend;
         this.partitions = partitions;
     }

@@ -3,6 +3,8 @@ package kestrel.gateway;
 import java.util.function.Consumer;
 import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Mesh;
+import kestrel.pipeline.Vital;
+import kestrel.pipeline.Vitals;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Network;
@@ -42,6 +44,17 @@ public final class Gateway implements Agent {
     /** The listener hears the venue when the gateway goes live, and at each change from then on. */
     public void onVenue(Consumer<Venue> listener) {
         venueListener = listener;
+    }
+
+    public void report(Vitals out) {
+        out.add(Vital.LIVE, live);
+        out.add(Vital.READY, live && services != null && services.forwarder.unreachablePartitions() == 0);
+        out.add(Vital.GATEWAY_CONNECTIONS, connections());
+        if (services != null) {
+            out.add(Vital.GATEWAY_UNREACHABLE_PARTITIONS, services.forwarder.unreachablePartitions());
+            out.add(Vital.GATEWAY_UNREACHABLE_SHARDS, services.reports.unreachableShards());
+            services.stopwatch.report(out);
+        }
     }
 
     public int connections() {

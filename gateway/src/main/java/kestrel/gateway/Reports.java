@@ -35,9 +35,9 @@ final class Reports implements Agent {
     private boolean untidy;
     private long tidyNanos;
 
-    Reports(Backend backend, int shardCount) {
+    Reports(Backend backend, int shardCount, Stopwatch stopwatch) {
         interest = new Interest(backend);
-        EntryRouter router = new EntryRouter(index);
+        EntryRouter router = new EntryRouter(index, stopwatch);
         shards = new ShardFeeds[shardCount];
         Arrays.setAll(shards, shard -> new ShardFeeds(shard, backend, router, all));
     }

@@ -16,14 +16,15 @@ final class Services implements Agent {
 
     final Forwarder forwarder;
     final Reports reports;
+    final Stopwatch stopwatch = new Stopwatch();
 
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
 
     Services(Backend backend, Venue venue) {
         this.venue = venue;
-        forwarder = new Forwarder(backend, venue.listing().partitions());
-        reports = new Reports(backend, venue.listing().shards());
+        forwarder = new Forwarder(backend, venue.listing().partitions(), stopwatch);
+        reports = new Reports(backend, venue.listing().shards(), stopwatch);
         backend.start(forwarder);
         configure(venue);
     }
@@ -55,6 +56,7 @@ final class Services implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        stopwatch.step(nowNanos);
         long due = reports.step(nowNanos);
         return forwarder.resumeCallers() ? Math.min(due, nowNanos + DRAIN_CHECK_NANOS) : due;
     }

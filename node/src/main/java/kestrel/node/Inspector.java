@@ -13,6 +13,7 @@ import kestrel.pipeline.SnapshotFetch;
 import kestrel.pipeline.StreamSpec;
 import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Upstreams;
+import kestrel.pipeline.Vitals;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.platform.Worker;
@@ -78,6 +79,15 @@ public final class Inspector implements Agent {
     /** The cluster file's processes, with those that the funds log has added or moved. */
     public ClusterSpec spec() {
         return mesh.spec();
+    }
+
+    /** The answer is null if the process cannot be reached. */
+    public void vitals(String process, Consumer<@Nullable Vitals> answer) {
+        mesh.link(process)
+                .call(
+                        MessageType.VITALS,
+                        new Encoder(),
+                        reply -> answer.accept(reply == null ? null : Vitals.read(reply)));
     }
 
     /** Has a process check a service's snapshots and whole log. The answer describes the damage, and is empty if none. */

@@ -17,6 +17,8 @@ import kestrel.pipeline.Role;
 import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Source;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.Vital;
+import kestrel.pipeline.Vitals;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements Agent {
     private final Mesh mesh;
     private final Agent role;
+    private final Consumer<Vitals> reporter;
     private final Supplier<ProcessStatus> status;
     private final Supplier<Collection<Source>> sources;
     private final BooleanSupplier mayLeave;
@@ -49,16 +52,23 @@ public final class Node implements Agent {
         if (process.role() == Role.GATEWAY) {
             Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
             role = gateway;
+            reporter = gateway::report;
             sources = List::of;
             mayLeave = () -> true;
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of());
         } else {
             Services services = new Services(mesh, leaders, disk, archiveDisk);
             role = services;
+            reporter = services::report;
             sources = services::sources;
             mayLeave = services::leave;
             status = services::status;
         }
+        mesh.onCall(MessageType.VITALS, (_, answer) -> {
+            Encoder out = new Encoder();
+            vitals().write(out);
+            answer.accept(out);
+        });
         mesh.onCall(MessageType.STATUS, (_, answer) -> {
             Encoder out = new Encoder();
             status.get().write(out);
@@ -91,6 +101,13 @@ public final class Node implements Agent {
     /** Prepares to stop, and says when that would cost clients least. Only a funds leader has anything to do first. */
     public void leave(Runnable done) {
         onLeft = done;
+    }
+
+    public Vitals vitals() {
+        Vitals vitals = new Vitals();
+        vitals.add(Vital.UPTIME_SECONDS, mesh.platform().nanos() / 1000);
+        reporter.accept(vitals);
+        return vitals;
     }
 
     public ProcessStatus status() {

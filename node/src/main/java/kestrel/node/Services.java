@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Objects;
 import kestrel.log.Archive;
 import kestrel.log.Folder;
+import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Health;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.HostVitals;
 import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Link;
 import kestrel.pipeline.Mesh;
@@ -20,6 +22,8 @@ import kestrel.pipeline.ServiceStatus;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Source;
 import kestrel.pipeline.Tuning;
+import kestrel.pipeline.Vital;
+import kestrel.pipeline.Vitals;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.replication.Replica;
@@ -73,13 +77,33 @@ final class Services implements Agent {
     }
 
     ProcessStatus status() {
-        boolean live = (replica == null || replica.isReady()) && (twins == null || twins.isLive());
+        boolean live = isLive();
         List<ServiceStatus> services = host.sources().stream()
                 .filter(source -> !source.isRetired())
                 .map(source -> source.store().status(source))
                 .toList();
         return new ProcessStatus(
                 live, replica != null && replica.leads(), host.measureDisk(), host.snapshotStallNanos(), services);
+    }
+
+    void report(Vitals out) {
+        out.add(Vital.LIVE, isLive());
+        out.add(Vital.READY, isLive());
+        out.add(Vital.DISK_SHORT, health.shortOfDisk());
+        HostVitals.report(host, disk, out);
+        if (replica != null) {
+            out.add(Vital.FUNDS_LEADER, replica.store().service(), replica.leads());
+            HostVitals.reportDenials(host, out);
+        }
+        for (Source source : host.sources()) {
+            if (source instanceof DerivedService twin) {
+                MachineVitals.report(twin, out);
+            }
+        }
+    }
+
+    private boolean isLive() {
+        return (replica == null || replica.isReady()) && (twins == null || twins.isLive());
     }
 
     /** What requests wait for comes first, and is sent before the rest is begun. */

@@ -56,6 +56,10 @@ final class ArchiveScrubber {
         segmentBytes = host.tuning().get(Setting.SEGMENT_BYTES);
     }
 
+    boolean hasGap() {
+        return gapNoted;
+    }
+
     /** A read failed, so check the archive again soon. */
     void suspect() {
         suspected = true;

@@ -38,6 +38,16 @@ final class Archiver {
         return scrubber.step(nowNanos, Math.max(archived, log.start()));
     }
 
+    void report(Log log, Vitals out) {
+        out.add(Vital.ARCHIVE_FAILING, store.service(), failing);
+        out.add(Vital.ARCHIVE_DAMAGED, store.service(), scrubber.hasGap());
+        int waiting = log.segments()
+                .starts()
+                .tailSet(Math.max(archived, log.start()), false)
+                .size();
+        out.add(Vital.ARCHIVE_WAITING_SEGMENTS, store.service(), waiting);
+    }
+
     long archived() {
         return archived;
     }

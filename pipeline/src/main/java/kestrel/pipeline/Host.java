@@ -17,6 +17,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.platform.Worker;
+import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** What the services of one process share: its disk, workers and links, and the serving of their logs. */
@@ -36,6 +37,7 @@ public final class Host {
     private final Throttle snapshotPace;
     private final Throttle routineScrubPace;
     private final Throttle urgentScrubPace;
+    final long[] denials = new long[Reason.values().length];
     final Worker writeWorker;
     final Worker upkeepWorker;
     final Worker readWorker;
@@ -116,6 +118,10 @@ public final class Host {
 
     boolean isStalled() {
         return stalled;
+    }
+
+    public void countDenial(Reason reason) {
+        denials[reason.ordinal()]++;
     }
 
     /** As last measured. */

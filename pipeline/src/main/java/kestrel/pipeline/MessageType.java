@@ -20,6 +20,7 @@ public enum MessageType {
     READ_SNAPSHOT,
     VERIFY,
     STATUS,
+    VITALS,
 
     WATCH,
     LEADER,

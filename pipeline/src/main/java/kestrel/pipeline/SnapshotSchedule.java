@@ -52,6 +52,10 @@ final class SnapshotSchedule {
         first = first == First.WRITING ? First.KEPT : first;
     }
 
+    long takenAt() {
+        return takenAt;
+    }
+
     boolean hasFirst() {
         return first == First.KEPT;
     }

@@ -82,7 +82,7 @@ public final class Store<M extends StateMachine> {
     private final Folder snapshotFolder;
     final SnapshotSchedule schedule;
     private final Retention retention;
-    private final @Nullable Archiver archiver;
+    final @Nullable Archiver archiver;
     private final Worker loader;
     private final ArrayDeque<String> notes = new ArrayDeque<>();
 

@@ -104,6 +104,11 @@ final class Sequencer implements LeaderContext {
     }
 
     @Override
+    public void onDenied(Reason reason) {
+        group.host.countDenial(reason);
+    }
+
+    @Override
     public boolean isShardLive(int shard) {
         return census.isLive(shard);
     }

@@ -108,6 +108,10 @@ final class Balances {
         return assetLimit;
     }
 
+    long held(int asset) {
+        return held.get(asset);
+    }
+
     long netDeposits(int asset) {
         return netDeposits.get(asset);
     }

@@ -85,6 +85,16 @@ public final class SettlementMachine implements DerivedMachine {
         return pairs.lastTradeSeq(pair);
     }
 
+    /** Every asset that was ever deposited has an id below this. */
+    public int assetLimit() {
+        return balances.assetLimit();
+    }
+
+    /** The running sum of all accounts' free and locked units. */
+    public long held(int asset) {
+        return balances.held(asset);
+    }
+
     /** Deposits minus withdrawals, in units. */
     public long netDeposits(int asset) {
         return balances.netDeposits(asset);

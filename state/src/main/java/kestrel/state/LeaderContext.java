@@ -30,6 +30,9 @@ public interface LeaderContext {
     /** The place in each shard's log up to which the leader has been given results. */
     ReportCursor resultsCursor();
 
+    /** Counts a refused or rejected request, for operators. */
+    default void onDenied(Reason reason) {}
+
     /** False while neither twin of the shard is live. */
     boolean isShardLive(int shard);
 

@@ -1,0 +1,58 @@
+package kestrel.node;
+
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import kestrel.log.Restored;
+import kestrel.matching.MatchingMachine;
+import kestrel.pipeline.DerivedService;
+import kestrel.pipeline.Vital;
+import kestrel.pipeline.Vitals;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.settlement.SettlementMachine;
+import kestrel.state.DerivedMachine;
+
+/** Figures that the machines keep anyway, so that counting costs a request nothing. */
+final class MachineVitals {
+    private MachineVitals() {}
+
+    static void report(DerivedService twin, Vitals out) {
+        Restored<DerivedMachine> state = twin.isRetired() ? null : twin.state();
+        if (state == null) {
+            return;
+        }
+        String service = twin.store().service();
+        if (state.machine() instanceof MatchingMachine shard) {
+            out.add(Vital.SERVICE_OPEN_ORDERS, service, shard.openOrders());
+            reportCounts(twin, shard.pairs(), shard::lastPairSeq, shard::lastTradeSeq, out);
+        } else if (state.machine() instanceof SettlementMachine ledger) {
+            reportCounts(twin, ledger.pairs(), ledger::lastPairSeq, ledger::lastTradeSeq, out);
+            for (int asset = 0; asset < ledger.assetLimit(); asset++) {
+                String id = Integer.toString(asset);
+                out.add(Vital.ASSET_HELD, id, ledger.held(asset));
+                out.add(Vital.ASSET_NET_DEPOSITS, id, ledger.netDeposits(asset));
+                out.add(Vital.ASSET_FEES, id, ledger.free(Listing.FEE_ACCOUNT, asset));
+            }
+        }
+    }
+
+    /** A twin that replays has gone back, which Prometheus would take for a reset followed by a vast rise. */
+    private static void reportCounts(
+            DerivedService twin,
+            List<Pair> pairs,
+            IntToLongFunction requestsOf,
+            IntToLongFunction tradesOf,
+            Vitals out) {
+        if (!twin.isLive()) {
+            return;
+        }
+        long requests = 0;
+        long trades = 0;
+        for (Pair pair : pairs) {
+            requests += requestsOf.applyAsLong(pair.id());
+            trades += tradesOf.applyAsLong(pair.id());
+        }
+        out.add(Vital.SERVICE_REQUESTS_TOTAL, twin.store().service(), requests);
+        out.add(Vital.SERVICE_TRADES_TOTAL, twin.store().service(), trades);
+    }
+}

@@ -27,6 +27,7 @@ public final class Log {
     private final Worker upkeepWorker;
     private final Spares spares;
     private final SegmentWriter writer;
+    private final WriteQueue queue = new WriteQueue();
     private final BlockCache cache;
     private final Block recent;
     /** The segment that holds {@link #written}, and those begun in memory after it. */
@@ -37,7 +38,10 @@ public final class Log {
     private long written;
     private long stored;
     private long durable;
-    private boolean writing;
+
+    /** A sync up to here has been asked for. */
+    private long syncing;
+
     private boolean preparing;
     private long preparedAt;
     /** Raised when the end moves back, so that a write in flight is not taken for the new entries. */
@@ -57,6 +61,7 @@ public final class Log {
         written = end;
         stored = end;
         durable = end;
+        syncing = end;
         preparedAt = end;
         openSegments.add(new Cursor(segments.starts().last(), 0));
     }
@@ -146,35 +151,31 @@ public final class Log {
         end = block.end();
     }
 
-    /** Starts to write and sync what has been appended, unless a write is under way. */
+    /** Has what has been appended written and synced, at once or after the write under way. */
     public void flush() {
-        if (durable < end) {
+        if (syncing < end) {
+            syncing = end;
             write(true);
         }
     }
 
-    /** As {@link #flush} without the sync, which holds up every other log on the device. */
+    /** As {@link #flush} without the sync, which holds up every other log on the device, and only if no write is under way. */
     public void spill() {
-        if (written < end) {
+        if (written < end && stored == written) {
             write(false);
         }
     }
 
     private void write(boolean sync) {
-        if (writing) {
-            return;
+        if (queue.add(new WriteQueue.Job(takeUnwritten(), end, sync))) {
+            int startedIn = generation;
+            writeWorker.submit(this::writeQueued, done -> {
+                if (startedIn == generation) {
+                    stored = done.end();
+                    durable = done.sync() ? done.end() : durable;
+                }
+            });
         }
-        List<SegmentWriter.Piece> pieces = takeUnwritten();
-        long target = end;
-        int startedIn = generation;
-        writing = true;
-        writeWorker.submit(() -> writer.write(pieces, sync), () -> {
-            if (startedIn == generation) {
-                writing = false;
-                stored = target;
-                durable = sync ? target : durable;
-            }
-        });
         if (!preparing
                 && spares.needsOne()
                 && end - preparedAt >= Math.min(Spares.PIECE_BYTES, options.segmentBytes()) * 2 / 3) {
@@ -217,6 +218,7 @@ public final class Log {
         stored = Math.min(stored, end);
         durable = stored;
         written = stored;
+        syncing = stored;
         // What was in flight is written again, which is simpler than working out how much of it stands.
         openSegments.removeIf(
                 segment -> segment.position() > end || segments.starts().contains(segment.position()));
@@ -287,11 +289,16 @@ public final class Log {
         upkeepWorker.drain();
     }
 
+    private WriteQueue.Job writeQueued() {
+        WriteQueue.Job job = queue.take();
+        writer.write(job.pieces(), job.sync());
+        return job;
+    }
+
     private void quiesce() {
         writeWorker.drain();
         writer.close();
         generation++;
-        writing = false;
     }
 
     private void removeBefore(long position) {

@@ -12,7 +12,18 @@ final class SegmentWriter {
      * @param segment the start of the segment that they belong to
      */
     @SuppressWarnings("ArrayRecordComponent") // a view of a block's bytes, never compared
-    record Piece(Cursor segment, long position, byte[] bytes, int offset, int length) {}
+    record Piece(Cursor segment, long position, byte[] bytes, int offset, int length) {
+        @SuppressWarnings("ReferenceEquality") // the very same block
+        boolean isContinuedBy(Piece next) {
+            return next.bytes == bytes
+                    && next.offset == offset + length
+                    && next.segment.position() == segment.position();
+        }
+
+        Piece extendedBy(int more) {
+            return new Piece(segment, position, bytes, offset, length + more);
+        }
+    }
 
     private final Segments segments;
     private final Spares spares;

@@ -12,6 +12,7 @@ import kestrel.node.Node;
 import kestrel.pipeline.Role;
 import kestrel.platform.Address;
 import kestrel.runtime.EventLoop;
+import kestrel.runtime.HeapWarmer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -51,6 +52,7 @@ final class NodeCommand implements Runnable {
             Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE);
             MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
         }
+        HeapWarmer.start();
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             loop.post(() -> node.leave(() -> left.complete(true)));

@@ -45,12 +45,15 @@ final class JvmOptions {
                 # Loading classes must never cause a full collection.
                 -XX:MetaspaceSize=256m
                 -XX:+DisableExplicitGC
-                # Huge pages speed up random access, but the first touch of one can stall a thread for milliseconds.
-                -XX:%sUseTransparentHugePages
+                -XX:+UseTransparentHugePages
+                # The compiler would drop branches that have not been taken yet. The first snapshot or failover would
+                # then send the hottest code back to the interpreter for a few hundred milliseconds.
+                -XX:PerMethodTrapLimit=0
+                -XX:PerBytecodeTrapLimit=0
                 -XX:CICompilerCount=2
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "22g" : "6g", role == Role.SETTLEMENT ? "+" : "-");
+                """.formatted(holdsAccounts ? "22g" : "6g");
     }
 }

@@ -216,7 +216,7 @@ final class Admission {
         if (!context.isShardLive(shard)) {
             return Reason.SHARD_RECOVERING;
         }
-        if (backlog >= limits.shardBacklog()) {
+        if (backlog >= limits.shardBacklog() || context.isFlooded()) {
             return Reason.OVERLOADED;
         }
         return request.action == Action.NEW && !hasRoomFor(request) ? Reason.AT_CAPACITY : null;

@@ -32,7 +32,6 @@ final class FundsLeader implements Leadership {
     private final TimerDesk timers;
     private final AccountDesk accounts;
     private final Throttles throttles;
-    private final Envelope envelope = new Envelope();
 
     FundsLeader(FundsState state, LeaderContext context, Limits limits) {
         this.state = state;
@@ -59,35 +58,43 @@ final class FundsLeader implements Leadership {
     @Override
     public void onMessage(int origin, Decoder message) {
         feedback.flush();
+        Envelope envelope = sessions.nextEnvelope();
         envelope.read(message);
         if (RequestRun.isNext(message)) {
-            sessions.onRequests(origin, envelope, message);
+            sessions.onRequests(origin, message);
         } else {
+            sessions.flush();
             Caller caller = Caller.of(origin, envelope);
             switch (Call.read(message)) {
                 case Call.Attach attach -> sessions.attach(caller, envelope, throttles.of(envelope), attach);
                 case Call.Close close -> sessions.close(caller, envelope.keyTag(), close);
-                case Call.ReadBalances read -> limited(caller, read.callId(), () -> reads.readBalances(caller, read));
-                case Call.ListBalances list -> limited(caller, list.callId(), () -> reads.listBalances(caller, list));
-                case Call.ListOrders list -> limited(caller, list.callId(), () -> reads.listOrders(caller, list));
-                case Call.ReadProgress read -> limited(caller, read.callId(), () -> reads.readProgress(caller, read));
+                case Call.ReadBalances read ->
+                    limited(caller, envelope, read.callId(), () -> reads.readBalances(caller, read));
+                case Call.ListBalances list ->
+                    limited(caller, envelope, list.callId(), () -> reads.listBalances(caller, list));
+                case Call.ListOrders list ->
+                    limited(caller, envelope, list.callId(), () -> reads.listOrders(caller, list));
+                case Call.ReadProgress read ->
+                    limited(caller, envelope, read.callId(), () -> reads.readProgress(caller, read));
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
                 case Call.Operate call -> operators.operate(caller, envelope, call);
                 case Call.ReadVenue call -> operators.readVenue(caller, envelope, call);
                 case Call.Transfers chunk -> transfers.submit(caller, envelope, chunk);
             }
+            outbox.flush();
         }
-        outbox.flush();
     }
 
     @Override
     public void onOriginClosed(int origin) {
+        sessions.flush();
         sessions.onOriginClosed(origin);
         waiters.wake();
     }
 
     @Override
     public void onResults(int shard, long stamp, Decoder entry) {
+        sessions.flush();
         feedback.onResults(shard, stamp, entry);
         onShardProgress(shard, stamp);
     }
@@ -100,6 +107,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public boolean onLedger(long stamp, Decoder entry) {
+        sessions.flush();
         boolean taken = feedback.onLedger(stamp, entry);
         if (taken) {
             waiters.wake();
@@ -109,7 +117,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public void configure(Venue venue) {
-        feedback.flush();
+        flush();
         Venue current = state.venue();
         if (current != null) {
             if (venue.version() <= current.version()) {
@@ -131,7 +139,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public boolean work(long nowNanos) {
-        feedback.flush();
+        flush();
         finder.work();
         boolean more = waiters.work(nowNanos);
         more |= timers.work();
@@ -144,17 +152,24 @@ final class FundsLeader implements Leadership {
 
     @Override
     public void seal(long stamp) {
-        feedback.flush();
+        flush();
+        outbox.flush();
         recorder.onSeal();
         barriers.onSeal(stamp);
     }
 
-    private void limited(Caller caller, long callId, Runnable read) {
-        if (throttles.of(envelope).admits(Throttle.Kind.CALL)) {
+    private void limited(Caller caller, Envelope sender, long callId, Runnable read) {
+        if (throttles.of(sender).admits(Throttle.Kind.CALL)) {
             read.run();
         } else {
             outbox.fail(caller, callId, Reason.RATE_LIMITED);
         }
+    }
+
+    /** Requests and feedback are each gathered into groups. At most one of them has any. */
+    private void flush() {
+        sessions.flush();
+        feedback.flush();
     }
 
     /** Open orders and logged amounts depend on these, so a later listing may only add to them. */

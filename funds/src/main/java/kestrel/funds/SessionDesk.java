@@ -24,10 +24,24 @@ final class SessionDesk {
     private final RequestQueues queues;
     private final Limits limits;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
-    private final RequestRun run = new RequestRun();
+    private final RequestRun reader = new RequestRun();
+    private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
     private final Request[] group =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
     private final Prefetch prefetch;
+    private int runCount;
+    private int requestCount;
+
+    /** A run of requests, or the part of it that is in the group. */
+    private static final class Run {
+        final Envelope sender = new Envelope();
+        int origin;
+        long session;
+        long epoch;
+        long answeredUpTo;
+        int end;
+        boolean isDropped;
+    }
 
     SessionDesk(
             FundsState state,
@@ -77,25 +91,47 @@ final class SessionDesk {
         }
     }
 
-    void onRequests(int origin, Envelope sender, Decoder message) {
-        run.readHeader(message);
-        int slot = sessions.find(sender.keyTag(), run.session);
-        Attachment from = attachment(slot, origin, sender.connection, run.epoch);
-        if (from == null) {
-            replyDropped(Caller.of(origin, sender), run.session, run.epoch, slot);
-            return;
-        }
-        long answeredUpTo = Math.min(run.answeredUpTo, sessions.highest(slot));
-        if (sessions.wouldFreeBlock(slot, answeredUpTo)) {
-            recorder.forget(slot, answeredUpTo);
-        }
-        while (message.hasRemaining()) {
-            for (int i = 0, count = readGroup(message); i < count; i++) {
-                onRequest(from, sender, group[i]);
+    /** The envelope to read the next message into. A run that waits in the group keeps it. */
+    Envelope nextEnvelope() {
+        return runs[runCount].sender;
+    }
+
+    /** Takes the run after {@link #nextEnvelope}. Runs are often short, so several are decided together, by {@link #flush}. */
+    void onRequests(int origin, Decoder message) {
+        reader.readHeader(message);
+        Run run = runs[runCount++];
+        run.origin = origin;
+        run.session = reader.session;
+        run.epoch = reader.epoch;
+        run.answeredUpTo = reader.answeredUpTo;
+        run.isDropped = false;
+        while (true) {
+            while (requestCount < group.length && reader.next(message, group[requestCount])) {
+                prefetch.decision(group[requestCount++]);
             }
+            run.end = requestCount;
+            if (!message.hasRemaining()) {
+                break;
+            }
+            int place = runCount - 1;
+            flush();
+            runs[place] = runs[0];
+            runs[runCount++] = run;
         }
-        while (sessions.rememberedAnswers() > limits.rememberedAnswers()) {
-            evict(sessions.evictions.victimForAnswers(sender.keyTag()));
+        if (runCount == runs.length) {
+            flush();
+        }
+    }
+
+    /** Decides the requests taken so far. The leader must call it before it does anything else with the state. */
+    void flush() {
+        if (runCount > 0) {
+            prefetch.fetch();
+            for (int i = 0; i < runCount; i++) {
+                decide(runs[i], i == 0 ? 0 : runs[i - 1].end);
+            }
+            runCount = 0;
+            requestCount = 0;
         }
     }
 
@@ -109,13 +145,27 @@ final class SessionDesk {
         }
     }
 
-    private int readGroup(Decoder message) {
-        int count = 0;
-        while (count < group.length && run.next(message, group[count])) {
-            prefetch.decision(group[count++]);
+    private void decide(Run run, int first) {
+        long keyTag = run.sender.keyTag();
+        int slot = sessions.find(keyTag, run.session);
+        Attachment from = attachment(slot, run.origin, run.sender.connection, run.epoch);
+        if (from == null) {
+            if (!run.isDropped) {
+                run.isDropped = true;
+                replyDropped(Caller.of(run.origin, run.sender), run.session, run.epoch, slot);
+            }
+            return;
         }
-        prefetch.fetch();
-        return count;
+        run.answeredUpTo = Math.min(run.answeredUpTo, sessions.highest(slot));
+        if (sessions.wouldFreeBlock(slot, run.answeredUpTo)) {
+            recorder.forget(slot, run.answeredUpTo);
+        }
+        for (int i = first; i < run.end; i++) {
+            onRequest(from, run.sender, group[i]);
+        }
+        while (sessions.rememberedAnswers() > limits.rememberedAnswers()) {
+            evict(sessions.evictions.victimForAnswers(keyTag));
+        }
     }
 
     private void onRequest(Attachment from, Envelope sender, Request request) {

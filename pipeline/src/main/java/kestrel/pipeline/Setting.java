@@ -10,8 +10,8 @@ public enum Setting {
     MARK_OUT_MS(3000, 10),
     /** Absence after which a twin is started on another process. */
     REPLACE_TWIN_MS(60_000, 10),
-    /** While a batch is uncommitted, the next waits this long after it. */
-    BATCH_GAP_US(100, 0),
+    /** While a batch is being synced, a small one after it waits at most this long. */
+    BATCH_GAP_US(400, 0),
     /** The least time between two sends of results to funds. */
     FEEDBACK_PACE_US(500, 0),
     /** The least time between two sends to settlement, or of the ledger to funds. */

@@ -8,11 +8,20 @@ import kestrel.protocol.Stamp;
  */
 final class Backlog {
     static final int SMALL_BYTES = 1024;
+    private static final int REQUEST_BYTES = 3 * 1024;
     private static final int LARGE_BYTES = 32 * 1024;
     private static final long FEEDBACK_PATIENCE_MICROS = 8000;
     private static final long LONG_REPLAY_BYTES = 2 << 20;
 
     private Backlog() {}
+
+    /**
+     * How much of a leader's queue to decide in one turn. In a burst, short turns let the followers and shards start on
+     * the first requests while the rest are being decided. A long queue needs larger batches to get shorter.
+     */
+    static long requestBytes(long queuedBytes) {
+        return Math.clamp(queuedBytes / 8, REQUEST_BYTES, LARGE_BYTES);
+    }
 
     /** A leader's requests would otherwise outrun its feedback under a flood. */
     static boolean isFeedbackOverdue(long nextStamp, long commitStamp) {

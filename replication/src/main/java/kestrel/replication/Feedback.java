@@ -68,9 +68,9 @@ final class Feedback {
     }
 
     /** Gives the machine some of what has arrived. Returns true if more could be given at once. */
-    boolean take(long commitStamp) {
+    boolean take(long commitStamp, boolean atLeisure) {
         boolean more = false;
-        long allowance = Backlog.SMALL_BYTES;
+        long allowance = atLeisure ? Backlog.SMALL_BYTES : 0;
         int first = nextSource;
         for (int i = 0; i < streams.length; i++) {
             int source = (first + i) % streams.length;

@@ -46,6 +46,10 @@ final class Replies {
         return origin;
     }
 
+    boolean isOpen(int origin) {
+        return links.get(origin) != null;
+    }
+
     void add(int origin, Encoder reply) {
         open.messages.varint(origin).blob(reply);
     }

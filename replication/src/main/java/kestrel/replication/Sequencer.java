@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** A leader's machine at work: it takes requests and feedback, and cuts what the machine decides into batches. */
 final class Sequencer implements LeaderContext {
     private static final int FULL_BATCH_BYTES = 128 * 1024;
-    private static final int EARLY_BATCH_BYTES = 2 * 1024;
+    /** In a burst, the followers start on a batch this large while the next is being decided. */
+    private static final int EARLY_BATCH_BYTES = 3 * 1024;
+
+    private static final long MAX_INBOX_BYTES = 16 << 20;
     /** Feedback alone waits this long for requests to share a batch with. */
     private static final long FEEDBACK_WAIT_NANOS = 2_000_000;
 
@@ -36,6 +39,8 @@ final class Sequencer implements LeaderContext {
     private final Leaders leaders;
     private final BatchWriter batch;
     private final Replies replies = new Replies();
+    private final Inbox inbox = new Inbox();
+    private final Flood flood = new Flood();
     private final Decoder payload = new Decoder();
     private final Leadership leadership;
     private final Feedback feedback;
@@ -119,7 +124,12 @@ final class Sequencer implements LeaderContext {
             return Reason.DISK_FULL;
         }
         long saved = Math.min(log.commit(), log.log.durable());
-        return log.log.end() - saved > MAX_UNCOMMITTED_BYTES ? Reason.OVERLOADED : null;
+        return log.log.end() - saved > MAX_UNCOMMITTED_BYTES || flood.refusesNearlyAll() ? Reason.OVERLOADED : null;
+    }
+
+    @Override
+    public boolean isFlooded() {
+        return flood.refusesOrders();
     }
 
     Venue venue() {
@@ -127,18 +137,9 @@ final class Sequencer implements LeaderContext {
     }
 
     void onMessage(Link from, Decoder message) {
-        leadership.onMessage(replies.origin(from), message);
-        // In a long turn, the followers and shards start on the first requests while the rest are being decided.
-        if (batch.sliceBytes() >= EARLY_BATCH_BYTES) {
-            long nowNanos = group.host.platform().nanos();
-            if (nowNanos >= sealedAt + gapNanos) {
-                leader.advanceCommit(nowNanos);
-                step(nowNanos);
-                leader.replicate(nowNanos);
-                group.host.mesh().flush();
-                log.log.flush();
-            }
-        }
+        inbox.add(replies.origin(from), message);
+        // While this runs nothing is read, which holds the gateways back.
+        decideDownTo(MAX_INBOX_BYTES);
     }
 
     void onLinkClosed(Link link) {
@@ -191,7 +192,10 @@ final class Sequencer implements LeaderContext {
 
     /** The rest of a turn, whose effects go in the next batch. */
     long work(long nowNanos) {
-        boolean more = feedback.take(log.commitStamp());
+        flood.observe(inbox.bytes(), nowNanos);
+        boolean more = !inbox.isEmpty();
+        decideDownTo(inbox.bytes() - Backlog.requestBytes(inbox.bytes()));
+        more |= feedback.take(log.commitStamp(), inbox.isEmpty());
         more |= leadership.work(nowNanos);
         followVenue();
         feedback.tend(nowNanos, log);
@@ -210,13 +214,24 @@ final class Sequencer implements LeaderContext {
         feedback.close();
     }
 
+    private void decideDownTo(long queuedBytes) {
+        while (inbox.bytes() > Math.max(0, queuedBytes)) {
+            Decoder message = inbox.take();
+            if (replies.isOpen(inbox.origin())) {
+                leadership.onMessage(inbox.origin(), message);
+            }
+        }
+    }
+
     private long sealAt() {
         int bytes = batch.sliceBytes() + replies.openBytes();
         if (bytes + batch.body.size() >= FULL_BATCH_BYTES) {
             return 0;
         }
         if (bytes > 0 || sealRequested || watermarkRequested || floor > log.lastStamp() || leader.needsEntry()) {
-            return log.commit() == log.log.end() ? 0 : sealedAt + gapNanos;
+            // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
+            boolean diskIsFree = log.log.durable() == log.log.end() || log.commit() == log.log.end();
+            return diskIsFree || batch.sliceBytes() >= EARLY_BATCH_BYTES ? 0 : sealedAt + gapNanos;
         }
         return batch.body.isEmpty() && !feedback.hasUnlogged() ? Agent.IDLE : sealedAt + FEEDBACK_WAIT_NANOS;
     }

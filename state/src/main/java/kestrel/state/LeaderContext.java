@@ -39,4 +39,9 @@ public interface LeaderContext {
     /** Why new orders and transfers must be refused for now, or null. Cancels of open orders are still taken. */
     @Nullable
     Reason pressure();
+
+    /** Whether orders and replaces must be refused, to leave the leader time for cancels. */
+    default boolean isFlooded() {
+        return false;
+    }
 }

@@ -25,6 +25,7 @@ public final class Envelope {
     public int openOrders;
 
     private final Decoder keyId = new Decoder();
+    private long keyTag;
 
     /** The bytes are the same for all of a connection's messages, so a gateway can make them once. */
     public static Encoder write(long connection, Key key, Encoder out) {
@@ -38,6 +39,7 @@ public final class Envelope {
     public void read(Decoder in) {
         connection = in.varint();
         in.blob(keyId);
+        keyTag = hashKeyId();
         access = in.code(ACCESSES);
         firstAccount = in.varint();
         lastAccount = in.varint();
@@ -49,13 +51,17 @@ public final class Envelope {
         return access.ordinal() >= wanted.ordinal() && account >= firstAccount && account <= lastAccount;
     }
 
-    /** Valid, like {@link #keyTag}, while the message's bytes are. */
+    /** Valid while the message's bytes are. */
     public String keyId() {
         return new String(keyId.array(), keyId.offset(), keyId.remaining(), StandardCharsets.UTF_8);
     }
 
     /** The key's id as 64 bits (FNV-1a), which scope session ids. Operators choose key ids, and clients do not. */
     public long keyTag() {
+        return keyTag;
+    }
+
+    private long hashKeyId() {
         long hash = 0xCBF2_9CE4_8422_2325L;
         for (int i = 0; i < keyId.remaining(); i++) {
             hash = (hash ^ (keyId.array()[keyId.offset() + i] & 0xFF)) * 0x100_0000_01B3L;

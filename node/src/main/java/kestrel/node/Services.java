@@ -113,9 +113,11 @@ final class Services implements Agent {
                 ? replica.replicate(nowNanos)
                 : Objects.requireNonNull(twins).step(nowNanos);
         deadline = Math.min(deadline, host.serve(nowNanos));
-        if (replica != null) {
-            deadline = Math.min(deadline, replica.work(nowNanos));
-        }
+        deadline = Math.min(
+                deadline,
+                replica != null
+                        ? replica.work(nowNanos)
+                        : Objects.requireNonNull(twins).work(nowNanos));
         deadline = Math.min(deadline, host.upstreams().step(nowNanos));
         if (nowNanos >= healthAt
                 || (twins != null && twins.liveCount() != health.liveServices().size())) {

@@ -24,6 +24,7 @@ final class Twins implements Agent {
     private final Host host;
     private final Leaders leaders;
     private final Archive archive;
+    private final Shifts shifts;
     private final Map<Integer, DerivedService> byIndex = new TreeMap<>();
     private final Map<Integer, Handover> handovers = new TreeMap<>();
     private DerivedService[] services = {};
@@ -33,6 +34,7 @@ final class Twins implements Agent {
         this.host = host;
         this.leaders = leaders;
         this.archive = archive;
+        shifts = new Shifts(host);
         host.mesh().onCall(MessageType.OFFER_COPY, (question, answer) -> {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().flag(service != null && service.onOffer(question.text())));
@@ -91,11 +93,12 @@ final class Twins implements Agent {
         if (!handovers.isEmpty()) {
             handOver(nowNanos);
         }
-        long deadline = IDLE;
-        for (DerivedService service : services) {
-            deadline = Math.min(deadline, service.step(nowNanos));
-        }
-        return deadline;
+        return shifts.stepAwaited(nowNanos);
+    }
+
+    /** The part of a turn that no client waits for. */
+    long work(long nowNanos) {
+        return shifts.stepStandbys(nowNanos);
     }
 
     private void place(Venue venue) {
@@ -114,7 +117,12 @@ final class Twins implements Agent {
                 handovers.put(index, new Handover(host.mesh(), index, wiring.twins(index)));
             }
         }
+        listServices();
+    }
+
+    private void listServices() {
         services = byIndex.values().toArray(DerivedService[]::new);
+        shifts.use(services);
     }
 
     private boolean hasFiles(String service) {
@@ -129,7 +137,7 @@ final class Twins implements Agent {
                 host.platform()
                         .note(retired.store().service() + " has moved, and its twins are whole; deleting it here");
                 retired.delete();
-                services = byIndex.values().toArray(DerivedService[]::new);
+                listServices();
             }
         }
     }

@@ -109,8 +109,18 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     @Override
     public long step(long nowNanos) {
-        long deadline = run == null ? IDLE : run.step(nowNanos);
+        return step(nowNanos, INPUT_BYTES_PER_TURN);
+    }
+
+    /** Applies about {@code inputBytes} at most, and returns {@code nowNanos} if it got that far. */
+    public long step(long nowNanos, long inputBytes) {
+        long deadline = run == null ? IDLE : run.step(nowNanos, inputBytes);
         return Math.min(deadline, store.step(nowNanos));
+    }
+
+    /** A running total of the input applied, which starts again with each snapshot loaded. */
+    public long appliedBytes() {
+        return run == null ? 0 : run.appliedBytes;
     }
 
     @Override
@@ -252,8 +262,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             merge = new Merge(inputs, wiring.firstInput(index));
         }
 
-        long step(long nowNanos) {
-            long limit = appliedBytes + INPUT_BYTES_PER_TURN;
+        long step(long nowNanos, long inputBytes) {
+            long limit = appliedBytes + inputBytes;
             // A replay could copy pages for a snapshot faster than they are written, and so double the memory.
             boolean held = turn.isStopped() || (!live && host.snapshotWriter.isSwamped());
             while (!held && appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {

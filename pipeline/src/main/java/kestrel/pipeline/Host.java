@@ -136,6 +136,11 @@ public final class Host {
         return diskBytes;
     }
 
+    /** Whether a gateway takes this copy's entries as they are written. */
+    public boolean isAwaited(Source source) {
+        return streamServer.isAwaited(source);
+    }
+
     /** Sends consumers what the services produced in this turn. */
     public long serve(long nowNanos) {
         long deadline = streamServer.step(nowNanos);

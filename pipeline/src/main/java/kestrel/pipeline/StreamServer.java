@@ -2,9 +2,12 @@ package kestrel.pipeline;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.Log;
@@ -23,6 +26,8 @@ final class StreamServer implements Agent {
     private final Map<Link, Map<Integer, Subscription>> bySlot = new HashMap<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
     private int lastReplayed;
+    private final Set<Source> awaited = Collections.newSetFromMap(new IdentityHashMap<>());
+    private boolean anyEnded;
 
     StreamServer(Host host, Mesh mesh) {
         this.host = host;
@@ -49,18 +54,14 @@ final class StreamServer implements Agent {
     @Override
     public long step(long nowNanos) {
         int replayed = nextReplay();
-        long deadline = IDLE;
-        boolean anyEnded = false;
-        for (int i = 0; i < subscriptions.size(); i++) {
-            Subscription subscription = subscriptions.get(i);
-            long due = i != replayed && subscription.wantsReplay()
-                    ? nowNanos
-                    : subscription.serve(nowNanos, ENTRIES_PER_SEND);
-            anyEnded |= subscription.isEnded();
-            deadline = Math.min(deadline, due);
-        }
+        anyEnded = false;
+        long deadline = serve(true, nowNanos, replayed);
+        host.mesh().flush();
+        deadline = Math.min(deadline, serve(false, nowNanos, replayed));
         if (anyEnded) {
             subscriptions.removeIf(Subscription::isEnded);
+            awaited.clear();
+            subscriptions.stream().filter(Subscription::isPrompt).forEach(prompt -> awaited.add(prompt.source()));
         }
         return deadline;
     }
@@ -78,6 +79,25 @@ final class StreamServer implements Agent {
         return -1;
     }
 
+    private long serve(boolean prompt, long nowNanos, int replayed) {
+        long deadline = IDLE;
+        for (int i = 0; i < subscriptions.size(); i++) {
+            Subscription subscription = subscriptions.get(i);
+            if (subscription.isPrompt() == prompt) {
+                long due = i != replayed && subscription.wantsReplay()
+                        ? nowNanos
+                        : subscription.serve(nowNanos, ENTRIES_PER_SEND);
+                anyEnded |= subscription.isEnded();
+                deadline = Math.min(deadline, due);
+            }
+        }
+        return deadline;
+    }
+
+    boolean isAwaited(Source source) {
+        return awaited.contains(source);
+    }
+
     private void onSubscribe(Link from, Decoder message) {
         int slot = message.count();
         Subscription.Terms terms = Subscription.Terms.read(message);
@@ -91,6 +111,9 @@ final class StreamServer implements Agent {
         Subscription subscription = new Subscription(host, scratch, from, slot, terms, source, log);
         slots(from).put(slot, subscription);
         subscriptions.add(subscription);
+        if (subscription.isPrompt()) {
+            awaited.add(source);
+        }
     }
 
     private Map<Integer, Subscription> slots(Link link) {

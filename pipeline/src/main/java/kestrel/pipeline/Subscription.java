@@ -97,6 +97,15 @@ final class Subscription {
         return ended;
     }
 
+    /** Whether a client may be waiting for each entry. */
+    boolean isPrompt() {
+        return active && spec.paceNanos() == 0;
+    }
+
+    Source source() {
+        return source;
+    }
+
     /** Whether it is far behind, and could be sent entries now. */
     boolean wantsReplay() {
         return active

@@ -54,9 +54,7 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     /** Each lane's twins, with the one first that the {@code turn}th consumer prefers. */
     public List<List<String>> laneCopies(int turn) {
         List<List<String>> lanes = venue.placement().twins().subList(0, shards() + 1);
-        return spec.isSpread()
-                ? Suppliers.few(lanes, turn)
-                : lanes.stream().map(twins -> Upstreams.preferring(twins, turn)).toList();
+        return spec.isSpread() ? Suppliers.few(lanes, turn) : lanes;
     }
 
     /** The input that comes first within a stamp: deposits go before the orders that spend them. */

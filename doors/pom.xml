@@ -14,5 +14,10 @@
       <artifactId>kestrel-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-marketdata</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

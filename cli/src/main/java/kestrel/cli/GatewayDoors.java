@@ -20,7 +20,7 @@ final class GatewayDoors {
                     throw new IllegalStateException("a door has failed: " + failure, failure);
                 }));
         Endpoints endpoints = folder.member(name).endpoints();
-        doors.listen("http", endpoints.http(), Doors.THREADS, () -> new WebDoor(List.of()));
+        doors.listen("http", endpoints.http(), Doors.THREADS, () -> new WebDoor(doors.marketData(), List.of()));
         return doors;
     }
 }

@@ -83,7 +83,7 @@ public final class Client implements Agent {
         reporter = new Reporter(
                 listener, accounts, request -> fate(request.account, request.clientOrderId), this::whileMidFrame);
         if (options.checkpoint == null) {
-            session = platform.random().nextLong();
+            session = options.session.orElseGet(platform.random()::nextLong);
             cursor = options.from == null ? cursor : options.from.copy();
         } else {
             Decoder saved = options.checkpoint.body();

@@ -2,6 +2,7 @@ package kestrel.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import kestrel.platform.Address;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
@@ -21,6 +22,7 @@ public final class ClientOptions {
     final String keyId;
     final String secret;
     Accounts accounts = Accounts.all();
+    OptionalLong session = OptionalLong.empty();
     int window = 1 << 16;
     long silenceNanos = Duration.ofMillis(200).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
@@ -104,6 +106,12 @@ public final class ClientOptions {
     /** Starts a new session's reports just after this cursor. A checkpoint's own cursor takes precedence. */
     public ClientOptions from(ReportCursor cursor) {
         from = cursor.copy();
+        return this;
+    }
+
+    /** Takes over the session of this id, or starts it. What its earlier clients sent is then either decided or dropped. */
+    public ClientOptions takeOver(long sessionId) {
+        session = OptionalLong.of(sessionId);
         return this;
     }
 

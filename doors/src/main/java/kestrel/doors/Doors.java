@@ -17,6 +17,7 @@ import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
+import kestrel.marketdata.MarketData;
 import kestrel.platform.Address;
 import kestrel.protocol.Venue;
 import kestrel.runtime.EventLoop;
@@ -45,6 +46,7 @@ public final class Doors implements AutoCloseable {
     private volatile @Nullable Venue venue;
     private volatile @Nullable Directory directory;
     private @Nullable SslContext tls;
+    private @Nullable MarketData marketData;
 
     /** {@code onFailure} hears what stopped one of the threads. */
     public Doors(ClusterFolder folder, String name, Consumer<Throwable> onFailure) {
@@ -84,6 +86,14 @@ public final class Doors implements AutoCloseable {
         return known;
     }
 
+    /** One for all the gateway's doors. */
+    public synchronized MarketData marketData() {
+        if (marketData == null) {
+            marketData = new MarketData(folder.spec(), name, onFailure);
+        }
+        return marketData;
+    }
+
     public ClusterFolder folder() {
         return folder;
     }
@@ -113,6 +123,7 @@ public final class Doors implements AutoCloseable {
             });
             running.thread.close();
         }
+        marketData().close();
     }
 
     Running startThread(String threadName) {

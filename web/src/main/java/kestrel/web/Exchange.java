@@ -47,7 +47,7 @@ public final class Exchange {
     }
 
     public Markets markets() {
-        return loop().doors().directory().markets();
+        return connection.shift.markets();
     }
 
     /** What the star at the end of the route's path stands for. */
@@ -155,6 +155,10 @@ public final class Exchange {
         });
     }
 
+    Fields query() {
+        return Fields.ofQuery(target.parameters());
+    }
+
     boolean isAnswered() {
         return answered;
     }
@@ -168,7 +172,7 @@ public final class Exchange {
         }
     }
 
-    private void attempt(Runnable work) {
+    void attempt(Runnable work) {
         try {
             work.run();
         } catch (RuntimeException e) {

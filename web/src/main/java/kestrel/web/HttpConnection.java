@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. It serves one request at a time, and reads no more while another waits behind it. */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift.Watched {
-    /** A peer that is still sending would lose the last answer to a reset, so it gets a moment to read it. */
-    private static final long LINGER_NANOS = 1_000_000_000;
-
     private static final long NOT_STARTED = -1;
 
     final Shift shift;
@@ -149,9 +146,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         long quietNanos = nowNanos - changedNanos;
         if (serving != null) {
             if (quietNanos > Limits.ANSWER_NANOS) {
-                serving.fail(new HttpError(504, "unknown", "the venue has not answered in time; send the same again"));
+                serving.fail(HttpError.unknown());
             }
-        } else if (quietNanos > (closing && channel.isWritable() ? LINGER_NANOS : Limits.IDLE_NANOS) || isRevoked()) {
+        } else if (quietNanos > (closing && channel.isWritable() ? Limits.LINGER_NANOS : Limits.IDLE_NANOS)
+                || isRevoked()) {
             Doors.shut(channel);
         } else if (!deaf
                 && waiting.isEmpty()

@@ -2,6 +2,7 @@ package kestrel.web;
 
 import java.util.concurrent.CompletionException;
 import kestrel.client.ClientException;
+import kestrel.marketdata.MarketDataException;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 
@@ -25,6 +26,10 @@ public final class HttpError extends RuntimeException {
         return new HttpError(401, "bad_key", "send a valid key as 'Authorization: Bearer ID:SECRET'");
     }
 
+    static HttpError unknown() {
+        return new HttpError(504, "unknown", "the venue has not answered; send the same again, or ask for its status");
+    }
+
     public static HttpError of(Reason reason, String message) {
         return new HttpError(statusOf(reason), Words.of(reason), message);
     }
@@ -35,6 +40,7 @@ public final class HttpError extends RuntimeException {
             case HttpError error -> error;
             case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
             case ClientException failure -> of(failure);
+            case MarketDataException failure -> of(failure.reason(), String.valueOf(failure.getMessage()));
             default -> new HttpError(500, "internal", "the gateway failed to handle the request");
         };
     }
@@ -47,14 +53,17 @@ public final class HttpError extends RuntimeException {
         return code;
     }
 
-    static int statusOf(Reason reason) {
-        if (reason.retryable()) {
-            return 503;
-        }
+    /** Whether a well-formed request broke a rule of the venue. */
+    boolean isRejection() {
+        return status == 422;
+    }
+
+    private static int statusOf(Reason reason) {
         return switch (reason) {
             case FORBIDDEN -> 403;
             case DUPLICATE_ID -> 409;
-            default -> 422;
+            case RATE_LIMITED -> 429;
+            default -> reason.retryable() ? 503 : 422;
         };
     }
 
@@ -66,6 +75,7 @@ public final class HttpError extends RuntimeException {
         return switch (failure.code()) {
             case "bad_key" -> badKey();
             case "cursor_expired" -> new HttpError(410, failure.code(), message);
+            case "session_taken" -> new HttpError(409, failure.code(), message);
             default -> new HttpError(504, "unknown", message);
         };
     }

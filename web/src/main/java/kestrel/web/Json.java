@@ -69,8 +69,7 @@ public final class Json {
     }
 
     public Json flag(String name, boolean value) {
-        name(name).separate().ascii(value ? "true" : "false");
-        return this;
+        return name(name).literal(value ? "true" : "false");
     }
 
     public Json text(String value) {
@@ -106,6 +105,12 @@ public final class Json {
 
     public Json amount(String name, long count, Step step) {
         return name(name).amount(count, step);
+    }
+
+    /** A value that is JSON already, and ASCII. */
+    Json literal(String json) {
+        separate().ascii(json);
+        return this;
     }
 
     Json error(HttpError error) {

@@ -14,5 +14,24 @@ final class Limits {
     /** After this long, the answer is that the request's fate is not known. */
     static final long ANSWER_NANOS = 10_000_000_000L;
 
+    /** A peer that is still sending would lose the last answer to a reset, so it gets a moment to read it. */
+    static final long LINGER_NANOS = 1_000_000_000;
+
+    /** How long a WebSocket's peer may send nothing, not even a pong. */
+    static final long SILENCE_NANOS = 30_000_000_000L;
+
+    static final long LEAST_SILENCE_NANOS = 1_000_000_000;
+    /** A WebSocket with this much unsent is closed. */
+    static final long UNSENT_BYTES = 32 << 20;
+    /** While a thread's WebSockets have this much unsent, so is any with {@link #CONGESTED_BYTES}. */
+    static final long THREAD_UNSENT_BYTES = 128 << 20;
+
+    static final long CONGESTED_BYTES = 256 << 10;
+    /** Beyond this many unanswered calls, a WebSocket is not read. */
+    static final int OPEN_CALLS = 256;
+
+    static final int DEPTH_LEVELS = 10_000;
+    static final int MARKET_PAIRS = 1000;
+
     private Limits() {}
 }

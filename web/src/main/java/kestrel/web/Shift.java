@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 
 /** What the connections on one of the door's threads share. */
@@ -28,13 +30,23 @@ final class Shift {
 
     final DoorLoop loop;
     final List<Route> routes;
+    final Prices prices;
+    /** Room for one message, and for one cursor, while it is being handled. */
+    final byte[] scratch = new byte[Limits.BODY_BYTES];
+
+    final Encoder encoder = new Encoder();
+    /** Over all the thread's WebSockets. */
+    long unsentBytes;
+
     private final Set<Watched> watched = new LinkedHashSet<>();
     private final Map<Key, KeySession> sessions = new HashMap<>();
+    private Json json = new Json();
     private long nextNoteNanos;
 
-    Shift(DoorLoop loop, List<Route> routes, ScheduledExecutorService timer) {
+    Shift(DoorLoop loop, List<Route> routes, Prices prices, ScheduledExecutorService timer) {
         this.loop = loop;
         this.routes = routes;
+        this.prices = prices;
         // Posted, since a timer that throws is dropped in silence.
         var _ = timer.scheduleWithFixedDelay(
                 () -> loop.post(this::check), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
@@ -42,6 +54,16 @@ final class Shift {
 
     long nanos() {
         return loop.platform().nanos();
+    }
+
+    Markets markets() {
+        return loop.doors().directory().markets();
+    }
+
+    /** An empty writer, which is the caller's until it next gives up the thread or calls this. */
+    Json json() {
+        json = json.size() > Limits.CONGESTED_BYTES ? new Json() : json.clear();
+        return json;
     }
 
     /** Until the channel closes. */
@@ -56,11 +78,10 @@ final class Shift {
 
     KeySession session(Login login) {
         KeySession session = sessions.get(login.key());
-        if (session == null || session.client().failure() != null) {
-            session = new KeySession(loop, login);
+        if (session == null || session.hasStopped()) {
+            session = new KeySession(this, login);
             sessions.put(login.key(), session);
         }
-        session.touch(nanos());
         return session;
     }
 
@@ -85,6 +106,6 @@ final class Shift {
     private void check() {
         long nowNanos = nanos();
         List.copyOf(watched).forEach(connection -> connection.check(nowNanos));
-        sessions.values().removeIf(session -> session.endIfIdle(nowNanos));
+        sessions.values().removeIf(session -> session.check(nowNanos));
     }
 }

@@ -1,0 +1,58 @@
+package kestrel.web;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.client.ClientException;
+import kestrel.protocol.Request;
+
+/** The routes of the trading API. */
+final class Api {
+    private Api() {}
+
+    static List<Route> routes() {
+        List<Route> routes = new ArrayList<>();
+        for (Operation operation : Operation.values()) {
+            if (!operation.path.isEmpty()) {
+                routes.add(new Route(operation.method, operation.path, false, exchange -> serve(operation, exchange)));
+            }
+        }
+        routes.add(Route.get(TradingStream.PATH, TradingStream::open));
+        routes.add(Route.get(MarketStream.PATH, MarketStream::open));
+        routes.add(Route.open("/openapi.json", exchange -> exchange.answer(200, "application/json", OpenApi.DOCUMENT)));
+        return routes;
+    }
+
+    private static void serve(Operation operation, Exchange exchange) {
+        Shift shift = exchange.connection.shift;
+        Fields fields = exchange.query();
+        if (operation.method.equals("POST")) {
+            fields.refuse(~0, "the query; put it in the body");
+            fields = Fields.ofObject(exchange.body());
+        }
+        fields.check(operation.required, operation.optional);
+        if (operation.isRequest()) {
+            send(operation, fields, exchange);
+            return;
+        }
+        exchange.then(Calls.make(operation, fields, shift, exchange.login(), exchange::client, ""), body -> {
+            Json out = shift.json().object();
+            body.accept(shift.markets(), out);
+            exchange.answer(200, out.endObject());
+        });
+    }
+
+    private static void send(Operation operation, Fields fields, Exchange exchange) {
+        Shift shift = exchange.connection.shift;
+        try {
+            Request request = Requests.read(operation, fields, shift.markets(), new Request());
+            shift.session(exchange.login()).send(request, exchange);
+        } catch (HttpError | ClientException e) {
+            HttpError error = HttpError.of(e);
+            Json out = shift.json().object();
+            if (error.isRejection()) {
+                Reports.writeRejected(fields, error, out);
+            }
+            exchange.answer(error.status(), out.error(error).endObject());
+        }
+    }
+}

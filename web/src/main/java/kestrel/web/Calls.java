@@ -1,0 +1,169 @@
+package kestrel.web;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import kestrel.client.AccountOrders;
+import kestrel.client.Client;
+import kestrel.client.Markets;
+import kestrel.client.Step;
+import kestrel.doors.Login;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.Fill;
+import kestrel.protocol.funds.OpenOrder;
+
+/** The operations that are not requests, alike over HTTP and WebSocket. Funds checks the key's rights to each. */
+final class Calls {
+    private static final int DEFAULT_ROWS = 100;
+
+    /** Writes an answer's fields into an open object. */
+    @FunctionalInterface
+    interface Body extends BiConsumer<Markets, Json> {}
+
+    private Calls() {}
+
+    /** {@code defaultTimer} names the timer of a client that names none. The future may complete on any thread. */
+    static CompletableFuture<Body> make(
+            Operation operation,
+            Fields fields,
+            Shift shift,
+            Login login,
+            Supplier<Client> client,
+            String defaultTimer) {
+        long account = fields.has(Field.ACCOUNT) ? fields.count(Field.ACCOUNT) : 0;
+        int pair = Requests.pair(fields, shift.markets());
+        return switch (operation) {
+            case STATUS -> {
+                long id = fields.count(Field.CLIENT_ORDER_ID);
+                yield client.get()
+                        .fate(account, id)
+                        .thenApply(fate -> (markets, out) -> Reports.writeFate(
+                                fate, markets, out.number("account", account).number("client_order_id", id)));
+            }
+            case ORDERS -> client.get().openOrders(account, pair).thenApply(Calls::orders);
+            case BALANCES -> client.get().balances(account).thenApply(rows -> balances(account, rows));
+            case FILLS -> {
+                int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
+                yield client.get().fills(account, limit).thenApply(rows -> fills(account, rows));
+            }
+            case CANCEL_AFTER ->
+                client.get()
+                        .cancelAfter(account, name(fields.text(Field.TIMER, defaultTimer)), timeout(fields))
+                        .thenApply(Calls::timer);
+            case CANCEL_ON_DISCONNECT ->
+                client.get()
+                        .cancelOnDisconnect(account, name(fields.text(Field.TIMER, defaultTimer)), timeout(fields))
+                        .thenApply(Calls::timer);
+            case SYNC -> client.get().sync().thenApply(_ -> (_, _) -> {});
+            case LISTING -> completedFuture(Calls::writeListing);
+            case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
+            case DEPTH ->
+                shift.prices.depth(pair, (int) fields.count(Field.LIMIT, 1, Limits.DEPTH_LEVELS, DEFAULT_ROWS));
+            case TRADES -> shift.prices.trades(pair);
+            case NEW, CANCEL, REPLACE, MASS_CANCEL -> throw new IllegalArgumentException(operation + " is a request");
+        };
+    }
+
+    /** Funds knows timers and sessions by number. */
+    static long name(String text) {
+        return Long.parseUnsignedLong(Key.hash(text), 0, 2 * Long.BYTES, 16);
+    }
+
+    static Duration timeout(Fields fields) {
+        long millis = fields.count(Field.TIMEOUT_MS);
+        return Duration.ofMillis(
+                millis == 0
+                        ? 0
+                        : fields.count(
+                                Field.TIMEOUT_MS,
+                                AccountCall.CancelAfter.MIN_MILLIS,
+                                AccountCall.CancelAfter.MAX_MILLIS,
+                                0));
+    }
+
+    private static Body timer(boolean wasRunning) {
+        return (_, out) -> out.flag("was_running", wasRunning);
+    }
+
+    private static Body orders(AccountOrders orders) {
+        return (markets, out) -> {
+            out.text("cursor", Cursors.write(orders.cursor(), new Encoder()))
+                    .name("orders")
+                    .array();
+            for (OpenOrder order : orders.rows()) {
+                out.object().number("account", order.account()).number("client_order_id", order.clientOrderId());
+                out.text("pair", markets.pair(order.pair()).name()).word("side", order.side());
+                Reports.writeOrder(order.state(), order.pair(), markets, out);
+                out.amount("quantity", order.quantity(), markets.lotSize(order.pair()));
+                if (order.expiresAt() != 0) {
+                    out.number("expires_at", order.expiresAt());
+                }
+                out.endObject();
+            }
+            out.endArray();
+        };
+    }
+
+    private static Body balances(long account, List<Balance> rows) {
+        return (markets, out) -> {
+            out.number("account", account).name("balances").array();
+            for (Balance row : rows) {
+                Step unit = markets.unitSize(row.asset());
+                out.object().text("asset", markets.asset(row.asset()).name()).amount("total", row.total(), unit);
+                out.amount("available", row.available(), unit).amount("locked", row.locked(), unit);
+                out.amount("unsettled", row.unsettled(), unit).endObject();
+            }
+            out.endArray();
+        };
+    }
+
+    private static Body fills(long account, List<Fill> rows) {
+        return (markets, out) -> {
+            out.number("account", account).name("fills").array();
+            for (Fill fill : rows) {
+                out.object().number("time_us", fill.timeMicros()).number("client_order_id", fill.clientOrderId());
+                out.text("pair", markets.pair(fill.pair()).name()).word("side", fill.side());
+                Reports.writeTerms(fill.pair(), fill.price(), fill.quantity(), markets, out);
+                Reports.writeFill(fill.pair(), fill.side(), fill.tradeSeq(), fill.maker(), fill.fee(), markets, out);
+                out.endObject();
+            }
+            out.endArray();
+        };
+    }
+
+    private static void writeListing(Markets markets, Json out) {
+        out.name("assets").array();
+        for (Asset asset : markets.listing().assets()) {
+            out.object()
+                    .text("asset", asset.name())
+                    .number("decimals", asset.decimals())
+                    .endObject();
+        }
+        out.endArray().name("pairs").array();
+        for (Pair pair : markets.listing().pairs()) {
+            out.object().text("pair", pair.name());
+            out.text("base", markets.asset(pair.base()).name())
+                    .text("quote", markets.asset(pair.quote()).name());
+            out.amount("tick_size", 1, markets.tickSize(pair.id())).amount("lot_size", 1, markets.lotSize(pair.id()));
+            out.number("maker_fee_bps", pair.makerFeeBps()).number("taker_fee_bps", pair.takerFeeBps());
+            out.number("market_band_bps", pair.marketBandBps()).endObject();
+        }
+        out.endArray();
+    }
+
+    private static void writeKey(Key key, Json out) {
+        out.text("key", key.id()).word("access", key.access());
+        out.number("first_account", key.firstAccount()).number("last_account", key.lastAccount());
+        out.number("requests_per_second", key.allowance().requestsPerSecond());
+        out.number("open_orders", key.allowance().openOrders());
+    }
+}

@@ -1,0 +1,78 @@
+package kestrel.web;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import kestrel.protocol.SelfTrade;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
+
+/** What a client may name in a body, a query or a WebSocket message. {@code openapi.json} describes each. */
+enum Field {
+    OP,
+    ID,
+    ACCOUNT,
+    CLIENT_ORDER_ID,
+    PAIR,
+    SIDE(Side.values()),
+    TYPE(OrderType.values()),
+    TIF(TimeInForce.values()),
+    PRICE,
+    QUANTITY,
+    MAX_SPEND,
+    TARGET_CLIENT_ORDER_ID,
+    LABEL,
+    VALID_UNTIL,
+    EXPIRES_AT,
+    SELF_TRADE(SelfTrade.values()),
+    TIMEOUT_MS,
+    TIMER,
+    LIMIT,
+    ACCOUNTS,
+    CURSOR,
+    SESSION,
+    PAIRS;
+
+    enum OrderType {
+        LIMIT,
+        MARKET
+    }
+
+    static final List<Field> ALL = List.of(values());
+    private static final Map<String, Field> BY_WORD =
+            ALL.stream().collect(Collectors.toUnmodifiableMap(Words::of, field -> field));
+
+    final String word = Words.of(this);
+
+    @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list.
+    private final List<String> choices;
+
+    Field(Enum<?>... choices) {
+        this.choices = Arrays.stream(choices).map(Words::of).toList();
+    }
+
+    static @Nullable Field named(String word) {
+        return BY_WORD.get(word);
+    }
+
+    /** A set of fields, with a bit for each. */
+    static int mask(Field... fields) {
+        return Arrays.stream(fields).mapToInt(Field::bit).reduce(0, (one, other) -> one | other);
+    }
+
+    static List<Field> in(int mask) {
+        return ALL.stream().filter(field -> (mask & field.bit()) != 0).toList();
+    }
+
+    int bit() {
+        return 1 << ordinal();
+    }
+
+    /** The words that it takes, in the order of their enum, or none if it is not a choice. */
+    List<String> choices() {
+        return choices;
+    }
+}

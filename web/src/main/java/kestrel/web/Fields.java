@@ -1,0 +1,217 @@
+package kestrel.web;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * The fields of one request, from a flat JSON object or a query. Whatever is unknown, repeated, nested or of the wrong
+ * kind throws a 400, since to guess at an order is worse than to refuse it.
+ */
+final class Fields {
+    private static final int MAX_NUMBER_CHARS = 100;
+    private static final int MAX_NAME_CHARS = 100;
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(MAX_NUMBER_CHARS)
+                    .maxNameLength(MAX_NAME_CHARS)
+                    .build())
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .build();
+
+    private final @Nullable String[] values = new String[Field.ALL.size()];
+    private int present;
+    private int unquoted;
+
+    static Fields ofQuery(Map<String, List<String>> parameters) {
+        Fields fields = new Fields();
+        parameters.forEach((name, texts) -> texts.forEach(text -> fields.put(known(name), text)));
+        return fields;
+    }
+
+    static Fields ofObject(byte[] json) {
+        return parse(json, json.length, false).getFirst();
+    }
+
+    /** One object or, as a batch, an array of them. */
+    static List<Fields> parse(byte[] json, int length, boolean batch) {
+        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json, 0, length)) {
+            List<Fields> all = new ArrayList<>(1);
+            JsonToken first = parser.nextToken();
+            if (batch && first == JsonToken.START_ARRAY) {
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    all.add(readObject(parser));
+                }
+            } else {
+                all.add(readObject(parser));
+            }
+            if (parser.nextToken() != null) {
+                throw HttpError.malformed("there is more after the JSON value");
+            }
+            return all;
+        } catch (JacksonException e) {
+            throw HttpError.malformed("this is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    void check(int required, int optional) {
+        if ((required & ~present) != 0) {
+            throw HttpError.malformed(Field.in(required & ~present).getFirst().word + " is missing");
+        }
+        refuse(~(required | optional), "this request");
+    }
+
+    void refuse(int fields, String what) {
+        if (hasAny(fields)) {
+            throw HttpError.malformed(Field.in(present & fields).getFirst().word + " does not go with " + what);
+        }
+    }
+
+    boolean has(Field field) {
+        return hasAny(field.bit());
+    }
+
+    boolean hasAny(int fields) {
+        return (present & fields) != 0;
+    }
+
+    /** Writes the field back as it came, if it did. */
+    void echo(Field field, Json out) {
+        if (isNumber(field)) {
+            out.name(field.word).literal(raw(field));
+        } else if (has(field)) {
+            out.text(field.word, raw(field));
+        }
+    }
+
+    private boolean isNumber(Field field) {
+        return (unquoted & field.bit()) != 0;
+    }
+
+    /** As it was written, whether a string or a number. */
+    String raw(Field field) {
+        String value = values[field.ordinal()];
+        if (value == null) {
+            throw HttpError.malformed(field.word + " is missing");
+        }
+        return value;
+    }
+
+    /** Amounts are taken this way too, since a JSON number has often been through floating point. */
+    String text(Field field) {
+        if (isNumber(field)) {
+            throw HttpError.malformed(field.word + " must be a string");
+        }
+        return raw(field);
+    }
+
+    String text(Field field, String otherwise) {
+        return has(field) ? text(field) : otherwise;
+    }
+
+    /** Also from a string, for languages whose numbers have fewer than 63 bits. */
+    long count(Field field) {
+        return count(field, raw(field));
+    }
+
+    long count(Field field, long least, long most, long otherwise) {
+        long value = has(field) ? count(field) : otherwise;
+        if (value < least || value > most) {
+            throw HttpError.malformed(field.word + " must be from " + least + " to " + most);
+        }
+        return value;
+    }
+
+    static long count(Field field, String text) {
+        try {
+            if (isDigits(text)) {
+                return Long.parseLong(text);
+            }
+        } catch (NumberFormatException _) {
+            // Too large, which the message covers.
+        }
+        throw HttpError.malformed(field.word + " must be a whole number from 0 to 2^63 - 1");
+    }
+
+    /** Microseconds since the Unix epoch, or zero if absent. Zero itself, which means none inside, counts as long ago. */
+    long micros(Field field) {
+        if (!has(field)) {
+            return 0;
+        }
+        String text = raw(field);
+        try {
+            return Math.max(
+                    1,
+                    isDigits(text)
+                            ? count(field)
+                            : ChronoUnit.MICROS.between(Instant.EPOCH, OffsetDateTime.parse(text)));
+        } catch (DateTimeException | ArithmeticException _) {
+            throw HttpError.malformed(field.word + " must be microseconds since 1970, or like 2030-01-31T12:00:00Z");
+        }
+    }
+
+    <E extends Enum<E>> E choice(Field field, List<E> constants, E otherwise) {
+        if (!has(field)) {
+            return otherwise;
+        }
+        int index = field.choices().indexOf(text(field));
+        if (index < 0) {
+            throw HttpError.malformed(field.word + " must be one of " + String.join(", ", field.choices()));
+        }
+        return constants.get(index);
+    }
+
+    private static boolean isDigits(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < '0' || text.charAt(i) > '9') {
+                return false;
+            }
+        }
+        return !text.isEmpty();
+    }
+
+    private static Fields readObject(JsonParser parser) {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            throw HttpError.malformed("a request is a JSON object");
+        }
+        Fields fields = new Fields();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            Field field = known(name);
+            JsonToken token = parser.nextToken();
+            if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
+                fields.put(field, parser.getString());
+                fields.unquoted |= token.isNumeric() ? field.bit() : 0;
+            } else if (token != JsonToken.VALUE_NULL) {
+                throw HttpError.malformed(name + " must be a string or a number");
+            }
+        }
+        return fields;
+    }
+
+    private static Field known(String name) {
+        Field field = Field.named(name);
+        if (field == null) {
+            throw HttpError.malformed("unknown field " + name);
+        }
+        return field;
+    }
+
+    private void put(Field field, String value) {
+        if (has(field)) {
+            throw HttpError.malformed(field.word + " is given twice");
+        }
+        present |= field.bit();
+        values[field.ordinal()] = value;
+    }
+}

@@ -1,0 +1,91 @@
+package kestrel.web;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import kestrel.marketdata.Feed;
+import kestrel.marketdata.Item;
+
+/**
+ * The market data WebSocket. It takes from its feeds only while the socket has room, so a slow subscriber costs a
+ * bounded queue, and gets a fresh depth if that overflows.
+ */
+final class MarketStream implements WebSocket.Stream {
+    static final String PATH = "/v1/market";
+
+    /** Before the thread's other connections get their turn. */
+    private static final int MESSAGES_PER_TURN = 64;
+
+    private final WebSocket socket;
+    private final List<Feed> feeds = new ArrayList<>();
+    /** The indexes of feeds that have an item, served in rotation. A feed wakes once until it has run dry. */
+    private final ArrayDeque<Integer> awake = new ArrayDeque<>();
+
+    private boolean drainPending;
+
+    private MarketStream(WebSocket socket, int[] pairs) {
+        this.socket = socket;
+        for (int pair : pairs) {
+            int index = feeds.size();
+            feeds.add(socket.shift
+                    .prices
+                    .data()
+                    .subscribe(
+                            pair,
+                            () -> socket.shift.loop.post(() -> {
+                                awake.add(index);
+                                drainSoon();
+                            })));
+        }
+    }
+
+    static void open(Exchange exchange) {
+        Fields fields = exchange.query();
+        fields.check(Field.PAIRS.bit(), 0);
+        int[] pairs = Arrays.stream(fields.text(Field.PAIRS).split(",", -1))
+                .mapToInt(name -> exchange.markets().pair(name).id())
+                .distinct()
+                .toArray();
+        if (pairs.length > Limits.MARKET_PAIRS) {
+            throw HttpError.malformed("a stream takes at most " + Limits.MARKET_PAIRS + " pairs");
+        }
+        WebSocket.open(exchange, socket -> new MarketStream(socket, pairs));
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) {
+        throw HttpError.malformed("this stream takes no messages");
+    }
+
+    @Override
+    public void onWritable() {
+        drainSoon();
+    }
+
+    @Override
+    public void onClose() {
+        feeds.forEach(Feed::close);
+    }
+
+    private void drainSoon() {
+        if (!drainPending && !awake.isEmpty() && socket.isWritable()) {
+            drainPending = true;
+            socket.shift.loop.atEndOfTurn(() -> socket.attempt(this::drain));
+        }
+    }
+
+    private void drain() {
+        drainPending = false;
+        for (int left = MESSAGES_PER_TURN; left > 0 && socket.isWritable() && !awake.isEmpty(); left--) {
+            Integer index = awake.removeFirst();
+            Item item = feeds.get(index).poll();
+            if (item != null) {
+                awake.add(index);
+                socket.send(Prices.message(item, socket.shift.markets(), socket.shift.json()));
+            }
+        }
+        drainSoon();
+    }
+}

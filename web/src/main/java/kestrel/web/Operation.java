@@ -1,0 +1,82 @@
+package kestrel.web;
+
+import static kestrel.web.Field.ACCOUNT;
+import static kestrel.web.Field.CLIENT_ORDER_ID;
+import static kestrel.web.Field.EXPIRES_AT;
+import static kestrel.web.Field.LABEL;
+import static kestrel.web.Field.LIMIT;
+import static kestrel.web.Field.MAX_SPEND;
+import static kestrel.web.Field.PAIR;
+import static kestrel.web.Field.PRICE;
+import static kestrel.web.Field.QUANTITY;
+import static kestrel.web.Field.SELF_TRADE;
+import static kestrel.web.Field.SIDE;
+import static kestrel.web.Field.TARGET_CLIENT_ORDER_ID;
+import static kestrel.web.Field.TIF;
+import static kestrel.web.Field.TIMEOUT_MS;
+import static kestrel.web.Field.TIMER;
+import static kestrel.web.Field.TYPE;
+import static kestrel.web.Field.VALID_UNTIL;
+import static kestrel.web.Field.mask;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
+import kestrel.protocol.Words;
+
+/** What a client can ask, by a path over HTTP or by {@code op} over a WebSocket. */
+enum Operation {
+    NEW(
+            "POST",
+            "/v1/orders",
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, SIDE, QUANTITY),
+            mask(TYPE, TIF, PRICE, MAX_SPEND, LABEL, VALID_UNTIL, EXPIRES_AT, SELF_TRADE)),
+    CANCEL("POST", "/v1/cancels", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID), mask(LABEL)),
+    REPLACE(
+            "POST",
+            "/v1/replaces",
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, PRICE, QUANTITY),
+            mask(LABEL, VALID_UNTIL)),
+    MASS_CANCEL("POST", "/v1/mass-cancels", mask(ACCOUNT, CLIENT_ORDER_ID), mask(PAIR, LABEL, VALID_UNTIL)),
+    CANCEL_AFTER("POST", "/v1/cancel-after", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER)),
+    STATUS("GET", "/v1/status", mask(ACCOUNT, CLIENT_ORDER_ID), mask()),
+    ORDERS("GET", "/v1/orders", mask(ACCOUNT), mask(PAIR)),
+    BALANCES("GET", "/v1/balances", mask(ACCOUNT), mask()),
+    FILLS("GET", "/v1/fills", mask(ACCOUNT), mask(LIMIT)),
+    LISTING("GET", "/v1/listing", mask(), mask()),
+    KEY("GET", "/v1/key", mask(), mask()),
+    DEPTH("GET", "/v1/depth", mask(PAIR), mask(LIMIT)),
+    TRADES("GET", "/v1/trades", mask(PAIR), mask()),
+    CANCEL_ON_DISCONNECT("", "", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER)),
+    SYNC("", "", mask(), mask());
+
+    private static final Map<String, Operation> BY_WORD =
+            Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Words::of, operation -> operation));
+
+    /** Empty for what only a WebSocket can ask. */
+    final String method;
+
+    final String path;
+    final int required;
+    final int optional;
+
+    Operation(String method, String path, int required, int optional) {
+        this.method = method;
+        this.path = path;
+        this.required = required;
+        this.optional = optional;
+    }
+
+    static Operation named(String word) {
+        Operation operation = BY_WORD.get(word);
+        if (operation == null) {
+            throw HttpError.malformed("unknown op " + word);
+        }
+        return operation;
+    }
+
+    /** Whether it goes into the funds log under a client order id, and is answered by a report. */
+    boolean isRequest() {
+        return compareTo(MASS_CANCEL) <= 0;
+    }
+}

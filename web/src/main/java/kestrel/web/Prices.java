@@ -1,0 +1,80 @@
+package kestrel.web;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import kestrel.client.Markets;
+import kestrel.marketdata.Depth;
+import kestrel.marketdata.Item;
+import kestrel.marketdata.Level;
+import kestrel.marketdata.MarketData;
+import kestrel.marketdata.Print;
+import kestrel.marketdata.Update;
+import org.jspecify.annotations.Nullable;
+
+/** Market data as JSON. */
+record Prices(MarketData data) {
+    CompletableFuture<Calls.Body> depth(int pair, int levels) {
+        return data.depth(pair, levels).thenApply(depth -> (markets, out) -> writeDepth(depth, markets, out));
+    }
+
+    CompletableFuture<Calls.Body> trades(int pair) {
+        return data.trades(pair)
+                .thenApply(trades -> (markets, out) -> writeTrades(
+                        pair,
+                        trades,
+                        markets,
+                        out.text("pair", markets.pair(pair).name())));
+    }
+
+    static Json message(Item item, Markets markets, Json out) {
+        switch (item) {
+            case Depth depth -> writeDepth(depth, markets, out.object().text("type", "depth"));
+            case Update update -> writeUpdate(update, markets, out.object().text("type", "update"));
+        }
+        return out.endObject();
+    }
+
+    private static void writeDepth(Depth depth, Markets markets, Json out) {
+        out.text("pair", markets.pair(depth.pair()).name())
+                .number("seq", depth.seq())
+                .number("time_us", depth.timeMicros());
+        writeSide("bids", depth.pair(), depth.bids(), markets, out);
+        writeSide("asks", depth.pair(), depth.asks(), markets, out);
+    }
+
+    private static void writeUpdate(Update update, Markets markets, Json out) {
+        int pair = update.pair();
+        out.text("pair", markets.pair(pair).name()).number("previous_seq", update.previousSeq());
+        out.number("seq", update.seq()).number("time_us", update.timeMicros());
+        writeSide("bids", pair, update.bids(), markets, out);
+        writeSide("asks", pair, update.asks(), markets, out);
+        writeTrades(pair, update.trades(), markets, out);
+        writeLevel(pair, update.bestBid(), markets, out.name("best_bid"));
+        writeLevel(pair, update.bestAsk(), markets, out.name("best_ask"));
+    }
+
+    private static void writeSide(String name, int pair, List<Level> levels, Markets markets, Json out) {
+        out.name(name).array();
+        levels.forEach(level -> writeLevel(pair, level, markets, out));
+        out.endArray();
+    }
+
+    private static void writeLevel(int pair, @Nullable Level level, Markets markets, Json out) {
+        if (level == null) {
+            out.literal("null");
+        } else {
+            Reports.writeTerms(pair, level.price(), level.quantity(), markets, out.object());
+            out.number("orders", level.orders()).endObject();
+        }
+    }
+
+    private static void writeTrades(int pair, List<Print> trades, Markets markets, Json out) {
+        out.name("trades").array();
+        for (Print trade : trades) {
+            out.object().number("trade_seq", trade.tradeSeq()).number("time_us", trade.timeMicros());
+            Reports.writeTerms(pair, trade.price(), trade.quantity(), markets, out);
+            out.word("taker_side", trade.takerSide()).endObject();
+        }
+        out.endArray();
+    }
+}

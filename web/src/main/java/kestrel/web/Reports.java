@@ -1,0 +1,191 @@
+package kestrel.web;
+
+import java.util.Objects;
+import kestrel.client.Event;
+import kestrel.client.Markets;
+import kestrel.client.Report;
+import kestrel.protocol.Action;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.Words;
+import kestrel.protocol.funds.Fate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the fields of reports, and of a request's status. The names are those of the reports file. */
+final class Reports {
+    private Reports() {}
+
+    /** A repeat is told as the first copy's answer, so a client that resends needs no other case. */
+    static Event eventOf(Report report) {
+        if (report.reason != Reason.REPEATED) {
+            return report.event;
+        }
+        return switch (report.fate == null ? Fate.State.UNKNOWN : report.fate.state()) {
+            case UNKNOWN -> Event.UNKNOWN;
+            case REJECTED -> Event.REJECTED;
+            case PENDING, OPEN, DONE -> Event.ACCEPTED;
+        };
+    }
+
+    /** The error that an answer amounts to, or null if the request was accepted. */
+    static @Nullable HttpError errorOf(Report answer) {
+        Reason reason = reasonOf(answer);
+        if (reason != null) {
+            return HttpError.of(
+                    reason,
+                    (reason.retryable() ? "refused, and may be sent again: " : "rejected: ") + Words.of(reason));
+        }
+        return eventOf(answer) == Event.ACCEPTED ? null : HttpError.unknown();
+    }
+
+    static void write(Report report, Markets markets, Json out) {
+        out.word("event", eventOf(report))
+                .number("account", report.account)
+                .number("client_order_id", report.clientOrderId);
+        writePair(report.pair, markets, out);
+        if (report.side != null) {
+            out.word("side", report.side);
+        }
+        switch (report.event) {
+            case ACCEPTED -> writeAccepted(report, markets, out);
+            case REFUSED, REJECTED, UNKNOWN -> writeDenied(report, markets, out);
+            case RESTING, FILL, DONE -> writeResult(report, markets, out);
+        }
+    }
+
+    /** For a request that the door turned down itself, and so never sent. */
+    static void writeRejected(Fields fields, HttpError error, Json out) {
+        out.word("event", Event.REJECTED).number("account", fields.count(Field.ACCOUNT));
+        out.number("client_order_id", fields.count(Field.CLIENT_ORDER_ID)).text("reason", error.code());
+        if (fields.has(Field.PAIR)) {
+            out.text("pair", fields.raw(Field.PAIR));
+        }
+    }
+
+    static void writeFate(Fate fate, Markets markets, Json out) {
+        out.word("state", fate.state());
+        if (fate.reason() != null) {
+            out.word("reason", fate.reason());
+        } else if (fate.outcome() != null) {
+            out.word("reason", fate.outcome());
+        }
+        if (fate.state() == Fate.State.UNKNOWN || fate.state() == Fate.State.REJECTED) {
+            return;
+        }
+        out.word("action", fate.action());
+        writePair(fate.pair(), markets, out);
+        if (fate.action() == Action.NEW) {
+            out.word("side", fate.side());
+            writeOrder(fate.order(), fate.pair(), markets, out);
+        } else if (fate.action() != Action.MASS_CANCEL) {
+            out.number("target_client_order_id", fate.target());
+        }
+    }
+
+    static void writeOrder(OrderState order, int pair, Markets markets, Json out) {
+        if (order.price() != 0) {
+            out.amount("price", order.price(), markets.tickSize(pair));
+        }
+        writeProgress(order, pair, markets, out);
+    }
+
+    static void writeFill(int pair, Side side, long tradeSeq, boolean maker, long fee, Markets markets, Json out) {
+        int asset = markets.pair(pair).receivedAsset(side);
+        out.number("trade_seq", tradeSeq).text("liquidity", maker ? "maker" : "taker");
+        out.amount("fee", fee, markets.unitSize(asset))
+                .text("fee_asset", markets.asset(asset).name());
+    }
+
+    static void writeTerms(int pair, long price, long quantity, Markets markets, Json out) {
+        if (price != 0) {
+            out.amount("price", price, markets.tickSize(pair));
+        }
+        out.amount("quantity", quantity, markets.lotSize(pair));
+    }
+
+    private static @Nullable Reason reasonOf(Report report) {
+        return report.reason != Reason.REPEATED ? report.reason : report.fate == null ? null : report.fate.reason();
+    }
+
+    private static void writePair(int pair, Markets markets, Json out) {
+        if (pair != Request.ALL_PAIRS) {
+            out.text("pair", markets.pair(pair).name());
+        }
+    }
+
+    private static void writeAccepted(Report report, Markets markets, Json out) {
+        Request request = Objects.requireNonNull(report.request);
+        out.word("action", request.action);
+        if (!request.cancels()) {
+            writeTerms(report.pair, report.price, report.quantity, markets, out);
+        }
+        if (request.action == Action.CANCEL || request.action == Action.REPLACE) {
+            out.number("target_client_order_id", request.target);
+        }
+        if (report.locked == 0) {
+            out.text("locked", "0");
+        } else if (report.side != null) {
+            Pair pair = markets.pair(report.pair);
+            out.amount("locked", report.locked, markets.unitSize(pair.paidAsset(report.side)));
+        }
+        writeLabel(request.options.label(), out);
+    }
+
+    private static void writeDenied(Report report, Markets markets, Json out) {
+        Reason reason = reasonOf(report);
+        if (reason != null) {
+            out.word("reason", reason);
+        }
+        if (report.fate != null) {
+            writeFate(
+                    report.fate,
+                    markets,
+                    out.flag("repeated", true).name("status").object());
+            out.endObject();
+        }
+    }
+
+    private static void writeResult(Report report, Markets markets, Json out) {
+        if (report.pairSeq == 0) {
+            out.word("reason", Objects.requireNonNull(report.outcome)).number("cancelled", report.quantity);
+            return;
+        }
+        out.number("pair_seq", report.pairSeq);
+        if (report.outcome != null) {
+            out.word("reason", report.outcome);
+        } else {
+            writeTerms(report.pair, report.price, report.quantity, markets, out);
+        }
+        if (report.event == Event.FILL) {
+            writeFill(
+                    report.pair,
+                    Objects.requireNonNull(report.side),
+                    report.tradeSeq,
+                    report.maker,
+                    report.fee,
+                    markets,
+                    out);
+        }
+        if (report.removal != null) {
+            out.word("removal", report.removal);
+        }
+        if (report.order != null && report.side != null) {
+            writeProgress(report.order, report.pair, markets, out);
+        }
+    }
+
+    private static void writeProgress(OrderState order, int pair, Markets markets, Json out) {
+        out.amount("total", order.total(), markets.lotSize(pair))
+                .amount("filled", order.filled(), markets.lotSize(pair));
+        writeLabel(order.label(), out);
+    }
+
+    private static void writeLabel(String label, Json out) {
+        if (!label.isEmpty()) {
+            out.text("label", label);
+        }
+    }
+}

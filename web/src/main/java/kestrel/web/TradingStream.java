@@ -1,0 +1,254 @@
+package kestrel.web;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.client.Client;
+import kestrel.client.ClientException;
+import kestrel.client.ClientOptions;
+import kestrel.client.Report;
+import kestrel.client.ReportListener;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
+
+/**
+ * The private WebSocket: a session of its own, which takes operations in order and tells its accounts' reports. A
+ * turn's reports leave as one message with the cursor that follows them, so that a client which keeps the cursor of the
+ * last message that it handled misses no matching event and gets none twice.
+ */
+final class TradingStream implements WebSocket.Stream, ReportListener {
+    static final String PATH = "/v1/stream";
+    static final int PARAMETERS = Field.mask(Field.ACCOUNTS, Field.CURSOR, Field.SESSION);
+
+    private static final int ENVELOPE = Field.mask(Field.OP, Field.ID);
+    private static final int FULL_MESSAGE_BYTES = 48 * 1024;
+    /** A quiet client is still told its cursor this often, or the logs would be trimmed past it. */
+    private static final long CURSOR_NANOS = 5_000_000_000L;
+
+    private final WebSocket socket;
+    private final Shift shift;
+    private final Client client;
+    private final String session;
+    private final Request request = new Request();
+    /** Operations that wait for the session. The socket is not read meanwhile, which bounds them. */
+    private final ArrayDeque<Fields> backlog = new ArrayDeque<>(1);
+
+    private final Runnable endTurn;
+    private Json reports = new Json();
+    private boolean turnPending;
+    private long toldCursorNanos;
+    private int openCalls;
+
+    private TradingStream(WebSocket socket, ClientOptions options, String session) {
+        this.socket = socket;
+        this.session = session;
+        shift = socket.shift;
+        Runnable turn = this::endTurn;
+        endTurn = () -> socket.attempt(turn);
+        toldCursorNanos = shift.nanos();
+        client = shift.loop.connect(options, this);
+        var _ = client.whenReady().thenRun(() -> socket.attempt(this::onReady));
+    }
+
+    static void open(Exchange exchange) {
+        Fields fields = exchange.query();
+        fields.check(0, PARAMETERS);
+        ClientOptions options = exchange.loop().doors().clientOptions(exchange.login());
+        if (fields.has(Field.ACCOUNTS)) {
+            options.accounts(
+                    accounts(fields.text(Field.ACCOUNTS), exchange.login().key()));
+        }
+        if (fields.has(Field.CURSOR)) {
+            options.from(Cursors.read(
+                    fields.text(Field.CURSOR), exchange.markets().listing().shards()));
+        }
+        String session = fields.text(Field.SESSION, "");
+        if (!session.isEmpty()) {
+            options.takeOver(Calls.name(session));
+        }
+        WebSocket.open(exchange, socket -> new TradingStream(socket, options, session));
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) {
+        int length = message.readableBytes();
+        message.readBytes(shift.scratch, 0, length);
+        try {
+            backlog.addAll(Fields.parse(shift.scratch, length, true));
+        } catch (HttpError e) {
+            fail(new Fields(), e);
+        }
+        serveBacklog();
+    }
+
+    @Override
+    public void onClose() {
+        backlog.clear();
+        // Not from inside one of the client's own calls, which would go on with a stopped client.
+        shift.loop.atEndOfTurn(session.isEmpty() ? client::endSession : client::close);
+    }
+
+    @Override
+    public void onReport(Report report) {
+        if (socket.isOpen()) {
+            try {
+                Reports.write(report, shift.markets(), startReport());
+                reports.endObject();
+            } catch (RuntimeException e) {
+                socket.close(e);
+            }
+        }
+    }
+
+    @Override
+    public void onCursor(ReportCursor cursor) {
+        if (reports.size() >= FULL_MESSAGE_BYTES) {
+            sendReports();
+        } else if (reports.size() == 0 && shift.nanos() - toldCursorNanos >= CURSOR_NANOS) {
+            startMessage();
+        }
+    }
+
+    @Override
+    public void onFailure(ClientException failure) {
+        // A malformed frame may have been told in part, and those reports are beyond the cursor.
+        if (!failure.code().equals("malformed")) {
+            sendReports();
+        }
+        socket.close(failure);
+    }
+
+    private static Accounts accounts(String text, Key key) {
+        List<Accounts.Slice> slices = new ArrayList<>();
+        for (String range : text.equals("none") ? new String[0] : text.split(",", -1)) {
+            String[] ends = range.split("-", 2);
+            long first = Fields.count(Field.ACCOUNTS, ends[0]);
+            long last = Fields.count(Field.ACCOUNTS, ends[ends.length - 1]);
+            if (first > last || slices.size() == Accounts.MAX_SLICES) {
+                throw HttpError.malformed("accounts takes at most " + Accounts.MAX_SLICES + " rising ranges");
+            }
+            if (!key.allows(Key.Access.READ, first) || !key.allows(Key.Access.READ, last)) {
+                throw HttpError.of(Reason.FORBIDDEN, "the key does not have accounts " + range);
+            }
+            slices.add(new Accounts.Slice(first, last, 1, 0));
+        }
+        return new Accounts(slices);
+    }
+
+    private void onReady() {
+        sendReports();
+        socket.send(withCursor(shift.json().object().text("type", "ready")));
+        serveBacklog();
+    }
+
+    private void serveBacklog() {
+        while (client.isReady() && openCalls < Limits.OPEN_CALLS && !backlog.isEmpty()) {
+            Fields next = backlog.removeFirst();
+            if (!serve(next)) {
+                backlog.addFirst(next);
+                break;
+            }
+        }
+        socket.pauseReading(!backlog.isEmpty());
+    }
+
+    /** Returns false if the session's window is full. */
+    private boolean serve(Fields fields) {
+        boolean isRequest = false;
+        try {
+            Operation operation = Operation.named(fields.text(Field.OP));
+            fields.check(operation.required, operation.optional | ENVELOPE);
+            isRequest = operation.isRequest();
+            if (isRequest) {
+                return client.offer(Requests.read(operation, fields, shift.markets(), request), 0);
+            }
+            call(operation, fields);
+        } catch (HttpError | ClientException e) {
+            HttpError error = HttpError.of(e);
+            if (isRequest && error.isRejection()) {
+                Reports.writeRejected(fields, error, startReport());
+                reports.endObject();
+            } else {
+                fail(fields, error);
+            }
+        }
+        return true;
+    }
+
+    private void call(Operation operation, Fields fields) {
+        var answer = Calls.make(operation, fields, shift, socket.login, () -> client, session);
+        openCalls++;
+        var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> socket.attempt(() -> {
+            openCalls--;
+            if (failure == null) {
+                reply(operation, fields, body);
+            } else {
+                fail(fields, shift.explain(failure));
+            }
+            serveBacklog();
+        })));
+    }
+
+    private void reply(Operation operation, Fields fields, Calls.Body body) {
+        if (operation == Operation.CANCEL_ON_DISCONNECT
+                && !Calls.timeout(fields).isZero()) {
+            socket.limitSilence(Calls.timeout(fields).toNanos());
+        }
+        sendReports();
+        Json out = startReply("reply", fields).word("op", operation);
+        body.accept(shift.markets(), out);
+        socket.send(out.endObject());
+    }
+
+    private void fail(Fields fields, HttpError error) {
+        sendReports();
+        Json out = startReply("error", fields);
+        fields.echo(Field.ACCOUNT, out);
+        fields.echo(Field.CLIENT_ORDER_ID, out);
+        socket.send(out.number("status", error.status()).error(error).endObject());
+    }
+
+    private Json startReply(String type, Fields fields) {
+        Json out = shift.json().object().text("type", type);
+        fields.echo(Field.ID, out);
+        return out;
+    }
+
+    private Json startReport() {
+        if (reports.size() == 0) {
+            startMessage();
+        }
+        return reports.object();
+    }
+
+    private void startMessage() {
+        reports.object().text("type", "reports").name("reports").array();
+        if (!turnPending) {
+            turnPending = true;
+            shift.loop.atEndOfTurn(endTurn);
+        }
+    }
+
+    private void endTurn() {
+        turnPending = false;
+        sendReports();
+        serveBacklog();
+    }
+
+    private void sendReports() {
+        if (reports.size() > 0) {
+            socket.send(withCursor(reports.endArray()));
+            reports = reports.size() > 2 * FULL_MESSAGE_BYTES ? new Json() : reports.clear();
+        }
+    }
+
+    private Json withCursor(Json message) {
+        toldCursorNanos = shift.nanos();
+        return message.text("cursor", Cursors.write(client.cursor(), shift.encoder))
+                .endObject();
+    }
+}

@@ -1,0 +1,277 @@
+package kestrel.web;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import kestrel.doors.Doors;
+import kestrel.doors.Login;
+import org.jspecify.annotations.Nullable;
+
+/** One WebSocket: its handshake, its pings, the bound on what waits unsent, and its end. */
+final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watched {
+    /** What is served over it. */
+    interface Stream {
+        void onMessage(ByteBuf message);
+
+        /** The peer has taken enough of what was sent for more to follow. */
+        default void onWritable() {}
+
+        /** Called once. Nothing is sent afterwards. */
+        void onClose();
+    }
+
+    private static final WebSocketDecoderConfig FRAMES = WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(Limits.BODY_BYTES)
+            .closeOnProtocolViolation(false)
+            .build();
+    /** An application's close code is this plus the HTTP status of its cause. */
+    private static final int CLOSE_CODES = 4000;
+
+    private static final int PINGS_PER_SILENCE = 3;
+
+    final Shift shift;
+    final Login login;
+    private final Channel channel;
+    private final Runnable flush = this::flush;
+    private @Nullable Stream stream;
+    private long silenceNanos = Limits.SILENCE_NANOS;
+    private long heardNanos;
+    private long pingedNanos;
+    private long countedBytes;
+    private boolean flushDue;
+    private boolean closed;
+
+    private WebSocket(Shift shift, Login login, Channel channel) {
+        this.shift = shift;
+        this.login = login;
+        this.channel = channel;
+        heardNanos = shift.nanos();
+    }
+
+    /** Upgrades the exchange's connection, or throws with nothing changed. */
+    static void open(Exchange exchange, Function<WebSocket, Stream> streams) {
+        HttpRequest request = exchange.request;
+        HttpHeaders headers = request.headers();
+        if (!request.method().equals(HttpMethod.GET)
+                || !headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+                || !headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+                || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
+                || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
+            exchange.answerHeader(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)
+                    .answerHeader(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13");
+            throw new HttpError(426, "not_websocket", "this path takes a WebSocket of version 13");
+        }
+        Channel channel = exchange.connection.channel;
+        WebSocket socket = new WebSocket(exchange.connection.shift, exchange.login(), channel);
+        if (!exchange.connection.leave()) {
+            throw HttpError.malformed("wait for the upgrade before sending more");
+        }
+        FullHttpRequest upgrade =
+                new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
+        upgrade.headers().set(headers);
+        var _ = new WebSocketServerHandshaker13(request.uri(), null, FRAMES).handshake(channel, upgrade);
+        channel.pipeline().addLast(new WebSocketFrameAggregator(Limits.BODY_BYTES), socket);
+        channel.config().setAutoRead(true);
+        socket.shift.watch(socket, channel);
+        socket.attempt(() -> socket.stream = streams.apply(socket));
+    }
+
+    boolean isOpen() {
+        return !closed;
+    }
+
+    boolean isWritable() {
+        return !closed && channel.isWritable();
+    }
+
+    /** Closes the socket instead, if the client is too far behind. */
+    void send(Json message) {
+        if (!closed) {
+            write(new TextWebSocketFrame(message.copy(channel.alloc())));
+        }
+    }
+
+    void pauseReading(boolean paused) {
+        channel.config().setAutoRead(closed || !paused);
+    }
+
+    /** How long the peer may leave pings unanswered. It only ever shortens. */
+    void limitSilence(long nanos) {
+        silenceNanos = Math.min(silenceNanos, Math.max(Limits.LEAST_SILENCE_NANOS, nanos));
+    }
+
+    /** Whatever the work throws ends this socket, and nothing else. */
+    void attempt(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException e) {
+            close(e);
+        }
+    }
+
+    void close(Throwable cause) {
+        HttpError error = shift.explain(cause);
+        if (end()) {
+            Json last = new Json()
+                    .object()
+                    .text("type", "closing")
+                    .number("status", error.status())
+                    .error(error);
+            var _ = channel.write(
+                    new TextWebSocketFrame(last.endObject().copy(channel.alloc())), channel.voidPromise());
+            sayGoodbye(new CloseWebSocketFrame(CLOSE_CODES + error.status(), error.code()));
+        }
+    }
+
+    @Override
+    public void check(long nowNanos) {
+        countUnsent();
+        if (closed) {
+            boolean draining = !channel.isWritable() && shift.unsentBytes <= Limits.THREAD_UNSENT_BYTES;
+            if (nowNanos - heardNanos > (draining ? Limits.SILENCE_NANOS : Limits.LINGER_NANOS)) {
+                Doors.shut(channel);
+            }
+        } else if (!shift.loop.doors().directory().isCurrent(login)) {
+            close(new HttpError(401, "bad_key", "the key was changed or revoked"));
+        } else if (!channel.config().isAutoRead()) {
+            heardNanos = nowNanos;
+        } else if (nowNanos - heardNanos > silenceNanos && pingedNanos > heardNanos) {
+            close(new HttpError(408, "too_slow", "pings went unanswered"));
+        } else if (nowNanos - Math.max(heardNanos, pingedNanos) > silenceNanos / PINGS_PER_SILENCE) {
+            pingedNanos = nowNanos;
+            write(new PingWebSocketFrame());
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (!closed && message instanceof WebSocketFrame frame) {
+                heardNanos = shift.nanos();
+                onFrame(frame);
+            }
+        } catch (RuntimeException e) {
+            close(e);
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (isWritable() && stream != null) {
+            Stream waiting = stream;
+            shift.loop.atEndOfTurn(() -> attempt(waiting::onWritable));
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        end();
+        shift.unsentBytes -= countedBytes;
+        countedBytes = 0;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause.getCause() instanceof SSLException) {
+            Doors.shut(channel);
+        } else if (cause instanceof TooLongFrameException
+                || (cause instanceof CorruptedWebSocketFrameException corrupt
+                        && corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {
+            close(new HttpError(413, "too_large", "a message is over 64 KiB"));
+        } else {
+            close(HttpError.malformed("a frame breaks the WebSocket protocol"));
+        }
+    }
+
+    private void onFrame(WebSocketFrame frame) {
+        switch (frame) {
+            case PongWebSocketFrame _ -> {}
+            case PingWebSocketFrame ping ->
+                write(new PongWebSocketFrame(channel.alloc()
+                        .directBuffer(ping.content().readableBytes())
+                        .writeBytes(ping.content())));
+            case CloseWebSocketFrame _ -> {
+                end();
+                sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+            }
+            default -> {
+                if (stream != null) {
+                    stream.onMessage(frame.content());
+                }
+            }
+        }
+    }
+
+    private void write(WebSocketFrame frame) {
+        countUnsent();
+        if (countedBytes > Limits.UNSENT_BYTES
+                || (countedBytes > Limits.CONGESTED_BYTES && shift.unsentBytes > Limits.THREAD_UNSENT_BYTES)) {
+            frame.release();
+            close(new HttpError(408, "too_slow", "too much was left unread; resume from the last cursor"));
+            return;
+        }
+        var _ = channel.write(frame, channel.voidPromise());
+        countUnsent();
+        if (!flushDue) {
+            flushDue = true;
+            shift.loop.atEndOfTurn(flush);
+        }
+    }
+
+    private void flush() {
+        flushDue = false;
+        channel.flush();
+    }
+
+    private void countUnsent() {
+        long unsent = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+        shift.unsentBytes += unsent - countedBytes;
+        countedBytes = unsent;
+    }
+
+    /** Returns false if it had ended already. */
+    private boolean end() {
+        if (closed) {
+            return false;
+        }
+        closed = true;
+        heardNanos = shift.nanos();
+        pauseReading(false);
+        if (stream != null) {
+            stream.onClose();
+        }
+        return true;
+    }
+
+    private void sayGoodbye(CloseWebSocketFrame frame) {
+        var _ = channel.writeAndFlush(frame).addListener(_ -> {
+            heardNanos = shift.nanos();
+            shift.endOutput(channel);
+        });
+    }
+}

@@ -62,7 +62,7 @@ public final class Run implements AutoCloseable {
         var traffic = new TrafficPlan(settings.workload, settings.rate, settings.seed, settings.deepOrders);
         var plan = new LoadPlan(population, traffic, settings.threadCount(), settings.connectionCount(), settings.spin);
         load = settings.fleet == null
-                ? new Load(plan, 0, plan.threads(), target.clientOptions(), origin)
+                ? new Load(plan, 0, plan.threads(), target.clientOptions(), target.entrance(settings.door), origin)
                 : new Fleet(settings.fleet, plan, target, origin);
         checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount());
     }

@@ -1,6 +1,7 @@
 package kestrel.bench;
 
 import java.time.Duration;
+import kestrel.bench.door.Door;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Workload;
@@ -14,6 +15,7 @@ public final class Settings {
     private static final int MIN_ACCOUNTS_PER_THREAD = 100;
 
     public Workload workload = Workload.DEFAULT;
+    public Door door = Door.BINARY;
     public long rate = 300_000;
     public long seed;
     public long accounts = 2_000_000;
@@ -52,6 +54,7 @@ public final class Settings {
         require(
                 threadCount() <= accounts / MIN_ACCOUNTS_PER_THREAD,
                 "each sending thread needs " + MIN_ACCOUNTS_PER_THREAD + " accounts");
+        require(fleet == null || door == Door.BINARY, "--generators use only the binary door");
         require(!warmUp.isNegative(), "--warmup cannot be negative");
         require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");
     }
@@ -69,7 +72,9 @@ public final class Settings {
     }
 
     int connectionCount() {
-        int usual = workload == Workload.MANY_CONNECTIONS ? MANY_CONNECTIONS : 2 * threadCount();
+        int usual = workload == Workload.MANY_CONNECTIONS
+                ? MANY_CONNECTIONS
+                : Math.max(2, door.each().size()) * threadCount();
         return connections != 0 ? connections : usual;
     }
 

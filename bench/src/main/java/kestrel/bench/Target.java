@@ -15,6 +15,8 @@ import java.util.function.IntFunction;
 import kestrel.audit.Audit;
 import kestrel.audit.AuditReport;
 import kestrel.audit.Ledger;
+import kestrel.bench.door.Door;
+import kestrel.bench.door.Entrance;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
@@ -64,6 +66,10 @@ public final class Target {
 
     public Listing listing() {
         return listing;
+    }
+
+    public Entrance entrance(Door door) {
+        return new Entrance(door, folder(), listing);
     }
 
     /** Leaves out the processes that do not answer promptly. */

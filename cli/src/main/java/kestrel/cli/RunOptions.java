@@ -6,6 +6,7 @@ import java.util.function.Function;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
+import kestrel.bench.door.Door;
 import kestrel.bench.workload.Workload;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cluster.ClusterPlan;
@@ -35,8 +36,15 @@ final class RunOptions {
                     + " sweeps, cancel-waves or last-unit.")
     String workload = "default";
 
-    @Option(names = "--rate", paramLabel = "R", description = "Mean messages a second. Default: 300000.")
-    long rate = 300_000;
+    @Option(names = "--door", paramLabel = "D", description = "binary (the default), http, websocket, or all at once.")
+    Door door = Door.BINARY;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            description = "Mean messages a second. Default: 300000, or less through another door.")
+    @Nullable
+    Long rate;
 
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the traffic and the faults. Default: a new one.")
     long seed = new SecureRandom().nextLong(SEEDS);
@@ -82,7 +90,8 @@ final class RunOptions {
         } catch (IllegalArgumentException e) {
             throw new CommandException("--workload: " + e.getMessage(), e);
         }
-        settings.rate = rate;
+        settings.door = door;
+        settings.rate = rate == null ? door.defaultRate() : rate;
         settings.seed = seed;
         settings.warmUp = seconds("--warmup", warmUpSeconds);
         settings.accounts = accounts;

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import kestrel.checker.History;
 import kestrel.checker.Liquidity;
 import kestrel.client.Client;
@@ -88,8 +89,13 @@ public final class Witness {
 
     /** Reads an account's balances, and records the answer. */
     public CompletableFuture<List<Balance>> read(Client client, long account) {
+        return read(account, () -> client.balances(account));
+    }
+
+    /** The same, by any means. */
+    public CompletableFuture<List<Balance>> read(long account, Supplier<CompletableFuture<List<Balance>>> reading) {
         long token = history.readStarted();
-        return client.balances(account).whenComplete((rows, failure) -> {
+        return reading.get().whenComplete((rows, failure) -> {
             if (failure != null) {
                 history.readFailed(token);
                 return;

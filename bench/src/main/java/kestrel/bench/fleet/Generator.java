@@ -12,6 +12,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import kestrel.bench.Target;
+import kestrel.bench.door.Door;
+import kestrel.bench.door.Entrance;
 import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
@@ -34,6 +36,7 @@ public final class Generator {
 
     private final Listing listing;
     private final IntFunction<ClientOptions> options;
+    private final Entrance entrance;
     private final Origin origin;
     private final List<Tape> tapes = new CopyOnWriteArrayList<>();
     private @Nullable Load load;
@@ -42,7 +45,8 @@ public final class Generator {
     /** The director's clock less this machine's. */
     private volatile long offsetNanos;
 
-    private Generator(Listing listing, IntFunction<ClientOptions> options) {
+    private Generator(Listing listing, IntFunction<ClientOptions> options, Entrance entrance) {
+        this.entrance = entrance;
         this.listing = listing;
         this.options = options;
         origin = new Origin(listing.pairs().size());
@@ -50,7 +54,7 @@ public final class Generator {
 
     /** Waits for the director to listen, and serves one run. */
     public static void serve(Target target, Address director) {
-        Generator generator = new Generator(target.listing(), target.clientOptions());
+        Generator generator = new Generator(target.listing(), target.clientOptions(), target.entrance(Door.BINARY));
         String secret = target.folder().spec().secret();
         String name = UUID.randomUUID().toString();
         try (Line control = dial(director, secret, name);
@@ -114,7 +118,7 @@ public final class Generator {
             case CONNECT -> {
                 LoadPlan plan = LoadPlan.read(question, listing);
                 firstThread = question.count();
-                load = new Load(plan, firstThread, question.count(), options, origin);
+                load = new Load(plan, firstThread, question.count(), options, entrance, origin);
                 load.awaitConnections();
             }
             case CANCEL ->

@@ -1,18 +1,24 @@
 package kestrel.bench.load;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import kestrel.bench.door.BinaryClient;
+import kestrel.bench.door.DoorClient;
+import kestrel.bench.door.Entrance;
+import kestrel.bench.door.Seat;
 import kestrel.bench.workload.AccountRange;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
 import kestrel.client.ReportListener;
 import kestrel.platform.Agent;
-import kestrel.platform.Platform;
 import kestrel.protocol.client.Accounts;
+import kestrel.runtime.EventLoop;
 
 /** One thread's clients. Each has a range of accounts, and neighbours start on different gateways. */
 final class Connections implements Agent {
@@ -27,30 +33,32 @@ final class Connections implements Agent {
 
     private final Plan plan;
     private final ClientGroup group;
-    private final List<Client> traders = new ArrayList<>();
-    private final List<Client> all = new ArrayList<>();
+    private final List<DoorClient> traders = new ArrayList<>();
+    private final List<DoorClient> all = new ArrayList<>();
+    private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final Client[] readers = new Client[2];
 
-    Connections(Platform platform, Plan plan, ReportListener listener) {
+    Connections(EventLoop loop, Plan plan, Entrance entrance, ReportListener listener) {
         this.plan = plan;
-        group = new ClientGroup(platform);
+        group = new ClientGroup(loop);
         for (int i = 0; i < plan.count; i++) {
             AccountRange part = plan.range.part(i, plan.count);
             long last = plan.openEnded && i == plan.count - 1 ? Long.MAX_VALUE : part.last();
             ClientOptions options =
                     plan.options.apply(plan.first + i * part.modulus()).window(ClientOptions.MAX_WINDOW);
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
-            traders.add(group.add(options.accounts(new Accounts(List.of(slice))), listener));
+            Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
+            traders.add(entrance.connect(new Seat(loop, plan.first + i, slice, listener, binary, endOfTurn::add)));
         }
         all.addAll(traders);
         for (int i = 0; i < readers.length; i++) {
             int gateway = plan.first + i * plan.range.modulus() + 1;
             readers[i] = group.add(plan.options.apply(gateway).accounts(Accounts.none()), listener);
-            all.add(readers[i]);
+            all.add(new BinaryClient(readers[i]));
         }
     }
 
-    Client of(long account) {
+    DoorClient of(long account) {
         return traders.get(indexOf(account));
     }
 
@@ -60,32 +68,35 @@ final class Connections implements Agent {
     }
 
     CompletableFuture<Void> whenReady() {
-        return each(all, Client::whenReady);
+        return each(all, DoorClient::whenReady);
     }
 
     /** Completes once every event of the requests answered so far has been heard. */
     CompletableFuture<Void> sync() {
-        return each(traders, Client::sync);
+        return each(traders, DoorClient::sync);
     }
 
     long reconnects() {
-        return all.stream().mapToLong(Client::reconnects).sum();
+        return all.stream().mapToLong(DoorClient::reconnects).sum();
     }
 
     String describe() {
         return all.stream()
-                .filter(client -> !client.isReady() || client.outstanding() > 0)
+                .filter(DoorClient::isWaiting)
                 .findFirst()
                 .orElse(all.getFirst())
                 .describe();
     }
 
     void endSessions() {
-        all.forEach(Client::endSession);
+        all.forEach(DoorClient::endSession);
     }
 
     @Override
     public long step(long nowNanos) {
+        while (!endOfTurn.isEmpty()) {
+            endOfTurn.removeFirst().run();
+        }
         return group.step(nowNanos);
     }
 
@@ -93,7 +104,8 @@ final class Connections implements Agent {
         return plan.range.partOf(Math.min(account, plan.range.last()), plan.count);
     }
 
-    private static CompletableFuture<Void> each(List<Client> clients, Function<Client, CompletableFuture<?>> call) {
+    private static CompletableFuture<Void> each(
+            List<DoorClient> clients, Function<DoorClient, CompletableFuture<?>> call) {
         return CompletableFuture.allOf(clients.stream().map(call).toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import kestrel.bench.Summary;
+import kestrel.bench.door.Entrance;
 import kestrel.bench.workload.Traffic;
 import kestrel.checker.History;
 import kestrel.checker.ParallelChecker;
@@ -38,17 +39,26 @@ public final class Load implements Generators {
     private long nextChoreId = FIRST_CHORE_ID;
 
     /** Starts some of the plan's threads. {@code options} makes a client's options, with the gateways rotated by the number that it is given. */
-    public Load(LoadPlan plan, int firstThread, int threads, IntFunction<ClientOptions> options, Origin origin) {
+    public Load(
+            LoadPlan plan,
+            int firstThread,
+            int threads,
+            IntFunction<ClientOptions> options,
+            Entrance entrance,
+            Origin origin) {
+        long firstId = entrance.firstId();
+        nextChoreId += firstId;
         this.plan = plan;
         this.firstThread = firstThread;
         int pairs = plan.population().listing().pairs().size();
         for (int i = firstThread; i < firstThread + threads; i++) {
             Connections.Plan connections = plan.connectionsOf(i, options);
             Traffic traffic = new Traffic(plan.population(), plan.accountsOf(i), plan.traffic());
+            traffic.skipIds(firstId);
             CompletableFuture<Sender> sender = new CompletableFuture<>();
             LoopThread thread =
                     LoopThread.start("sender-" + i, EventLoop.Options.defaults().withSpin(plan.spin()), loop -> {
-                        sender.complete(new Sender(loop, connections, traffic, origin, pairs));
+                        sender.complete(new Sender(loop, connections, entrance, traffic, origin, pairs));
                         return sender.join();
                     });
             lanes.add(new Lane(thread, sender.join()));

@@ -4,15 +4,17 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import kestrel.bench.Summary;
+import kestrel.bench.door.BinaryClient;
+import kestrel.bench.door.DoorClient;
+import kestrel.bench.door.Entrance;
 import kestrel.bench.workload.Message;
 import kestrel.bench.workload.Traffic;
-import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.platform.Agent;
-import kestrel.platform.Platform;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
+import kestrel.runtime.EventLoop;
 import kestrel.witness.Witness;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +55,11 @@ final class Sender implements Agent {
     private long failedReads;
     private long results;
 
-    Sender(Platform platform, Connections.Plan plan, Traffic traffic, Origin origin, int pairs) {
+    Sender(EventLoop loop, Connections.Plan plan, Entrance entrance, Traffic traffic, Origin origin, int pairs) {
         this.traffic = traffic;
         this.origin = origin;
         meter = new Meter(pairs);
-        connections = new Connections(platform, plan, this::onReport);
+        connections = new Connections(loop, plan, entrance, this::onReport);
     }
 
     /** Until this is called, events only move the origin. */
@@ -204,10 +206,10 @@ final class Sender implements Agent {
         return taken;
     }
 
-    private void read(Client client, long account, String kind, long intendedNanos) {
+    private void read(DoorClient client, long account, String kind, long intendedNanos) {
         if (witness != null) {
             reads++;
-            var _ = witness.read(client, account).whenComplete((_, failure) -> {
+            var _ = witness.read(account, () -> client.balances(account)).whenComplete((_, failure) -> {
                 reads--;
                 failedReads += failure == null ? 0 : 1;
                 meter.read(kind, intendedNanos, System.nanoTime());
@@ -228,7 +230,7 @@ final class Sender implements Agent {
         }
         if (report.event == Event.FILL && nowNanos >= nextReadNanos && reads < MAX_READS_IN_FLIGHT / 16) {
             nextReadNanos = nowNanos + READ_AFTER_FILL_NANOS;
-            read(connections.elsewhere(report.account), report.account, "read_after_fill", nowNanos);
+            read(new BinaryClient(connections.elsewhere(report.account)), report.account, "read_after_fill", nowNanos);
         }
     }
 

@@ -69,6 +69,10 @@ public final class Traffic {
         return dueNanos;
     }
 
+    public void skipIds(long count) {
+        lastId += count;
+    }
+
     /** A client order id that no other request of this sender has. */
     public long nextId() {
         return ++lastId;

@@ -155,7 +155,9 @@ final class Calls {
                     .text("quote", markets.asset(pair.quote()).name());
             out.amount("tick_size", 1, markets.tickSize(pair.id())).amount("lot_size", 1, markets.lotSize(pair.id()));
             out.number("maker_fee_bps", pair.makerFeeBps()).number("taker_fee_bps", pair.takerFeeBps());
-            out.number("market_band_bps", pair.marketBandBps()).endObject();
+            out.number("market_band_bps", pair.marketBandBps())
+                    .word("state", pair.state())
+                    .endObject();
         }
         out.endArray();
     }

@@ -15,6 +15,10 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>exchange.kestrel</groupId>
       <artifactId>kestrel-simworld</artifactId>
       <version>${project.version}</version>

@@ -23,7 +23,15 @@ import picocli.CommandLine.Spec;
 final class BenchCommand implements Runnable {
     private static final int MAX_GENERATORS = 100;
     private static final Set<String> FOR_OWN_CLUSTER = Set.of(
-            "--layout", "--partitions", "--shards", "--matching", "--gateways", "--base-port", "--set", "--keep");
+            "--layout",
+            "--partitions",
+            "--shards",
+            "--matching",
+            "--gateways",
+            "--relays",
+            "--base-port",
+            "--set",
+            "--keep");
 
     @Option(
             names = "--dir",

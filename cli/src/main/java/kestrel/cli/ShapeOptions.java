@@ -5,6 +5,7 @@ import java.util.Map;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
+import kestrel.pipeline.Relays;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,6 +36,13 @@ final class ShapeOptions {
     @Option(names = "--set", paramLabel = "NAME=N", description = "Changes a setting. May be repeated.")
     Map<String, Long> settings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--relays",
+            paramLabel = "N",
+            description = "Further spares, which carry the matching processes' links. Default: none up to 48 of those.")
+    @Nullable
+    Integer relays;
+
     ClusterPlan plan(Layout layout) {
         ClusterPlan plan = new ClusterPlan(layout);
         plan.basePort = basePort;
@@ -43,6 +51,7 @@ final class ShapeOptions {
         if (matching != null) {
             plan.matching = matching;
         }
+        plan.useRelays(relays == null ? Relays.suiting(plan.matching) : relays);
         try {
             settings.forEach((name, value) -> plan.tuning = plan.tuning.with(name, value));
         } catch (IllegalArgumentException e) {

@@ -20,7 +20,7 @@ final class SimCommand implements Runnable {
     @Option(names = "--runs", paramLabel = "N", description = "How many seeds to run (default: 1, with its trace).")
     int runs = 1;
 
-    @Option(names = "--machines", paramLabel = "N", description = "The cluster's size (default: 10 to 17, by seed).")
+    @Option(names = "--machines", paramLabel = "N", description = "The cluster's size (default: 10 to 19, by seed).")
     int machines;
 
     @Option(names = "--threads", paramLabel = "N", description = "Runs at a time (default: one for each core).")

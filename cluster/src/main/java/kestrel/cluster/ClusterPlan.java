@@ -16,6 +16,7 @@ import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.Endpoints;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
+import kestrel.pipeline.Setting;
 import kestrel.pipeline.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Words;
@@ -29,6 +30,7 @@ public final class ClusterPlan {
 
     private static final String LOOPBACK = "127.0.0.1";
 
+    private static final int MAX_RELAYS = 100;
     private static final int MAX_PORT = 65_535;
     // Below the ports that systems hand out for outgoing connections.
     private static final int FIRST_AUTOMATIC_PORT = 20_000;
@@ -68,6 +70,15 @@ public final class ClusterPlan {
     public static int checkShards(int shards) {
         require(shards >= 1 && shards <= MAX_SHARDS, "shards must be from 1 to " + MAX_SHARDS);
         return shards;
+    }
+
+    /** Adds spares to serve as {@link Relays}. */
+    public void useRelays(int relays) {
+        require(relays == 0 || (relays >= 2 && relays <= MAX_RELAYS), "relays must be 0, or from 2 to " + MAX_RELAYS);
+        if (relays > 0) {
+            spares += relays;
+            tuning = tuning.with(Setting.RELAYS, relays);
+        }
     }
 
     boolean usesTls(List<ProcessSpec> members) {

@@ -35,7 +35,9 @@ public final class Link {
     private @Nullable Connection connection;
     private @Nullable Handshake handshake;
     private boolean challenged;
+    private @Nullable Route route;
     private boolean moved;
+    private boolean watchedClosely;
     private boolean open;
     private boolean unflushed;
     private boolean heard;
@@ -88,8 +90,11 @@ public final class Link {
     }
 
     public void send() {
+        send(mesh.outgoing());
+    }
+
+    void send(Encoder message) {
         if (open && connection != null) {
-            Encoder message = mesh.outgoing();
             message.i32(Bytes.crc32c(message.array(), 0, message.size()));
             connection.send(message.array(), 0, message.size());
             sent = true;
@@ -119,7 +124,8 @@ public final class Link {
     }
 
     /** An open connection is dropped at the next tick, which no message handler is in the middle of. */
-    void moveTo(Address newAddress) {
+    void moveTo(Address newAddress, @Nullable Route throughRelays) {
+        route = route == null ? throughRelays : route;
         moved |= !newAddress.equals(address);
         address = newAddress;
     }
@@ -139,7 +145,13 @@ public final class Link {
         return new Events();
     }
 
-    void tick(long nowNanos, long timeoutNanos) {
+    /** Others depend on this link, so its silence is noticed sooner, until it closes. Both ends must call this. */
+    void watchClosely() {
+        watchedClosely = true;
+    }
+
+    void tick(long nowNanos, long usualTimeoutNanos) {
+        long timeoutNanos = watchedClosely ? Mesh.closeTimeoutNanos(usualTimeoutNanos) : usualTimeoutNanos;
         heardAt = heard ? nowNanos : heardAt;
         sentAt = sent ? nowNanos : sentAt;
         heard = false;
@@ -148,9 +160,9 @@ public final class Link {
             if (address != null && nowNanos >= redialAt) {
                 moved = false;
                 heardAt = nowNanos;
-                connection = mesh.network().connect(address, listener());
+                connection = route == null ? mesh.network().connect(address, listener()) : route.connect(listener());
             }
-        } else if (nowNanos - heardAt > timeoutNanos || moved) {
+        } else if (nowNanos - heardAt > timeoutNanos || moved || (open && route != null && route.review(nowNanos))) {
             close();
         } else if (nowNanos - sentAt >= timeoutNanos / PINGS_PER_TIMEOUT) {
             begin(MessageType.PING);
@@ -164,6 +176,7 @@ public final class Link {
         }
         connection = null;
         handshake = null;
+        watchedClosely = false;
         redialAt = mesh.platform().nanos() + REDIAL_NANOS;
         if (open) {
             open = false;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import kestrel.platform.Agent;
+import kestrel.platform.Connection;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
@@ -46,6 +47,7 @@ public final class Mesh implements Agent {
     private final Map<MessageType, Handler> handlers = new EnumMap<>(MessageType.class);
     private final List<Consumer<Link>> watchers = new ArrayList<>();
     private final Encoder outgoing = new Encoder(4096);
+    private final Tunnels tunnels;
     private ClusterSpec spec;
     private long linkSerial;
     private long tickAt;
@@ -59,6 +61,7 @@ public final class Mesh implements Agent {
         filed = spec;
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
+        tunnels = new Tunnels(this);
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
     }
 
@@ -87,7 +90,8 @@ public final class Mesh implements Agent {
     }
 
     private void dial(Link link, ProcessSpec process) {
-        link.moveTo(process.address());
+        List<String> relays = Relays.between(spec, self, process.name());
+        link.moveTo(process.address(), relays.isEmpty() ? null : new Route(this, tunnels, process.name(), relays));
         if (!links.contains(link)) {
             links.add(link);
             link.tick(platform.nanos(), timeoutNanos);
@@ -99,20 +103,35 @@ public final class Mesh implements Agent {
     }
 
     public void listen() {
-        network.listen(spec.process(self).address(), () -> {
-            Link link = new Link(this, "", null);
-            links.add(link);
-            return link.listener();
-        });
+        network.listen(spec.process(self).address(), this::accept);
+    }
+
+    Connection.Listener accept() {
+        Link link = new Link(this, "", null);
+        links.add(link);
+        return link.listener();
+    }
+
+    /** The timeout of a link that carries others: a sixth of the usual one, but several ticks. */
+    static long closeTimeoutNanos(long usualNanos) {
+        return Math.max(usualNanos / 6, 6 * tickNanos(usualNanos));
+    }
+
+    private static long tickNanos(long timeoutNanos) {
+        return Math.min(TICK_NANOS, timeoutNanos / 8);
     }
 
     /** The link to a process, dialled from now on. An old placement may name one that has gone; its link stays closed. */
     public Link link(String process) {
-        return dialled.computeIfAbsent(process, name -> {
-            Link link = new Link(this, name, null);
-            spec.find(name).ifPresent(known -> dial(link, known));
-            return link;
-        });
+        Link known = dialled.get(process);
+        if (known != null) {
+            return known;
+        }
+        Link link = new Link(this, process, null);
+        // Dialling may ask for the link to a relay, so this one is filed first.
+        dialled.put(process, link);
+        spec.find(process).ifPresent(found -> dial(link, found));
+        return link;
     }
 
     public void on(MessageType type, Handler handler) {
@@ -148,7 +167,7 @@ public final class Mesh implements Agent {
     @Override
     public long step(long nowNanos) {
         if (nowNanos >= tickAt) {
-            tickAt = nowNanos + Math.min(TICK_NANOS, timeoutNanos / 8);
+            tickAt = nowNanos + tickNanos(timeoutNanos);
             for (int i = 0; i < links.size(); i++) {
                 links.get(i).tick(nowNanos, timeoutNanos);
             }

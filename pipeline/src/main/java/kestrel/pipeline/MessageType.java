@@ -51,6 +51,8 @@ public enum MessageType {
     OUTLOOK,
     /** Asks a process to trim nothing while the caller's link stays open, unless a disk runs short. */
     HOLD,
+    /** Opens, carries or closes one of {@link Tunnels}. */
+    TUNNEL,
     /** Asks a shard's twin for a page of its resting orders. */
     READ_BOOK
 }

@@ -16,6 +16,8 @@ public enum Setting {
     FEEDBACK_PACE_US(500, 0),
     /** The least time between two sends to settlement, or of the ledger to funds. */
     SETTLEMENT_PACE_US(5000, 0),
+    /** How many of the spares carry the matching processes' links to the rest. See {@link Relays}. */
+    RELAYS(0, 0),
     FUNDS_SEGMENT_BYTES(64 << 20, 512),
     FUNDS_CACHE_BYTES(256 << 20, 512),
     /** For the logs of shards and settlement. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Relays;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.Setting;
 import kestrel.protocol.Placement;
@@ -68,12 +69,14 @@ final class TwinReplacement {
 
     private static List<String> moved(
             ClusterSpec spec, Census census, List<List<String>> twins, List<String> holders, int copy) {
+        List<String> relays = Relays.of(spec);
         ProcessSpec survivor = spec.process(holders.get(1 - copy));
         List<String> changed = new ArrayList<>(holders);
         spec.processes().stream()
                 .filter(process -> process.role() != Role.FUNDS && process.role() != Role.GATEWAY)
                 .filter(process -> census.isPresent(process.name()) && !holders.contains(process.name()))
                 .min(Comparator.comparingInt(survivor::closeness)
+                        .thenComparing(process -> relays.contains(process.name()))
                         .thenComparingInt(process -> load(twins, process.name())))
                 .ifPresent(process -> changed.set(copy, process.name()));
         return List.copyOf(changed);

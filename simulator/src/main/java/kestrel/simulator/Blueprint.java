@@ -10,6 +10,7 @@ import kestrel.client.ClientOptions;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
+import kestrel.pipeline.Setting;
 import kestrel.pipeline.Upstreams;
 import kestrel.platform.Address;
 import kestrel.protocol.Asset;
@@ -33,7 +34,7 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         List<String> matching = add(processes, "matching", Role.MATCHING, scenario.matchingProcesses(), 0);
         List<String> settlement = add(processes, "settlement", Role.SETTLEMENT, Scenario.SETTLEMENT_PROCESSES, 0);
         add(processes, "gateway", Role.GATEWAY, Scenario.GATEWAYS, 0);
-        add(processes, "spare", Role.SPARE, 1, 0);
+        add(processes, "spare", Role.SPARE, 1 + (int) scenario.tuning().get(Setting.RELAYS), 0);
 
         List<List<String>> twins = new ArrayList<>();
         for (int lane = 0; lane <= scenario.shards(); lane++) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import kestrel.checker.FinalState;
 import kestrel.client.Client;
 import kestrel.log.Cursor;
+import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.StreamSpec;
@@ -46,6 +47,7 @@ public final class Run {
     private final World world;
     private final RandomGenerator random;
     private final Scenario scenario;
+    private final ClusterSpec spec;
     private final Cluster cluster;
     private final Redundancy redundancy;
     private final Evidence evidence;
@@ -65,6 +67,7 @@ public final class Run {
             trace.lines().accept(scenario.toString());
         }
         Blueprint blueprint = Blueprint.draw(scenario, random);
+        spec = blueprint.spec();
         cluster = new Cluster(world, blueprint);
         redundancy = new Redundancy(cluster);
         evidence = new Evidence(world, blueprint.listing(), trace != null && trace.withClients());
@@ -239,6 +242,7 @@ public final class Run {
     }
 
     private Result result(Result.Ending ending, String failure) {
+        PacketCount.lines(world, spec).forEach(line -> world.note("run", line));
         return new Result(
                 seed,
                 ending,

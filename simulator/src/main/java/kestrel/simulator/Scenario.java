@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.Relays;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Tuning;
 
@@ -39,9 +40,10 @@ record Scenario(
         int partitions = Dice.pick(random, List.of(1, 1, 1, 2, 2, 3));
         int matching = random.nextInt(LEAST_MATCHING_PROCESSES, 4);
         int shards = random.nextInt(1, 4);
+        int relays = machines > 0 ? Relays.suiting(machines) : Dice.pick(random, List.of(0, 0, 0, 2));
         if (machines > 0) {
             partitions = Math.min(partitions, 1 + (machines - LEAST_MACHINES) / ClusterSpec.MEMBERS);
-            matching = machines - OTHER_PROCESSES - ClusterSpec.MEMBERS * partitions;
+            matching = machines - relays - OTHER_PROCESSES - ClusterSpec.MEMBERS * partitions;
             shards = Math.max(shards, matching / 2);
         }
         double share = Dice.pick(random, List.of(0.15, 0.4, 1.0));
@@ -62,7 +64,7 @@ record Scenario(
                 faults.isEmpty() ? List.of(Fault.POWER_LOSS) : faults,
                 beyondRepair,
                 !beyondRepair && random.nextInt(5) == 0,
-                drawTuning(random));
+                drawTuning(random).with(Setting.RELAYS, relays));
     }
 
     int accounts() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
     private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
+    private final Packets packets = new Packets();
     private final World world;
     private final String name;
     private final SplittableRandom random;
@@ -35,6 +36,10 @@ public final class Host {
 
     public String name() {
         return name;
+    }
+
+    public Packets packets() {
+        return packets;
     }
 
     public SimDisk disk() {

@@ -81,6 +81,7 @@ final class SimConnection implements Connection {
         if (queued.isEmpty()) {
             return;
         }
+        host().packets().sendTo(Objects.requireNonNull(peer).host().packets());
         long arrivalNanos = nextArrivalNanos();
         for (byte[] frame : queued) {
             world.witness(Arrays.hashCode(frame));

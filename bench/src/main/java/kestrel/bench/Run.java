@@ -152,8 +152,13 @@ public final class Run implements AutoCloseable {
         summary.add(load.summary());
         figure("generator_gc_ms", collectedMillis() - collectedBeforeMillis);
         Latency result = summary.latency("result");
- Progress.say(String.format(Locale.ROOT, "answered %,d a second; result p50 %,d us, p99 %,d us", summary.rate(), result.percentileMicros(50), result.percentileMicros(99)));
- Progress.say("checking balances, open orders, the ledger and the cluster's files");
+        Progress.say(String.format(
+                Locale.ROOT,
+                "answered %,d a second; result p50 %,d us, p99 %,d us",
+                summary.rate(),
+                result.percentileMicros(50),
+                result.percentileMicros(99)));
+        Progress.say("checking balances, open orders, the ledger and the cluster's files");
         try {
             checkEverything();
         } catch (CommandException | ClientException e) {

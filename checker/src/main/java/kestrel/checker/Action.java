@@ -8,7 +8,12 @@ enum Action {
     POST_ONLY,
     MARKET,
     CANCEL,
-    REPLACE;
+    REPLACE,
+    MASS_CANCEL,
+    /** No request, but the time in which a timer may cancel an account's orders. */
+    TIMER,
+    /** No request, but the venue's taking one order off the book, which runs like one. */
+    REMOVAL;
 
     static Action limit(TimeInForce timeInForce) {
         return switch (timeInForce) {

@@ -10,9 +10,16 @@ final class Book {
     private static final int OPEN = 2;
     private static final int NEIGHBOURS = 3;
     private static final int FLAGS = 4;
+    private static final int SENT_TICK = 5;
+    private static final int EXPIRES_AT = 6;
     private static final int SELLS = 1;
     private static final int POST_ONLY = 2;
     private static final int TOUCHED = 4;
+
+    // Above the flags: the order's self-trade choice, then its place among the pair's sends.
+    private static final int SELF_TRADE_SHIFT = 3;
+    private static final int SEND_ORDER_SHIFT = 5;
+    private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
 
     /** One side's price levels, worst first, so that the busy end is the cheap one to change. */
     private static final class Levels {
@@ -23,7 +30,22 @@ final class Book {
         int size;
     }
 
-    private final Table orders = new Table(5);
+    /** What an order keeps, through its replaces, of the request that placed it. */
+    static final class Origin {
+        SelfTrade selfTrade = SelfTrade.CANCEL_TAKER;
+        long sendOrder;
+        long sentTick;
+        long expiresAt;
+
+        void set(Request order) {
+            selfTrade = order.selfTrade;
+            sendOrder = order.sendOrder;
+            sentTick = order.sentTick;
+            expiresAt = order.expiresAt;
+        }
+    }
+
+    private final Table orders = new Table(EXPIRES_AT + 1);
     private final Levels bids = new Levels();
     private final Levels asks = new Levels();
 
@@ -41,17 +63,18 @@ final class Book {
         return levels.size == 0 ? Table.NONE : levels.oldest[levels.size - 1];
     }
 
-    /** Whether a taker finds this quantity within its limit, before any order of its own. */
-    boolean offers(long account, Side taker, long limit, long quantity) {
+    /** Whether a taker finds this quantity within its limit, before any order of its own unless it cancels those. */
+    boolean offers(long account, Side taker, long limit, long quantity, boolean cancelsOwn) {
         Levels levels = taker == Side.BUY ? asks : bids;
         long wanted = quantity;
         for (int level = levels.size - 1; level >= 0; level--) {
             int order = levels.oldest[level];
             do {
-                if (account(order) == account || !within(taker, limit, price(order))) {
+                boolean own = account(order) == account;
+                if ((own && !cancelsOwn) || !within(taker, limit, price(order))) {
                     return false;
                 }
-                wanted -= open(order);
+                wanted -= own ? 0 : open(order);
                 if (wanted <= 0) {
                     return true;
                 }
@@ -61,12 +84,20 @@ final class Book {
         return false;
     }
 
-    int add(long account, long id, Side side, boolean postOnly, long price, long quantity) {
+    int add(long account, long id, Side side, boolean postOnly, long price, long quantity, Origin origin) {
         int order = orders.add(account, id);
         orders.set(order, PRICE, price);
         orders.set(order, TOTAL, quantity);
         orders.set(order, OPEN, quantity);
-        orders.set(order, FLAGS, (side == Side.SELL ? SELLS : 0) | (postOnly ? POST_ONLY : 0));
+        orders.set(
+                order,
+                FLAGS,
+                (side == Side.SELL ? SELLS : 0)
+                        | (postOnly ? POST_ONLY : 0)
+                        | (long) origin.selfTrade.ordinal() << SELF_TRADE_SHIFT
+                        | origin.sendOrder << SEND_ORDER_SHIFT);
+        orders.set(order, SENT_TICK, origin.sentTick);
+        orders.set(order, EXPIRES_AT, origin.expiresAt);
         Levels levels = levelsOf(order);
         int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
         if (level < 0) {
@@ -110,6 +141,25 @@ final class Book {
     /** Whether a fill or a replace has reached the order, so that funds may have had an older view of it. */
     boolean touched(int order) {
         return (orders.get(order, FLAGS) & TOUCHED) != 0;
+    }
+
+    void readOrigin(int order, Origin into) {
+        into.selfTrade = SELF_TRADES[(int) (orders.get(order, FLAGS) >> SELF_TRADE_SHIFT) & 3];
+        into.sendOrder = sendOrder(order);
+        into.sentTick = sentTick(order);
+        into.expiresAt = expiresAt(order);
+    }
+
+    long sendOrder(int order) {
+        return orders.get(order, FLAGS) >> SEND_ORDER_SHIFT;
+    }
+
+    long sentTick(int order) {
+        return orders.get(order, SENT_TICK);
+    }
+
+    long expiresAt(int order) {
+        return orders.get(order, EXPIRES_AT);
     }
 
     boolean postOnly(int order) {

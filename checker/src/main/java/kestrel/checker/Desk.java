@@ -10,11 +10,13 @@ final class Desk {
 
     final Pair pair;
     final Rules rules;
+    final Pulls pulls;
     long requestsRun;
 
     private final boolean listed;
     private final Workspace workspace;
     private final Reports reports;
+    private final Options options;
     private final Requests inFlight = new Requests();
     private final Long2ObjectHashMap<Request> waiting = new Long2ObjectHashMap<>();
     private long nextPairSeq = 1;
@@ -25,7 +27,9 @@ final class Desk {
         this.listed = listed;
         this.workspace = workspace;
         reports = new Reports(pair, workspace);
-        rules = new Rules(pair, workspace, reports);
+        options = new Options(pair, workspace);
+        pulls = new Pulls(pair, workspace);
+        rules = new Rules(pair, workspace, reports, pulls);
     }
 
     void sent(Request request) {
@@ -35,20 +39,34 @@ final class Desk {
         request.overtakenBy = 0;
         workspace.hold(request.sentTick);
         workspace.sentAgain(request.account, request.id);
-        inFlight.add(request);
+        options.sent(request);
+        Request earlierCopy = request.once ? lastUnanswered(request.account, request.id) : null;
+        if (earlierCopy != null) {
+            earlierCopy.sendOrder = Request.ORDER_UNKNOWN;
+            request.sendOrder = Request.ORDER_UNKNOWN;
+        }
+        if (request.action == Action.MASS_CANCEL || request.action == Action.TIMER) {
+            pulls.add(request);
+        } else {
+            inFlight.add(request);
+        }
     }
 
     /** The reason is null for a refusal. */
-    void turnedDown(long account, long id, @Nullable Rejection reason) {
+    void turnedDown(long account, long id, @Nullable Rejection reason, long micros) {
         Request request = unanswered(account, id);
+        if (request != null && request.once && (reason == null || reason == Rejection.REPEATED)) {
+            request = lastUnanswered(account, id);
+        }
         if (request == null) {
             violation(Promise.ANSWERED_ONCE, name(account, id) + " was turned down, but awaited no answer");
             return;
         }
-        if (reason != Rejection.DUPLICATE_ID) {
+        options.turnedDown(request, reason, micros);
+        if (reason != Rejection.DUPLICATE_ID && reason != Rejection.REPEATED) {
             workspace.turnDown(account, id);
         }
-        if (reason != null) {
+        if (reason != null && reason != Rejection.REPEATED && request.action != Action.MASS_CANCEL) {
             judgeRejection(request, reason);
         }
         forget(request);
@@ -67,7 +85,31 @@ final class Desk {
         accept(request, pairSeq, locked);
     }
 
+    /** The removal takes the event's pair_seq, and runs in its turn like a request. */
+    void removed(Event event, Removal cause) {
+        Request removal = new Request();
+        removal.action = Action.REMOVAL;
+        removal.cause = cause;
+        removal.account = event.account;
+        removal.target = event.id;
+        removal.pairSeq = event.pairSeq;
+        removal.outcome = event.outcome;
+        removal.resultMicros = event.micros;
+        removal.sentTick = workspace.now();
+        removal.resultTick = workspace.now();
+        if (cause != Removal.EXPIRY) {
+            pulls.explain(removal);
+        }
+        workspace.hold(removal.sentTick);
+        reports.reported(event);
+        sequence(removal);
+    }
+
     void reported(Event event) {
+        if (event.kind == Event.Kind.DONE && event.pairSeq == 0) {
+            pulls.done(event);
+            return;
+        }
         Request request = event.kind == Event.Kind.MAKER_FILL ? null : requestStartedBy(event);
         if (request == null) {
             reports.reported(event);
@@ -85,6 +127,8 @@ final class Desk {
         request.state = Request.State.SEQUENCED;
         request.pairSeq = event.pairSeq;
         request.resultTick = workspace.now();
+        request.resultMicros = event.micros;
+        request.expiredAtOnce = event.kind == Event.Kind.DONE && event.outcome == Outcome.EXPIRED;
         if (request.action.amends()) {
             request.outcome = event.outcome;
             event.kind = Event.Kind.AMENDED;
@@ -98,18 +142,23 @@ final class Desk {
                 waiting.keySet().stream().mapToLong(Long::longValue).sorted().toArray()) {
             skipTo(pairSeq);
         }
-        for (Request request : inFlight.all()) {
-            if (request.state == Request.State.SENT) {
-                violation(Promise.ANSWERED_ONCE, request + " was never answered");
-            } else {
-                violation(Promise.ONE_OUTCOME, request + " was accepted, but had no result");
-            }
-            forget(request);
-        }
+        inFlight.all().forEach(this::abandon);
+        pulls.all().forEach(this::abandon);
+        rules.finish();
         reports.finish();
     }
 
+    private void abandon(Request request) {
+        if (request.state != Request.State.SENT) {
+            violation(Promise.ONE_OUTCOME, request + " was accepted, but had no result");
+        } else if (request.action != Action.TIMER) {
+            violation(Promise.ANSWERED_ONCE, request + " was never answered");
+        }
+        forget(request);
+    }
+
     private void accept(Request request, long pairSeq, long locked) {
+        options.accepted(request);
         request.state = Request.State.ACCEPTED;
         request.pairSeq = pairSeq;
         request.locked = locked;
@@ -118,7 +167,9 @@ final class Desk {
 
     private void judgeRejection(Request request, Rejection reason) {
         if (reason == Rejection.DUPLICATE_ID) {
-            workspace.ask(Header.ID_IN_USE, request, 0, 0);
+            if (!options.hasCopy(request)) {
+                workspace.ask(Header.ID_IN_USE, request, 0, 0);
+            }
         } else if (request.action == Action.CANCEL) {
             if (listed && request.account > 0 && request.id > 0 && request.target > 0) {
                 violation(Promise.CANCEL_NOT_REJECTED, request + " was rejected");
@@ -150,7 +201,18 @@ final class Desk {
         while (request != null && request.state != Request.State.SENT) {
             request = Requests.after(request);
         }
-        return request;
+        return request == null
+                ? pulls.massCancels(account, id, Request.State.SENT).peekFirst()
+                : request;
+    }
+
+    /** Turning down the last copy leaves the one whose effects could have come soonest. */
+    private @Nullable Request lastUnanswered(long account, long id) {
+        Request last = pulls.massCancels(account, id, Request.State.SENT).peekLast();
+        for (Request copy = inFlight.oldest(account, id); copy != null; copy = Requests.after(copy)) {
+            last = copy.state == Request.State.SENT ? copy : last;
+        }
+        return last;
     }
 
     /** The request whose first own event this is. An id may be reused, so the event may be an earlier order's instead. */
@@ -225,20 +287,28 @@ final class Desk {
             for (Request target = inFlight.oldest(request.account, request.target);
                     target != null;
                     target = Requests.after(target)) {
-                if (target.sendOrder < request.sendOrder && !target.action.amends()) {
+                if (target.sendOrder != Request.ORDER_UNKNOWN
+                        && target.sendOrder < request.sendOrder
+                        && !target.action.amends()) {
                     target.overtakenBy = request.id;
                 }
             }
         }
         rules.run(request);
-        requestsRun++;
+        requestsRun += request.action == Action.REMOVAL ? 0 : 1;
         forget(request);
     }
 
     private void forget(Request request) {
+        if (request.action == Action.MASS_CANCEL || request.action == Action.TIMER) {
+            pulls.remove(request);
+            return;
+        }
         inFlight.remove(request);
         workspace.release(request.sentTick);
-        workspace.requests.giveBack(request);
+        if (request.action != Action.REMOVAL) {
+            workspace.requests.giveBack(request);
+        }
     }
 
     private static String name(long account, long id) {

@@ -23,6 +23,10 @@ final class Event {
     Outcome outcome = Outcome.FILLED;
 
     boolean reported;
+
+    /** When a {@code done} was reported, in microseconds, if that is known. */
+    long micros;
+
     /** When it was reported or, for an expected event, when the request that caused it was sent. */
     long tick;
     /** Whether this expected maker fill takes the last of its order. */

@@ -22,6 +22,12 @@ final class Header {
     static final int SHORT_OF_FUNDS = 14;
     static final int ID_IN_USE = 15;
 
+    /** Where a sent request's options start, if it has any or the time is known. */
+    static final int OPTIONS = 7;
+
+    /** Of a refusal: it stops a timer. */
+    static final int STOPS_TIMER = 1;
+
     /** Where every record has its tick and, if it has one, its account. */
     static final int TICK = 1;
 
@@ -47,6 +53,11 @@ final class Header {
 
     static int length(long header) {
         return (int) header >>> 12;
+    }
+
+    /** A word that only some records of a kind have, or zero. */
+    static long optional(long[] words, int at, int word) {
+        return word < length(words[at]) ? words[at + word] : 0;
     }
 
     static int pair(long header) {

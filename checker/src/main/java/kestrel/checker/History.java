@@ -30,6 +30,27 @@ public interface History {
 
     void sentReplace(long account, long id, int pair, long target, long price, long quantity);
 
+    /** Record a mass cancel of all pairs, and each of its own reports, once for every pair. Its {@code done} has no pair_seq. */
+    void sentMassCancel(long account, long id, int pair);
+
+    /** Gives the next request that is recorded its options. Times are microseconds since the Unix epoch, or 0. */
+    void nextHas(boolean once, SelfTrade selfTrade, long expiresAt, long validUntil);
+
+    /**
+     * Gives the time of the records that follow. Deadlines are judged only where it is known, so call it only if the
+     * venue's clocks are the same as this one, and then before every record.
+     */
+    void clockReads(long epochMicros);
+
+    /** From now on a timer may cancel the account's orders in the pair. Record it before the timer is set. */
+    void timerStarted(long account, int pair);
+
+    /** One of those timers has stopped, and every event that it caused has been recorded. */
+    void timerStopped(long account, int pair);
+
+    /** In place of {@link #done}, for an order that the venue took off its book. */
+    void removed(long account, long id, int pair, long pairSeq, Outcome outcome, Removal cause);
+
     void refused(long account, long id, int pair);
 
     void rejected(long account, long id, int pair, Rejection reason);

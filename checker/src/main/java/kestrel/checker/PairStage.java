@@ -11,6 +11,8 @@ final class PairStage implements Sink {
     private static final Action[] ACTIONS = Action.values();
     private static final Side[] SIDES = Side.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+    private static final Removal[] REMOVALS = Removal.values();
     private static final Rejection[] REJECTIONS = Rejection.values();
 
     /** A read or a batch of transfers that has started. */
@@ -49,12 +51,24 @@ final class PairStage implements Sink {
         long id = words[at + 3];
         switch (Header.kind(header)) {
             case Header.SENT -> desk(Header.pair(header)).sent(request(words, at));
-            case Header.REFUSED -> desk(Header.pair(header)).turnedDown(account, id, null);
+            case Header.REFUSED -> {
+                if (Header.firstCode(header) == Header.STOPS_TIMER) {
+                    desk(Header.pair(header)).pulls.timerStopped(account);
+                } else {
+                    desk(Header.pair(header)).turnedDown(account, id, null, 0);
+                }
+            }
             case Header.REJECTED ->
-                desk(Header.pair(header)).turnedDown(account, id, REJECTIONS[Header.firstCode(header)]);
+                desk(Header.pair(header)).turnedDown(account, id, REJECTIONS[Header.firstCode(header)], words[at + 4]);
             case Header.ACCEPTED -> desk(Header.pair(header)).accepted(account, id, words[at + 4], words[at + 5]);
-            case Header.RESTING, Header.FILL, Header.DONE ->
-                desk(Header.pair(header)).reported(event(words, at));
+            case Header.RESTING, Header.FILL -> desk(Header.pair(header)).reported(event(words, at));
+            case Header.DONE -> {
+                if (Header.secondCode(header) == 0) {
+                    desk(Header.pair(header)).reported(event(words, at));
+                } else {
+                    desk(Header.pair(header)).removed(event(words, at), REMOVALS[Header.secondCode(header) - 1]);
+                }
+            }
             case Header.FUNDED -> workspace.forward(words, at);
             case Header.SPAN_STARTED -> {
                 spans.put(id, new Span(workspace.now(), new LongArrayList()));
@@ -93,6 +107,11 @@ final class PairStage implements Sink {
         request.quantity = words[at + 5];
         request.target = request.action.amends() ? words[at + 6] : 0;
         request.maxSpend = request.action.amends() ? 0 : words[at + 6];
+        request.once = Header.optional(words, at, Header.OPTIONS) != 0;
+        request.selfTrade = SELF_TRADES[(int) Header.optional(words, at, Header.OPTIONS + 1)];
+        request.expiresAt = Header.optional(words, at, Header.OPTIONS + 2);
+        request.validUntil = Header.optional(words, at, Header.OPTIONS + 3);
+        request.sentMicros = Header.optional(words, at, Header.OPTIONS + 4);
         return request;
     }
 
@@ -102,6 +121,7 @@ final class PairStage implements Sink {
         event.reset(Event.Kind.DONE, words[at + Header.ACCOUNT], words[at + 3], words[at + 4], workspace.now());
         if (Header.kind(header) == Header.DONE) {
             event.outcome = OUTCOMES[Header.firstCode(header)];
+            event.micros = Header.optional(words, at, 5);
             return event;
         }
         event.terms(SIDES[Header.firstCode(header)], words[at + 5], words[at + 6]);

@@ -1,5 +1,6 @@
 package kestrel.checker;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -9,11 +10,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * and every check gives the venue the benefit of that doubt. Reads and transfers always move the clock.
  */
 final class Recorder implements History {
-    private final long[] words = new long[9];
+    private final long[] words = new long[Header.OPTIONS + 5];
     private final Sink[] stages;
     private final AtomicLong clock;
     private final int recordsPerTick;
     private int recordsThisTick;
+    private boolean hasOptions;
+    private final long[] options = new long[4];
+    private long clockMicros;
 
     Recorder(Sink[] stages, AtomicLong clock, int recordsPerTick) {
         this.stages = stages;
@@ -65,6 +69,42 @@ final class Recorder implements History {
     }
 
     @Override
+    public void sentMassCancel(long account, long id, int pair) {
+        sent(account, id, pair, Action.MASS_CANCEL, Side.BUY, 0, 0, 0);
+    }
+
+    @Override
+    public void nextHas(boolean once, SelfTrade selfTrade, long expiresAt, long validUntil) {
+        hasOptions = true;
+        options[0] = once ? 1 : 0;
+        options[1] = selfTrade.ordinal();
+        options[2] = expiresAt;
+        options[3] = validUntil;
+    }
+
+    @Override
+    public void clockReads(long epochMicros) {
+        clockMicros = epochMicros;
+    }
+
+    @Override
+    public void timerStarted(long account, int pair) {
+        sent(account, 0, pair, Action.TIMER, Side.BUY, 0, 0, 0);
+    }
+
+    @Override
+    public void timerStopped(long account, int pair) {
+        put(account, 0, 0, 0);
+        send(pair, Header.of(Header.REFUSED, 4, pair, Header.STOPS_TIMER, 0));
+    }
+
+    @Override
+    public void removed(long account, long id, int pair, long pairSeq, Outcome outcome, Removal cause) {
+        put(account, id, pairSeq, clockMicros);
+        send(pair, Header.of(Header.DONE, 6, pair, outcome.ordinal(), cause.ordinal() + 1));
+    }
+
+    @Override
     public void refused(long account, long id, int pair) {
         put(account, id, 0, 0);
         send(pair, Header.of(Header.REFUSED, 4, pair, 0, 0));
@@ -72,8 +112,8 @@ final class Recorder implements History {
 
     @Override
     public void rejected(long account, long id, int pair, Rejection reason) {
-        put(account, id, 0, 0);
-        send(pair, Header.of(Header.REJECTED, 4, pair, reason.ordinal(), 0));
+        put(account, id, clockMicros, 0);
+        send(pair, Header.of(Header.REJECTED, 5, pair, reason.ordinal(), 0));
     }
 
     @Override
@@ -110,8 +150,8 @@ final class Recorder implements History {
 
     @Override
     public void done(long account, long id, int pair, long pairSeq, Outcome outcome) {
-        put(account, id, pairSeq, 0);
-        send(pair, Header.of(Header.DONE, 5, pair, outcome.ordinal(), 0));
+        put(account, id, pairSeq, clockMicros);
+        send(pair, Header.of(Header.DONE, clockMicros == 0 ? 5 : 6, pair, outcome.ordinal(), 0));
     }
 
     @Override
@@ -156,7 +196,15 @@ final class Recorder implements History {
             long account, long id, int pair, Action action, Side side, long price, long quantity, long extra) {
         put(account, id, price, quantity);
         words[6] = extra;
-        send(pair, Header.of(Header.SENT, 7, pair, action.ordinal(), side.ordinal()));
+        int length = Header.OPTIONS;
+        if (hasOptions || clockMicros != 0) {
+            System.arraycopy(options, 0, words, Header.OPTIONS, options.length);
+            words[Header.OPTIONS + options.length] = clockMicros;
+            Arrays.fill(options, 0);
+            hasOptions = false;
+            length = words.length;
+        }
+        send(pair, Header.of(Header.SENT, length, pair, action.ordinal(), side.ordinal()));
     }
 
     private void put(long account, long first, long second, long third) {

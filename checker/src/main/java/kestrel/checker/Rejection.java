@@ -4,5 +4,7 @@ package kestrel.checker;
 public enum Rejection {
     INSUFFICIENT_FUNDS,
     DUPLICATE_ID,
+    STALE,
+    REPEATED,
     OTHER
 }

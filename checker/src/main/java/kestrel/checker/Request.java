@@ -10,6 +10,9 @@ final class Request {
         SEQUENCED
     }
 
+    /** In place of a send order: answers do not say which of several copies in flight they are for. */
+    static final long ORDER_UNKNOWN = 0;
+
     long account;
     long id;
     Action action = Action.GTC;
@@ -18,11 +21,26 @@ final class Request {
     long quantity;
     long target;
     long maxSpend;
+    boolean once;
+    SelfTrade selfTrade = SelfTrade.CANCEL_TAKER;
+    long expiresAt;
+    long validUntil;
+
+    /** Why a {@link Action#REMOVAL} was made. */
+    Removal cause = Removal.EXPIRY;
+
+    /** When it was sent, and when its first event came, in microseconds. Zero if the time is not known. */
+    long sentMicros;
+
+    long resultMicros;
+
+    /** Whether an order's first event ended it as expired. */
+    boolean expiredAtOnce;
 
     State state = State.SENT;
     long locked;
     long pairSeq;
-    /** What a cancel's or replace's own {@code done} said. */
+    /** What a cancel's or replace's own {@code done} said, or that of a removal's order. */
     Outcome outcome = Outcome.APPLIED;
 
     long sendOrder;
@@ -40,6 +58,8 @@ final class Request {
         String terms = switch (action) {
             case CANCEL -> "cancel of " + target;
             case REPLACE -> "replace of " + target + " by " + quantity + " at " + price;
+            case MASS_CANCEL, TIMER -> action.toString();
+            case REMOVAL -> "removal of " + target + " for " + cause;
             case MARKET -> "MARKET " + side + " " + quantity;
             default -> action + " " + side + " " + quantity + " at " + price;
         };

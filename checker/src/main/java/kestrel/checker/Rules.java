@@ -10,16 +10,26 @@ final class Rules {
     private final Pair pair;
     private final Workspace workspace;
     private final Reports reports;
+    private final Pulls pulls;
+
+    /** Of the order being matched. */
+    private final Book.Origin origin = new Book.Origin();
     // What the running request does to its own account. Makers' effects wait for their reports.
     private final Effect effect = new Effect();
 
-    Rules(Pair pair, Workspace workspace, Reports reports) {
+    Rules(Pair pair, Workspace workspace, Reports reports, Pulls pulls) {
+        this.pulls = pulls;
         this.pair = pair;
         this.workspace = workspace;
         this.reports = reports;
     }
 
     void run(Request request) {
+        if (request.action == Action.REMOVAL) {
+            remove(request);
+            reports.ranUpTo(request.account, request.pairSeq);
+            return;
+        }
         effect.reset(request.account, request.sentTick, request.acceptedTick, request.resultTick);
         effect.on(pair, request.pairSeq, request.side);
         effect.id = request.id;
@@ -46,6 +56,86 @@ final class Rules {
                 : Money.lock(pair, order.side, order.price, order.quantity);
     }
 
+    void finish() {
+        book.forEach(order -> {
+            pulls.checkStillOpen(book.account(order), book.id(order), book.sendOrder(order), Long.MAX_VALUE);
+            if (book.expiresAt(order) != 0) {
+                workspace.release(book.sentTick(order));
+            }
+        });
+    }
+
+    private void remove(Request removal) {
+        int order = book.find(removal.account, removal.target);
+        if (order == Table.NONE) {
+            violation(Promise.ONE_OUTCOME, removal, "ended an order that was not open");
+            return;
+        }
+        boolean expiry = removal.cause == Removal.EXPIRY;
+        if (expiry ? book.expiresAt(order) == 0 : book.sendOrder(order) > removal.sendOrder) {
+            violation(Promise.REMOVAL_HAS_CAUSE, removal, "has no expiry time, timer or later mass cancel behind it");
+        } else if (expiry) {
+            checkNotEarly(removal, book.expiresAt(order));
+        } else {
+            pulls.checkStillOpen(removal.account, removal.target, book.sendOrder(order), removal.sentTick);
+        }
+        long possibleTick = expiry ? book.sentTick(order) : Math.max(book.sentTick(order), removal.sentTick);
+        effect.reset(removal.account, possibleTick, removal.resultTick, removal.resultTick);
+        takeOff(removal, order, effect, expiry ? Outcome.EXPIRED : Outcome.CANCELLED);
+    }
+
+    /** Ends a resting order with an effect of its own. */
+    private void takeOff(Request cause, int order, Effect release, Outcome outcome) {
+        release.on(pair, cause.pairSeq, book.side(order));
+        release.released = Money.lock(pair, book.side(order), book.price(order), book.open(order));
+        release.closedId = book.id(order);
+        workspace.emit(release);
+        done(cause, book.account(order), book.id(order), outcome);
+        leave(order);
+    }
+
+    /** An order that may expire can free its lock at any moment, so the sweep waits while it rests. */
+    private void leave(int order) {
+        if (book.expiresAt(order) != 0) {
+            workspace.release(book.sentTick(order));
+        }
+        book.remove(order);
+    }
+
+    /** The request has found this order on the book. */
+    private void meet(Request request, int order) {
+        pulls.checkStillOpen(book.account(order), book.id(order), book.sendOrder(order), request.sentTick);
+        checkNotLate(request, book.id(order), book.expiresAt(order));
+    }
+
+    private void checkNotLate(Request request, long id, long expiresAt) {
+        if (expiresAt != 0 && request.sentMicros >= expiresAt) {
+            violation(
+                    Promise.DEADLINES,
+                    request,
+                    "was sent after order " + id + " should have expired, and found it live");
+        }
+    }
+
+    private void checkNotEarly(Request request, long expiresAt) {
+        if (request.resultMicros != 0 && request.resultMicros + Options.CLOCK_SLACK_MICROS < expiresAt) {
+            violation(Promise.DEADLINES, request, "ended an order as expired before its time");
+        }
+    }
+
+    private boolean expiresOnArrival(Request order) {
+        if (order.expiresAt == 0) {
+            return false;
+        }
+        if (!order.expiredAtOnce) {
+            checkNotLate(order, order.id, order.expiresAt);
+            return false;
+        }
+
+        checkNotEarly(order, order.expiresAt);
+        return true;
+    }
+
     private void place(Request order) {
         long lock = lockOf(order);
         if (order.quantity <= 0 || lock < 0 || (order.price <= 0 && order.action != Action.MARKET)) {
@@ -58,7 +148,12 @@ final class Rules {
         }
         effect.locked = lock == 0 ? Math.max(0, order.locked) : lock;
         effect.isOrder = true;
-        effect.rests = execute(order, order.id, order.action, order.quantity, effect.locked) != Table.NONE;
+        origin.set(order);
+        if (expiresOnArrival(order)) {
+            end(order, order.id, effect.locked, Outcome.EXPIRED);
+        } else {
+            effect.rests = execute(order, order.id, order.action, order.quantity, effect.locked) != Table.NONE;
+        }
     }
 
     private Outcome amend(Request request) {
@@ -74,13 +169,14 @@ final class Rules {
             effect.certainTick = request.resultTick;
             return Outcome.TOO_LATE;
         }
+        meet(request, order);
         effect.on(pair, request.pairSeq, book.side(order));
         long held = Money.lock(pair, effect.side, book.price(order), book.open(order));
         return request.action == Action.CANCEL ? cancel(request, order, held) : replace(request, order, held);
     }
 
     private Outcome cancel(Request request, int order, long held) {
-        book.remove(order);
+        leave(order);
         effect.released = held + effect.locked;
         effect.closedId = request.target;
         done(request, request.account, request.target, Outcome.CANCELLED);
@@ -120,7 +216,8 @@ final class Rules {
             return Outcome.APPLIED;
         }
         Action action = book.postOnly(order) ? Action.POST_ONLY : Action.GTC;
-        book.remove(order);
+        book.readOrigin(order, origin);
+        leave(order);
         int moved = execute(request, request.target, action, open, held + effect.locked);
         if (moved == Table.NONE) {
             effect.closedId = request.target;
@@ -140,7 +237,8 @@ final class Rules {
         if (action == Action.POST_ONLY && crosses(side, limit)) {
             return end(request, id, held, Outcome.WOULD_CROSS);
         }
-        if (action == Action.FOK && !book.offers(request.account, side, limit, quantity)) {
+        if (action == Action.FOK
+                && !book.offers(request.account, side, limit, quantity, origin.selfTrade == SelfTrade.CANCEL_MAKER)) {
             return end(request, id, held, Outcome.NOT_FILLABLE);
         }
         long open = quantity;
@@ -153,18 +251,30 @@ final class Rules {
                     break;
                 }
             }
-            if (book.account(maker) == request.account) {
+            meet(request, maker);
+            if (book.account(maker) != request.account) {
+                trade(request, id, maker, lots);
+                open -= lots;
+                continue;
+            }
+            if (origin.selfTrade != SelfTrade.CANCEL_TAKER) {
+                Effect release = workspace.effect.reset(
+                        request.account, request.sentTick, request.acceptedTick, request.resultTick);
+                takeOff(request, maker, release, Outcome.SELF_TRADE);
+            }
+            if (origin.selfTrade != SelfTrade.CANCEL_MAKER) {
                 return end(request, id, held, Outcome.SELF_TRADE);
             }
-            trade(request, id, maker, lots);
-            open -= lots;
         }
         if (open == 0 || (action != Action.GTC && action != Action.POST_ONLY)) {
             return end(request, id, held, open == 0 ? Outcome.FILLED : Outcome.EXPIRED);
         }
         effect.released = held - effect.paid - Money.lock(pair, side, limit, open);
         resting(request, id, open);
-        int order = book.add(request.account, id, side, action == Action.POST_ONLY, limit, open);
+        int order = book.add(request.account, id, side, action == Action.POST_ONLY, limit, open, origin);
+        if (origin.expiresAt != 0) {
+            workspace.hold(origin.sentTick);
+        }
         if (open != quantity) {
             book.resize(order, quantity, open);
         }
@@ -190,7 +300,7 @@ final class Rules {
         Event takerFill = event(Event.Kind.TAKER_FILL, request, request.account, takerId);
         reports.expected(takerFill.terms(effect.side, price, lots).trade(trades.count(), takerFee));
         if (closes) {
-            book.remove(maker);
+            leave(maker);
             done(request, makerAccount, makerId, Outcome.FILLED);
         } else {
             book.resize(maker, book.total(maker), book.open(maker) - lots);

@@ -183,7 +183,10 @@ class PromisesTest {
 
     @Test
     void everyPromiseHasAFault() {
-        assertThat(faults().map(Fault::promise).distinct()).containsExactlyInAnyOrder(Promise.values());
+        assertThat(Stream.concat(faults(), ControlPromisesTest.faults())
+                        .map(Fault::promise)
+                        .distinct())
+                .containsExactlyInAnyOrder(Promise.values());
     }
 
     @Test

@@ -64,6 +64,13 @@ final class Script {
             case "market" -> history.sentMarket(n(1), n(2), i(3), side(4), n(5), n(6));
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));
+            case "mass" -> history.sentMassCancel(n(1), n(2), i(3));
+            case "options" -> history.nextHas(words[1].equals("once"), SelfTrade.valueOf(words[2]), n(3), n(4));
+            case "clock" -> history.clockReads(n(1));
+            case "timer" -> history.timerStarted(n(1), i(2));
+            case "stopped" -> history.timerStopped(n(1), i(2));
+            case "removed" ->
+                history.removed(n(1), n(2), i(3), n(4), Outcome.valueOf(words[5]), Removal.valueOf(words[6]));
             case "refused" -> history.refused(n(1), n(2), i(3));
             case "rejected" -> history.rejected(n(1), n(2), i(3), Rejection.valueOf(words[4]));
             case "accepted" -> history.accepted(n(1), n(2), i(3), n(4), n(5));

@@ -1,5 +1,8 @@
 package kestrel.cli;
 
+import kestrel.cli.input.OrderRow;
+import kestrel.protocol.RequestOptions;
+
 /**
  * Relates a file's {@code time_us} to the platform's clock.
  *
@@ -23,5 +26,20 @@ record FileClock(long startNanos, long startMicros, double speed) {
 
     long micros(long nowNanos) {
         return startMicros + (long) ((nowNanos - startNanos) / 1000.0 * (Double.isInfinite(speed) ? 1 : speed));
+    }
+
+    /**
+     * A row's options, with their times moved from the file's clock to the wall clock. Unpaced, each is as long after the
+     * row's sending as it is after the row's time in the file.
+     */
+    RequestOptions onWallClock(OrderRow row, long intendedWallMicros) {
+        RequestOptions options = row.request.options;
+        return options.withExpiry(wallMicros(options.expiresAt(), row, intendedWallMicros))
+                .withValidUntil(wallMicros(options.validUntil(), row, intendedWallMicros));
+    }
+
+    private long wallMicros(long timePlusOne, OrderRow row, long intendedWallMicros) {
+        double ahead = (timePlusOne - 1 - row.timeMicros) / (Double.isInfinite(speed) ? 1 : speed);
+        return timePlusOne == 0 ? 0 : Math.max(1, intendedWallMicros + (long) Math.min(ahead, Long.MAX_VALUE / 2.0));
     }
 }

@@ -2,7 +2,9 @@ package kestrel.cli;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -16,8 +18,9 @@ final class InFlight {
         long intendedNanos;
         boolean accepted;
         /** A cancel or replace for this order has been sent, so a retry would come after it. */
-        boolean superseded;
+        private boolean superseded;
 
+        private long serial;
         int refusals;
         long retryNanos;
         private @Nullable Entry sameKey;
@@ -27,11 +30,27 @@ final class InFlight {
         }
     }
 
+    private record Scope(long account, int pair) {}
+
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
     private final List<Entry> entries = new ArrayList<>();
     private final ArrayDeque<Entry> free = new ArrayDeque<>();
     private final Long2ObjectHashMap<Entry> orders = new Long2ObjectHashMap<>();
+
+    /** The serial number of the latest mass cancel of each scope. */
+    private final Map<Scope, Long> massCancels = new HashMap<>();
+
+    private long lastSerial;
+
+    /** Whether a retry would come after something that was meant to act on it. */
+    boolean isSuperseded(Entry entry) {
+        Request request = entry.request;
+        long latest = Math.max(
+                massCancels.getOrDefault(new Scope(request.account, request.pair), 0L),
+                massCancels.getOrDefault(new Scope(request.account, Request.ALL_PAIRS), 0L));
+        return entry.superseded || (request.action == Action.NEW && latest > entry.serial);
+    }
 
     int size() {
         return entries.size() - free.size();
@@ -57,6 +76,11 @@ final class InFlight {
         entry.accepted = false;
         entry.superseded = false;
         entry.refusals = 0;
+        entry.serial = ++lastSerial;
+        if (request.action == Action.MASS_CANCEL) {
+            massCancels.put(new Scope(request.account, request.pair), entry.serial);
+            return;
+        }
         if (request.action == Action.NEW) {
             entry.sameKey = orders.put(key(request), entry);
             return;

@@ -46,7 +46,7 @@ final class OrderSpool implements AutoCloseable {
     }
 
     void add(OrderRow row) {
-        block.signed(row.timeMicros - timeMicros).flag(row.rejection != null);
+        block.signed(row.timeMicros - timeMicros).signed(row.graceMillis).flag(row.rejection != null);
         if (row.rejection != null) {
             block.code(row.rejection).text(row.unknownPair);
         }
@@ -79,6 +79,7 @@ final class OrderSpool implements AutoCloseable {
         rowsRead++;
         timeMicros += unread.signed();
         row.timeMicros = timeMicros;
+        row.graceMillis = unread.signed();
         row.rejection = unread.flag() ? unread.code(REASONS) : null;
         if (row.rejection != null) {
             row.unknownPair = unread.text();

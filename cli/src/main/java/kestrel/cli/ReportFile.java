@@ -11,6 +11,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
 
@@ -40,7 +41,12 @@ final class ReportFile {
     }
 
     void write(long timeMicros, Report report) {
-        write(timeMicros, report, listing.pairs().get(report.pair).name());
+        write(
+                timeMicros,
+                report,
+                report.pair == Request.ALL_PAIRS
+                        ? ""
+                        : listing.pairs().get(report.pair).name());
     }
 
     /** For a row that was rejected before it could be sent. */
@@ -65,14 +71,15 @@ final class ReportFile {
     }
 
     private void write(long timeMicros, Report report, String pairName) {
-        Pair pair = listing.pairs().get(report.pair);
+        // A mass cancel of all pairs has no amounts, so any pair's grid serves.
+        Pair pair = listing.pairs().get(Math.max(0, report.pair));
         Side side = report.side;
         out.number(timeMicros).number(report.account).number(report.clientOrderId);
         out.text(EVENTS.get(report.event.ordinal())).text(reason(report)).text(pairName);
         unlessZero(report.pairSeq, Step.ONE);
         out.text(side == null ? "" : SIDES.get(side.ordinal()));
         unlessZero(report.price, ticks.get(pair.id()));
-        unlessZero(report.quantity, lots.get(pair.id()));
+        unlessZero(report.event == Event.DONE ? 0 : report.quantity, lots.get(pair.id()));
         if (report.event == Event.FILL && side != null) {
             out.number(report.tradeSeq).text(report.maker ? "maker" : "taker");
             out.multiple(report.fee, units.get(pair.receivedAsset(side)));

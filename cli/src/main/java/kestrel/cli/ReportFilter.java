@@ -54,6 +54,10 @@ final class ReportFilter {
         if (report.pair >= markets.size()) {
             return;
         }
+        if (report.own && (report.pairSeq == 0 || report.removal != null)) {
+            out.accept(report);
+            return;
+        }
         Market market = markets.get(report.pair);
         if (report.own || inFile.test(report.account)) {
             out.accept(report);

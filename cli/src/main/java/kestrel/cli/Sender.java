@@ -20,6 +20,7 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
+import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
@@ -57,6 +58,8 @@ final class Sender implements Agent {
     private final CompletableFuture<Summary> result = new CompletableFuture<>();
 
     private final OrderRow row = new OrderRow();
+    private final Request timed = new Request();
+    private final FileTimers timers = new FileTimers();
     private boolean hasRow;
     private int readyClients;
     private FileClock clock;
@@ -125,17 +128,34 @@ final class Sender implements Agent {
             }
             if (row.rejection != null) {
                 rejectUnsent(nowNanos);
-            } else if (clientOf(row.request).offer(row.request, inFlight.nextTag())) {
-                inFlight.add(row.request, intendedNanos);
-                gaps.sent(row.request.pair, intendedNanos);
-                filter.sent(row.request.pair);
-            } else {
+            } else if (!timers.isSet(row, clientOf(row.request)) || !offerRow(intendedNanos)) {
                 return IDLE;
             }
             summary.sent++;
             hasRow = spool.next(row);
         }
         return nowNanos;
+    }
+
+    private boolean offerRow(long intendedNanos) {
+        Request request = row.request;
+        if (!request.isPlain()) {
+            long intendedWallMicros = platform.wallMicros() - (platform.nanos() - intendedNanos) / 1000;
+            request = timed.copyFrom(request).with(clock.onWallClock(row, intendedWallMicros));
+        }
+        if (!clientOf(request).offer(request, inFlight.nextTag())) {
+            return false;
+        }
+        inFlight.add(request, intendedNanos);
+        if (takesPairSeq(request)) {
+            gaps.sent(request.pair, intendedNanos);
+            filter.sent(request.pair);
+        }
+        return true;
+    }
+
+    private static boolean takesPairSeq(Request request) {
+        return request.action != Action.MASS_CANCEL;
     }
 
     private void rejectUnsent(long nowNanos) {
@@ -151,7 +171,7 @@ final class Sender implements Agent {
             if (entry == null || entry.retryNanos > nowNanos) {
                 return entry == null ? IDLE : entry.retryNanos;
             }
-            if (entry.superseded) {
+            if (inFlight.isSuperseded(entry)) {
                 drop(entry, nowNanos);
             } else if (!clientOf(entry.request).offer(entry.request, entry.tag)) {
                 return IDLE;
@@ -173,9 +193,10 @@ final class Sender implements Agent {
         if (report.event == Event.FILL && !report.maker) {
             summary.trades++;
         }
-        if (report.pairSeq == 0) {
+        if (report.pairSeq == 0 && report.event != Event.DONE) {
             onAnswer(report, inFlight.get(report.tag), platform.nanos());
-        } else if (report.firstResult) {
+        } else if (report.pairSeq == 0 || (report.firstResult && report.removal == null)) {
+            // A mass cancel is in flight until its own done, which comes after its orders'.
             onFirstResult(inFlight.get(report.tag), platform.nanos());
         }
     }
@@ -213,14 +234,18 @@ final class Sender implements Agent {
             summary.violations++;
         }
         summary.result(entry.request.action, nowNanos - entry.intendedNanos);
-        gaps.result(entry.request.pair, nowNanos);
+        if (takesPairSeq(entry.request)) {
+            gaps.result(entry.request.pair, nowNanos);
+        }
         inFlight.remove(entry);
         lastAdvanceNanos = nowNanos;
     }
 
     private void drop(InFlight.Entry entry, long nowNanos) {
-        gaps.dropped(entry.request.pair, nowNanos);
-        filter.dropped(entry.request.pair);
+        if (takesPairSeq(entry.request)) {
+            gaps.dropped(entry.request.pair, nowNanos);
+            filter.dropped(entry.request.pair);
+        }
         inFlight.remove(entry);
         lastAdvanceNanos = nowNanos;
     }

@@ -80,8 +80,7 @@ public final class Client implements Agent {
         gateway = new Dialer(platform, options, new Inbox());
         calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
         syncs = new Syncs(gateway);
-        reporter = new Reporter(
-                listener, accounts, request -> fate(request.account, request.clientOrderId), this::whileMidFrame);
+        reporter = new Reporter(listener, accounts, this::fateOfFirst, this::whileMidFrame);
         if (options.checkpoint == null) {
             session = options.session.orElseGet(platform.random()::nextLong);
             cursor = options.from == null ? cursor : options.from.copy();
@@ -300,6 +299,11 @@ public final class Client implements Agent {
 
     private <T> CompletableFuture<T> query(Function<Queries, CompletableFuture<T>> query) {
         return whenReady.thenCompose(first -> query.apply(new Queries(calls, first.listing())));
+    }
+
+    /** It cannot wait for the client to be ready, since a resumed client is ready only once such requests are answered. */
+    private CompletableFuture<Fate> fateOfFirst(Request repeated) {
+        return new Queries(calls, markets().listing()).fate(repeated.account, repeated.clientOrderId);
     }
 
     private void whileMidFrame(Runnable reporting) {

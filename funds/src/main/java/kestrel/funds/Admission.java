@@ -12,6 +12,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Envelope;
 import kestrel.state.LeaderContext;
@@ -140,7 +141,7 @@ final class Admission {
         return accept(from, request, target);
     }
 
-    /** A repeat is never refused, since its sender would take that to mean that no copy had any effect. */
+    /** A repeat of what has been decided is never refused, which would suggest that no copy had any effect. */
     Verdict deny(Attachment from, Request request, Reason reason) {
         Reason repeat = reason.retryable() ? receipts.repeat(request) : null;
         return answerDenied(from, request, repeat == null ? reason : repeat);
@@ -183,14 +184,16 @@ final class Admission {
         return fits ? null : Reason.OVERFLOW;
     }
 
-    /** A replace cannot change an order's expiry time or its self-trade choice. */
+    /** Only an order that can rest has an expiry time, and a replace changes neither that nor the self-trade choice. */
     private static @Nullable Reason faultInOptions(Request request) {
         RequestOptions options = request.options;
         boolean replace = request.action == Action.REPLACE;
         if (request.action == Action.CANCEL) {
             return null;
         }
-        if (options.validUntil() < 0 || options.expiresAt() < 0 || (replace && options.expiresAt() != 0)) {
+        if (options.validUntil() < 0
+                || options.expiresAt() < 0
+                || (options.expiresAt() != 0 && !(request.action == Action.NEW && request.tif.canRest()))) {
             return Reason.BAD_TIME;
         }
         return replace && options.selfTrade() != SelfTrade.CANCEL_TAKER ? Reason.BAD_TIF : null;
@@ -254,6 +257,9 @@ final class Admission {
                         request.account, from.openOrders, state.listing().shards())) {
             return pastBarrier ? reject(from, request, Reason.TOO_MANY_ORDERS) : Verdict.WAIT_FOR_MONEY;
         }
+        long expiresAt = request.options.expiresAt();
+        request.expiresByTimer =
+                expiresAt != 0 && expiresAt <= Stamp.micros(context.stampFloor()) && expiresAt > context.micros();
         long available = state.balances.available(balance);
         if (!request.market || request.side == Side.SELL) {
             request.locked = pair.paid(request.side, request.price, request.quantity);

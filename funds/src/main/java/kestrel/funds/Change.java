@@ -59,7 +59,7 @@ enum Change {
     REQUEST_FINISHED(2),
     /** Order marked once, outcome, price, total. Precedes its end. */
     ORDER_FINISHED(4),
-    /** The time in seconds, by which every finished receipt had finished. */
+    /** A date, by which every finished receipt had finished. */
     RECEIPTS_DATED(1),
     /** How many of the oldest. */
     RECEIPTS_DROPPED(1),

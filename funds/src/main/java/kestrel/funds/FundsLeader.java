@@ -40,7 +40,7 @@ final class FundsLeader implements Leadership {
         finder = new OrderFinder(state, waiters);
         recorder = new Recorder(state, context, finder);
         removals = new Removals(state, context, recorder, finder);
-        receipts = new ReceiptDesk(state, context, recorder, limits);
+        receipts = new ReceiptDesk(state, recorder, limits);
         outbox = new Outbox(context);
         barriers = new Barriers(state, context);
 
@@ -144,7 +144,7 @@ final class FundsLeader implements Leadership {
         boolean more = waiters.work(nowNanos);
         more |= timers.work();
         more |= removals.expire();
-        more |= receipts.work(nowNanos);
+        more |= receipts.work(waiters.now());
         more |= finder.isSearching();
         outbox.flush();
         return more;

@@ -108,7 +108,7 @@ final class Orders {
             RequestOptions options = request.options;
             flags |= (options.isTracked() ? TRACKED : 0)
                     | (options.once() ? ONCE : 0)
-                    | (canRest && options.expiresAt() != 0 ? EXPIRES : 0);
+                    | (options.expiresAt() != 0 ? EXPIRES : 0);
         }
         int slot = orders.insert(request.account, request.clientOrderId);
         long[] words = orders.edit(slot);

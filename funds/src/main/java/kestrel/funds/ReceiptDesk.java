@@ -6,12 +6,12 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.funds.Fate;
-import kestrel.state.LeaderContext;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's side of {@link Receipts}: recognises repeats, keeps rejections, and forgets what is old enough. */
+/** The leader's side of {@link Receipts}: recognises repeats, keeps rejections, and forgets what is old enough.
+ * Dates count the seconds for which leaders have run, so no wall clock can shorten the window. */
 final class ReceiptDesk {
-    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long DATING_NANOS = 10_000_000;
     private static final int DROPS_PER_TURN = 1024;
 
@@ -19,14 +19,15 @@ final class ReceiptDesk {
     private static final int HEADROOM_PART = 16;
 
     private final Receipts receipts;
-    private final LeaderContext context;
+
     private final Recorder recorder;
     private final int capacity;
+    private final long firstSecond;
     private long dueNanos;
 
-    ReceiptDesk(FundsState state, LeaderContext context, Recorder recorder, Limits limits) {
+    ReceiptDesk(FundsState state, Recorder recorder, Limits limits) {
         this.receipts = state.receipts;
-        this.context = context;
+        firstSecond = receipts.lastDate();
         this.recorder = recorder;
         this.capacity = limits.receipts();
     }
@@ -63,12 +64,12 @@ final class ReceiptDesk {
         }
     }
 
-    /** Returns whether there is more to do at once. */
+    /** Takes the time for which this leader has run, and returns whether there is more to do at once. */
     boolean work(long nowNanos) {
         if (nowNanos < dueNanos || receipts.size() == 0) {
             return false;
         }
-        long seconds = context.micros() / MICROS_PER_SECOND;
+        long seconds = firstSecond + nowNanos / NANOS_PER_SECOND;
         if (receipts.hasUndated()) {
             recorder.dateReceipts(seconds);
         }

@@ -40,10 +40,11 @@ final class Receipts {
     private static final int STATE_SHIFT = 8;
     private static final long ENDING_MASK = 0xFFFF;
 
-    // The rows of the queue's ends.
+    // The rows of {@link #ends}.
     private static final int OLDEST = 0;
     private static final int FIRST_UNDATED = 1;
     private static final int NEWEST = 2;
+    private static final int LAST_DATE = 3;
 
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
 
@@ -153,7 +154,12 @@ final class Receipts {
         return ends.get(FIRST_UNDATED) != NONE;
     }
 
+    long lastDate() {
+        return ends.get(LAST_DATE);
+    }
+
     void date(long seconds) {
+        ends.set(LAST_DATE, seconds);
         for (int receipt = (int) ends.get(FIRST_UNDATED); receipt != NONE; receipt = next(receipt)) {
             receipts.set(receipt, QUEUE, seconds << Integer.SIZE | next(receipt));
         }

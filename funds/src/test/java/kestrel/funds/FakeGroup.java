@@ -52,6 +52,7 @@ final class FakeGroup implements LeaderContext {
     private final List<Encoder> slices;
     private final List<byte[]> replies = new ArrayList<>();
     private int[] loggedCursors;
+    private long lastStamp;
     private boolean sealRequested;
     private Copy leader;
     private Copy follower;
@@ -78,6 +79,7 @@ final class FakeGroup implements LeaderContext {
     /** Commits the open batch, and returns its slices. */
     List<byte[]> seal(long stamp, Consumer<byte[]> gateway) {
         leadership.seal(stamp);
+        lastStamp = stamp;
         List<byte[]> sealed = slices.stream().map(Encoder::toArray).toList();
         Sealed batch = new Sealed(stamp, sealed.stream().map(Decoder::of).toList(), new Decoder().wrap(body));
         follower.machine.apply(stamp, batch);
@@ -133,6 +135,11 @@ final class FakeGroup implements LeaderContext {
     @Override
     public long micros() {
         return micros;
+    }
+
+    @Override
+    public long stampFloor() {
+        return lastStamp;
     }
 
     @Override

@@ -24,7 +24,7 @@ final class Traits {
         RequestOptions options = order.options;
         return traits
                 | (options.isTracked() ? TRACKED : 0)
-                | (options.expiresAt() != 0 ? EXPIRES : 0)
+                | (options.expiresAt() != 0 && !order.expiresByTimer ? EXPIRES : 0)
                 | options.selfTrade().ordinal() << SELF_TRADE_SHIFT;
     }
 

@@ -38,6 +38,12 @@ public final class Request {
      */
     public Removal removal = Removal.MASS_CANCEL;
 
+    /**
+     * Set by funds, on an order with an expiry time, if logical time is already past that and the clock is not. The shard
+     * then leaves the expiry to funds' timer.
+     */
+    public boolean expiresByTimer;
+
     public Request limit(long account, long id, int pair, Side side, TimeInForce tif, long price, long quantity) {
         reset(Action.NEW, account, id, pair);
         this.side = side;
@@ -128,6 +134,7 @@ public final class Request {
         if (action == Action.REMOVE) {
             removal = other.removal;
         }
+        expiresByTimer = other.expiresByTimer;
         return with(other.options);
     }
 
@@ -151,6 +158,7 @@ public final class Request {
         session = 0;
         number = 0;
         locked = 0;
+        expiresByTimer = false;
         with(RequestOptions.NONE);
     }
 

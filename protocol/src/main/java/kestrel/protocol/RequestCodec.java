@@ -22,6 +22,7 @@ public final class RequestCodec {
     private static final Removal[] REMOVALS = Removal.values();
     private static final long MASS_CANCEL = 1 << RequestOptions.FLAG_BITS;
     private static final long REMOVE = MASS_CANCEL << 1;
+    private static final long EXPIRES_BY_TIMER = MASS_CANCEL << 2;
 
     private final boolean accepted;
     private long account;
@@ -123,10 +124,11 @@ public final class RequestCodec {
         remember(request);
     }
 
-    private static long flagsOf(Request request) {
+    private long flagsOf(Request request) {
         return request.options.flags()
                 | (request.action == Action.MASS_CANCEL ? MASS_CANCEL : 0)
-                | (request.action == Action.REMOVE ? REMOVE : 0);
+                | (request.action == Action.REMOVE ? REMOVE : 0)
+                | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0);
     }
 
     private static void writeUnusual(Request request, Encoder out) {
@@ -140,7 +142,8 @@ public final class RequestCodec {
         int optionFlags = (int) (flags & (MASS_CANCEL - 1));
         request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
         long kind = flags - optionFlags;
-        if (kind == 0) {
+        request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
+        if (kind == 0 || request.expiresByTimer) {
             return;
         }
         if (request.action != Action.CANCEL || kind != (accepted ? REMOVE : MASS_CANCEL)) {

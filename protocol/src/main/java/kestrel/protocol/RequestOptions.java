@@ -6,7 +6,7 @@ package kestrel.protocol;
  * @param once whether funds remembers the request by account and client order id, and takes no second one
  * @param label the client's own text id, or empty
  * @param validUntil after this time funds rejects the request. It does not apply to a single cancel
- * @param expiresAt when a new order ends as expired
+ * @param expiresAt when a new order that can rest ends as expired
  * @param selfTrade for a new order, which keeps it through replaces
  */
 public record RequestOptions(boolean once, String label, long validUntil, long expiresAt, SelfTrade selfTrade) {

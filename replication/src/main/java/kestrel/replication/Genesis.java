@@ -58,6 +58,11 @@ public final class Genesis implements LeaderContext {
     }
 
     @Override
+    public long stampFloor() {
+        return 0;
+    }
+
+    @Override
     public ReportCursor resultsCursor() {
         throw Invariant.broken("a new log has no results");
     }

@@ -100,7 +100,12 @@ final class Sequencer implements LeaderContext {
 
     @Override
     public long micros() {
-        return Math.max(Stamp.micros(log.lastStamp()), group.host.platform().wallMicros());
+        return group.host.platform().wallMicros();
+    }
+
+    @Override
+    public long stampFloor() {
+        return Math.max(floor, log.lastStamp());
     }
 
     @Override

@@ -13,6 +13,7 @@ import kestrel.pipeline.Role;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Upstreams;
 import kestrel.platform.Address;
+import kestrel.protocol.Allowance;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -23,10 +24,11 @@ import kestrel.protocol.Venue;
 /** The cluster and the venue of one scenario. */
 record Blueprint(ClusterSpec spec, Venue venue) {
     private static final String KEY = "simulator";
+    private static final String LIMITED_KEY = "limited";
     private static final String SECRET = "simulated";
     private static final int ASSETS = 3;
 
-    static Blueprint draw(Scenario scenario, RandomGenerator random) {
+    static Blueprint draw(Scenario scenario, Allowance allowance, RandomGenerator random) {
         List<ProcessSpec> processes = new ArrayList<>();
         for (int partition = 0; partition < scenario.partitions(); partition++) {
             add(processes, "funds-" + partition, Role.FUNDS, ClusterSpec.MEMBERS, partition);
@@ -42,9 +44,11 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         }
         twins.add(settlement);
         Key key = new Key(KEY, Key.hash(SECRET), Key.Access.OPERATE, 0, Long.MAX_VALUE);
+        Key limited = new Key(LIMITED_KEY, Key.hash(SECRET), Key.Access.TRADE, 1, Long.MAX_VALUE, allowance, false);
+        List<Key> keys = allowance.equals(Allowance.UNLIMITED) ? List.of(key) : List.of(key, limited);
         return new Blueprint(
                 new ClusterSpec(random.nextLong(), SECRET, processes, scenario.tuning()),
-                new Venue(1, drawListing(scenario, random), List.of(key), new Placement(twins)));
+                new Venue(1, drawListing(scenario, random), keys, new Placement(twins)));
     }
 
     Listing listing() {
@@ -52,12 +56,21 @@ record Blueprint(ClusterSpec spec, Venue venue) {
     }
 
     ClientOptions clientOptions(int firstGateway) {
+        return clientOptions(firstGateway, KEY);
+    }
+
+    /** With the key that has limits, if there is one. */
+    ClientOptions traderOptions(int firstGateway) {
+        return clientOptions(firstGateway, venue.keys().getLast().id());
+    }
+
+    private ClientOptions clientOptions(int firstGateway, String keyId) {
         List<Address> gateways = spec.processes().stream()
                 .filter(process -> process.role() == Role.GATEWAY)
                 .map(process -> Objects.requireNonNull(process.clientAddress()))
                 .toList();
         int first = firstGateway % gateways.size();
-        return new ClientOptions(List.of(gateways.get(first), gateways.get(1 - first)), KEY, SECRET)
+        return new ClientOptions(List.of(gateways.get(first), gateways.get(1 - first)), keyId, SECRET)
                 .callTimeout(Duration.ofSeconds(5));
     }
 

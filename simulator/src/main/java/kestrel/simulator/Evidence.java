@@ -23,6 +23,7 @@ import kestrel.witness.Witness;
 /** All that the clients of a run send and get back, on its way to the independent checker. */
 final class Evidence {
     private final World world;
+    private final boolean trueClocks;
     private final boolean tracesClients;
     private final Checker checker;
     private final History history;
@@ -33,12 +34,13 @@ final class Evidence {
     private long accepted;
     private long fills;
 
-    Evidence(World world, Listing listing, boolean tracesClients) {
+    Evidence(World world, Listing listing, boolean trueClocks, boolean tracesClients) {
+        this.trueClocks = trueClocks;
         this.world = world;
         this.tracesClients = tracesClients;
         checker = new DirectChecker(Terms.pairs(listing));
         history = checker.newHistory();
-        witness = new Witness(history);
+        witness = new Witness(history, listing.pairs().size());
     }
 
     void funded(List<Call.Transfers.Row> rows) {
@@ -52,6 +54,19 @@ final class Evidence {
     void transferred(long token, List<Call.Transfers.Row> rows, TransferBatch.Result result) {
         if (complete) {
             witness.transferred(token, rows, result);
+        }
+    }
+
+    /** Deadlines can be judged only if no machine's clock is tampered with. */
+    void clockReads(long wallMicros) {
+        if (trueClocks) {
+            history.clockReads(wallMicros);
+        }
+    }
+
+    void timerStarted(long account) {
+        if (complete) {
+            witness.timerStarted(account);
         }
     }
 

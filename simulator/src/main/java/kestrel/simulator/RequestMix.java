@@ -1,7 +1,9 @@
 package kestrel.simulator;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -14,6 +16,7 @@ final class RequestMix {
     static final long MIDDLE_TICKS = 100;
     static final long MOST_LOTS = 12;
     private static final int SPREAD_TICKS = 4;
+    private static final int RECENT_ORDERS = 12;
     private static final List<TimeInForce> TIFS = List.of(
             TimeInForce.GTC, TimeInForce.GTC, TimeInForce.GTC, TimeInForce.POST_ONLY, TimeInForce.IOC, TimeInForce.FOK);
 
@@ -27,9 +30,18 @@ final class RequestMix {
     /** Orders that may be open, including those still on their way, so that cancels race with them. */
     private final List<Order> targets = new ArrayList<>();
 
+    /** The latest orders, open or not, whose ids may be used again. */
+    private final List<Order> recent = new ArrayList<>();
+
+    /** Reports name a request by its id alone, so an id is used again only once its last use has been answered. */
+    private final Set<Long> unanswered = new HashSet<>();
+
+    private final Set<Long> reserved = new HashSet<>();
+    private final boolean reusesIds;
     private long lastId;
 
-    RequestMix(RandomGenerator random, long firstAccount, int accounts, int pairs) {
+    RequestMix(RandomGenerator random, long firstAccount, int accounts, int pairs, boolean reusesIds) {
+        this.reusesIds = reusesIds;
         this.random = random;
         this.firstAccount = firstAccount;
         this.accounts = accounts;
@@ -38,6 +50,11 @@ final class RequestMix {
 
     long nextId() {
         return ++lastId;
+    }
+
+    /** Keeps the newest id from being used again. False for any other, which has been. */
+    boolean reserve(long id) {
+        return id == lastId && reserved.add(id);
     }
 
     Request next() {
@@ -49,6 +66,9 @@ final class RequestMix {
                     : new Request().replace(target.account, nextId(), target.pair, target.id, price(), lots());
         }
         Order order = new Order(firstAccount + random.nextInt(accounts), nextId(), random.nextInt(pairs));
+        if (reusesIds) {
+            order = perhapsWithUsedId(order);
+        }
         Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
         if (roll >= 92) {
             long maxSpend = side == Side.BUY && random.nextInt(3) > 0 ? MIDDLE_TICKS * lots() : 0;
@@ -63,9 +83,28 @@ final class RequestMix {
     }
 
     void heard(Report report) {
+        if (report.pairSeq == 0) {
+            unanswered.remove(report.clientOrderId);
+        }
         if (report.event == Event.DONE || report.event == Event.REJECTED || report.event == Event.REFUSED) {
             targets.remove(new Order(report.account, report.clientOrderId, report.pair));
         }
+    }
+
+    private Order perhapsWithUsedId(Order fresh) {
+        Order order = fresh;
+        if (random.nextInt(6) == 0 && !recent.isEmpty()) {
+            Order used = Dice.pick(random, recent);
+            if (!unanswered.contains(used.id) && !reserved.contains(used.id)) {
+                order = new Order(used.account, used.id, random.nextBoolean() ? used.pair : fresh.pair);
+            }
+        }
+        unanswered.add(order.id);
+        recent.add(order);
+        if (recent.size() > RECENT_ORDERS) {
+            recent.removeFirst();
+        }
+        return order;
     }
 
     private long price() {

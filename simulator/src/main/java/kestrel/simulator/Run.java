@@ -57,7 +57,7 @@ public final class Run {
     private final Operator operator;
     private boolean funded;
 
-    private Run(long seed, int machines, @Nullable Trace trace) {
+    private Run(long seed, int machines, Controls controls, @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -65,16 +65,24 @@ public final class Run {
         if (trace != null) {
             world.traceTo(trace.lines());
             trace.lines().accept(scenario.toString());
+            trace.lines()
+                    .accept(
+                            controls.used()
+                                    ? "controls, with " + controls.allowance().describe()
+                                    : "plain requests");
         }
-        Blueprint blueprint = Blueprint.draw(scenario, random);
+
+        Blueprint blueprint = Blueprint.draw(scenario, controls.allowance(), random);
         spec = blueprint.spec();
         cluster = new Cluster(world, blueprint);
         redundancy = new Redundancy(cluster);
-        evidence = new Evidence(world, blueprint.listing(), trace != null && trace.withClients());
+        boolean trueClocks = !scenario.faults().contains(Fault.CLOCK_JUMP)
+                && !scenario.faults().contains(Fault.CLOCK_DRIFT);
+        evidence = new Evidence(world, blueprint.listing(), trueClocks, trace != null && trace.withClients());
         treasurer = new Treasurer(world, scenario, blueprint, evidence);
         Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
-                .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, grace, index))
+                .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, grace, controls, index))
                 .toList();
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         operator = new Operator(seed, world, scenario, cluster, treasurer);
@@ -82,7 +90,12 @@ public final class Run {
 
     /** With zero machines, the seed picks a small number. */
     public static Result of(long seed, int machines, @Nullable Trace trace) {
-        return new Run(seed, machines, trace).play();
+        return new Run(seed, machines, Controls.draw(seed), trace).play();
+    }
+
+    /** The same cluster and storm, with no controls in the traffic. */
+    public static Result ofPlainRequests(long seed) {
+        return new Run(seed, 0, Controls.none(), null).play();
     }
 
     private Result play() {
@@ -205,6 +218,7 @@ public final class Run {
         });
         if (evidence.isComplete()) {
             Evidence.require(state.verdict());
+            traders.forEach(Trader::requireTrueStatements);
         }
         reckoning.require(balances, treasurer.netDeposits());
     }

@@ -1,6 +1,7 @@
 package kestrel.simulator;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -15,14 +16,21 @@ import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
+import kestrel.witness.Statements;
 import org.jspecify.annotations.Nullable;
 
 /** A firm that trades some accounts through one gateway, and reads their balances through the other. */
 final class Trader {
     private static final int MOST_BURST = 30;
+    private static final long TIMER = 1;
+    private static final Duration SHORTEST_TIMER = Duration.ofMillis(AccountCall.CancelAfter.MIN_MILLIS);
+
+    /** Long enough for the shortest timer to fire, so that setting it again does not just put it off. */
+    private static final long TIMER_GAP_NANOS = 1_500_000_000;
 
     private final World world;
     private final Host host;
@@ -33,11 +41,27 @@ final class Trader {
     private final Accounts accounts;
     private final RequestMix mix;
     private final Duration requestGap;
+    private final int pairs;
+    private final RandomGenerator controlRandom;
+    private final @Nullable ControlMix controlMix;
+    private final Statements statements = new Statements();
+
+    /** The account that is cancelled on disconnect, or zero. */
+    private final long guarded;
+
+    private long timerSetNanos = -TIMER_GAP_NANOS;
     private @Nullable Life life;
     private @Nullable Checkpoint checkpoint;
     private boolean trading;
 
-    Trader(World world, Scenario scenario, Blueprint blueprint, Evidence evidence, Grace grace, int index) {
+    Trader(
+            World world,
+            Scenario scenario,
+            Blueprint blueprint,
+            Evidence evidence,
+            Grace grace,
+            Controls controls,
+            int index) {
         this.grace = grace;
         this.world = world;
         this.blueprint = blueprint;
@@ -46,7 +70,14 @@ final class Trader {
         random = world.newRandom();
         long firstAccount = 1L + (long) index * scenario.accountsPerTrader();
         accounts = Accounts.range(firstAccount, firstAccount + scenario.accountsPerTrader() - 1);
-        mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs());
+        mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs(), controls.used());
+        pairs = scenario.pairs();
+        controlRandom = controls.random().split();
+        controlMix = controls.used() ? new ControlMix(controlRandom, mix) : null;
+        guarded = controls.used() && controlRandom.nextInt(3) == 0 ? firstAccount : 0;
+        if (guarded != 0) {
+            evidence.timerStarted(guarded);
+        }
         requestGap = scenario.requestGap();
         start();
     }
@@ -76,12 +107,29 @@ final class Trader {
         return life != null && life.client.isReady() && life.client.outstanding() == 0;
     }
 
-    /** Cancels the order if it is this trader's. */
+    /** Cancels the order if it is this trader's: by itself, by a mass cancel, or by letting a timer fire. */
     void cancel(OpenOrder order) {
-        if (accounts.contains(order.account())) {
-            Objects.requireNonNull(life)
-                    .send(new Request().cancel(order.account(), mix.nextId(), order.pair(), order.clientOrderId()));
-            host.post(() -> {});
+        if (!accounts.contains(order.account())) {
+            return;
+        }
+        Life running = Objects.requireNonNull(life);
+        if (order.account() == guarded) {
+            if (world.nanos() - timerSetNanos > TIMER_GAP_NANOS) {
+                timerSetNanos = world.nanos();
+                var _ = running.client.cancelAfter(guarded, TIMER, SHORTEST_TIMER);
+            }
+        } else if (controlMix != null && controlRandom.nextInt(4) == 0) {
+            running.send(new Request().massCancel(order.account(), mix.nextId(), Request.ALL_PAIRS));
+        } else {
+            running.send(new Request().cancel(order.account(), mix.nextId(), order.pair(), order.clientOrderId()));
+        }
+        host.post(() -> {});
+    }
+
+    void requireTrueStatements() {
+        List<String> problems = statements.problems();
+        if (!problems.isEmpty()) {
+            throw new Failure(host + " was told wrongly: " + problems.getFirst());
         }
     }
 
@@ -111,15 +159,18 @@ final class Trader {
     }
 
     private final class Life implements Agent, ReportListener {
+        final Platform platform;
         final Client client;
         final Client reader;
+        boolean guarding;
         boolean wasReady = checkpoint != null;
         long sendAtNanos;
 
         Life(Platform platform) {
+            this.platform = platform;
             int gateway = random.nextInt(Scenario.GATEWAYS);
             ClientOptions options =
-                    blueprint.clientOptions(gateway).accounts(accounts).window(256);
+                    blueprint.traderOptions(gateway).accounts(accounts).window(256);
             client = new Client(platform, checkpoint == null ? options : options.resume(checkpoint), this);
             reader = new Client(platform, blueprint.clientOptions(gateway + 1).accounts(Accounts.none()), _ -> {});
         }
@@ -127,11 +178,15 @@ final class Trader {
         @Override
         public long step(long nowNanos) {
             wasReady |= client.isReady();
+            if (trading && guarded != 0 && !guarding) {
+                guarding = true;
+                var _ = client.cancelOnDisconnect(guarded, TIMER, Dice.millis(controlRandom, 110, 1000));
+            }
             if (trading && nowNanos >= sendAtNanos) {
                 sendAtNanos = nowNanos + Dice.gapNanos(random, requestGap);
                 int burst = 1 + random.nextInt(random.nextInt(8) == 0 ? MOST_BURST : 3);
                 for (int i = 0; i < burst && client.isReady(); i++) {
-                    send(mix.next());
+                    send(controlMix == null ? mix.next() : controlMix.next(platform.wallMicros()));
                 }
             }
             long dueNanos = Math.min(client.step(nowNanos), reader.step(nowNanos));
@@ -140,7 +195,15 @@ final class Trader {
 
         @Override
         public void onReport(Report report) {
+            evidence.clockReads(platform.wallMicros());
             evidence.heard(host, report);
+            statements.heard(report);
+            if (controlMix != null) {
+                controlMix.heard(report);
+                if (trading && controlRandom.nextInt(25) == 0) {
+                    controlMix.ask(statements, reader, report.account, pairs);
+                }
+            }
             mix.heard(report);
             if (report.event == Event.FILL && random.nextInt(3) == 0) {
                 evidence.read(reader, report.account);
@@ -164,6 +227,7 @@ final class Trader {
 
         void send(Request request) {
             if (client.offer(request, 0)) {
+                evidence.clockReads(platform.wallMicros());
                 evidence.sent(host, request);
             }
         }

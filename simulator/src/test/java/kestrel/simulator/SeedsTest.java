@@ -54,7 +54,7 @@ class SeedsTest {
         "910018125898, a cursor expires while both new twins are filling in their logs"
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
-        assertThat(Run.of(seed, 0, null).failure()).as(bug).isEmpty();
+        assertThat(Run.ofPlainRequests(seed).failure()).as(bug).isEmpty();
     }
 
     @Test

@@ -24,8 +24,11 @@ public interface LeaderContext {
     /** As {@link #requestSeal}, and has every shard's watermark reach the batch's stamp, as a barrier needs. */
     void requestWatermark();
 
-    /** The time for deadlines, in microseconds since the Unix epoch: the wall clock, or the last stamp if that is later. */
+    /** The wall clock, in microseconds since the Unix epoch. It may jump either way. */
     long micros();
+
+    /** No later batch has an earlier stamp. A clock that was once ahead, here or elsewhere, leaves it ahead. */
+    long stampFloor();
 
     /** The place in each shard's log up to which the leader has been given results. */
     ReportCursor resultsCursor();

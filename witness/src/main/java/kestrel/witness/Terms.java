@@ -4,6 +4,8 @@ import java.util.List;
 import kestrel.checker.Outcome;
 import kestrel.checker.Pair;
 import kestrel.checker.Rejection;
+import kestrel.checker.Removal;
+import kestrel.checker.SelfTrade;
 import kestrel.checker.Side;
 import kestrel.checker.TimeInForce;
 import kestrel.protocol.Listing;
@@ -57,10 +59,29 @@ public final class Terms {
         };
     }
 
+    static SelfTrade of(kestrel.protocol.SelfTrade choice) {
+        return switch (choice) {
+            case CANCEL_TAKER -> SelfTrade.CANCEL_TAKER;
+            case CANCEL_MAKER -> SelfTrade.CANCEL_MAKER;
+            case CANCEL_BOTH -> SelfTrade.CANCEL_BOTH;
+        };
+    }
+
+    /** An operator, like a timer, may act at any moment, so the history has to announce either as a timer. */
+    static Removal of(kestrel.protocol.Removal cause) {
+        return switch (cause) {
+            case MASS_CANCEL -> Removal.MASS_CANCEL;
+            case DISCONNECT, OPERATOR -> Removal.TIMER;
+            case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
+        };
+    }
+
     static Rejection of(Reason reason) {
         return switch (reason) {
             case INSUFFICIENT_FUNDS -> Rejection.INSUFFICIENT_FUNDS;
             case DUPLICATE_ID -> Rejection.DUPLICATE_ID;
+            case STALE -> Rejection.STALE;
+            case REPEATED -> Rejection.REPEATED;
             default -> Rejection.OTHER;
         };
     }

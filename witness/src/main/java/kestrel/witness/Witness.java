@@ -6,13 +6,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import kestrel.checker.History;
 import kestrel.checker.Liquidity;
 import kestrel.client.Client;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
+import kestrel.protocol.Action;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 
@@ -20,42 +23,95 @@ import kestrel.protocol.funds.Call;
 public final class Witness {
     private final History history;
 
+    private final int pairs;
+
+    /** For clients that neither cancel all pairs at once nor set timers. */
     public Witness(History history) {
+        this(history, 0);
+    }
+
+    public Witness(History history, int pairs) {
         this.history = history;
+        this.pairs = pairs;
+    }
+
+    /** Call it before a timer for the account is first set. */
+    public void timerStarted(long account) {
+        forAllPairs(pair -> history.timerStarted(account, pair));
+    }
+
+    /** Call it once the timer has been stopped, and a {@link Client#sync} after that has completed. */
+    public void timerStopped(long account) {
+        forAllPairs(pair -> history.timerStopped(account, pair));
     }
 
     /** Call it for each request that {@link Client#offer} took, before the client's next step. */
     public void sent(Request request) {
+        if (request.pair == Request.ALL_PAIRS && request.action == Action.MASS_CANCEL) {
+            forAllPairs(pair -> sent(request, pair));
+        } else {
+            sent(request, request.pair);
+        }
+    }
+
+    private void sent(Request request, int pair) {
+        if (!request.isPlain()) {
+            RequestOptions options = request.options;
+            history.nextHas(options.once(), Terms.of(options.selfTrade()), options.expiresAt(), options.validUntil());
+        }
         long account = request.account;
         long id = request.clientOrderId;
         switch (request.action) {
             case NEW -> {
                 if (request.market) {
-                    history.sentMarket(
-                            account, id, request.pair, Terms.of(request.side), request.quantity, request.maxSpend);
+                    history.sentMarket(account, id, pair, Terms.of(request.side), request.quantity, request.maxSpend);
                 } else {
                     history.sentLimit(
                             account,
                             id,
-                            request.pair,
+                            pair,
                             Terms.of(request.side),
                             Terms.of(request.tif),
                             request.price,
                             request.quantity);
                 }
             }
-            case MASS_CANCEL, REMOVE ->
-                throw new IllegalArgumentException("the checker does not know " + request.action);
-            case CANCEL -> history.sentCancel(account, id, request.pair, request.target);
-            case REPLACE ->
-                history.sentReplace(account, id, request.pair, request.target, request.price, request.quantity);
+            case MASS_CANCEL -> history.sentMassCancel(account, id, pair);
+            case REMOVE -> throw new IllegalArgumentException("no client sends a removal");
+            case CANCEL -> history.sentCancel(account, id, pair, request.target);
+            case REPLACE -> history.sentReplace(account, id, pair, request.target, request.price, request.quantity);
         }
     }
 
     public void heard(Report report) {
+        if (report.pair == Request.ALL_PAIRS && report.request != null && report.request.action == Action.MASS_CANCEL) {
+            forAllPairs(pair -> heard(report, pair));
+        } else if (report.removal != null) {
+            history.removed(
+                    report.account,
+                    report.clientOrderId,
+                    report.pair,
+                    report.pairSeq,
+                    Terms.of(requireNonNull(report.outcome)),
+                    Terms.of(report.removal));
+        } else {
+            heard(report, report.pair);
+        }
+    }
+
+    private void forAllPairs(IntConsumer action) {
+        if (pairs == 0) {
+            throw new IllegalStateException("this witness was not told how many pairs there are");
+        }
+        for (int pair = 0; pair < pairs; pair++) {
+            action.accept(pair);
+        }
+    }
+
+    private void heard(Report report, int pair) {
         long account = report.account;
         long id = report.clientOrderId;
-        int pair = report.pair;
+
         switch (report.event) {
             case REFUSED -> history.refused(account, id, pair);
             case REJECTED -> history.rejected(account, id, pair, Terms.of(requireNonNull(report.reason)));

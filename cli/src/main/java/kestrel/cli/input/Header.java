@@ -8,8 +8,8 @@ import java.util.Optional;
 
 /** The columns that a kind of file has. A column's number is its place here, whatever its place in a file. */
 record Header(List<String> required, List<String> optional) {
-    /** An unknown column that starts like a missing one is taken for a misspelling. */
-    private static final int TYPO_PREFIX = 3;
+    /** An unknown column that starts like a missing one, underscores aside, is taken for a misspelling. */
+    private static final int TYPO_PREFIX = 5;
 
     static Header of(String required, String... optional) {
         return new Header(List.of(required.split(",", -1)), List.of(optional));
@@ -36,7 +36,8 @@ record Header(List<String> required, List<String> optional) {
     /** The optional column that an unknown one was probably meant to be. */
     Optional<String> meantBy(String unknown, List<String> names) {
         return optional.stream()
-                .filter(name -> !names.contains(name) && name.regionMatches(0, unknown, 0, TYPO_PREFIX))
+                .filter(name -> !names.contains(name)
+                        && name.replace("_", "").regionMatches(0, unknown.replace("_", ""), 0, TYPO_PREFIX))
                 .findFirst();
     }
 

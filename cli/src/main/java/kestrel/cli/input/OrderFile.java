@@ -9,8 +9,12 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.AccountCall;
 
 /**
  * Reads an orders file. A row that cannot be understood refuses the file. One that can, but breaks a trading rule, is
@@ -22,10 +26,23 @@ public final class OrderFile {
         MARKET
     }
 
+    private enum Truth {
+        FALSE,
+        TRUE
+    }
+
     public static final String COLUMNS =
             "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id";
 
-    private static final Header HEADER = Header.of(COLUMNS, "max_spend");
+    private static final Header HEADER = Header.of(
+            COLUMNS,
+            "max_spend",
+            "expires_us",
+            "valid_until_us",
+            "self_trade",
+            "once",
+            "text_id",
+            "cancel_on_disconnect_ms");
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
     private static final int ACTION = HEADER.column("action");
@@ -39,7 +56,15 @@ public final class OrderFile {
     private static final int TARGET = HEADER.column("target_client_order_id");
     private static final int MAX_SPEND = HEADER.column("max_spend");
 
-    private static final Action[] ACTIONS = {Action.NEW, Action.CANCEL, Action.REPLACE};
+    private static final int EXPIRES = HEADER.column("expires_us");
+    private static final int VALID_UNTIL = HEADER.column("valid_until_us");
+    private static final int SELF_TRADE = HEADER.column("self_trade");
+    private static final int ONCE = HEADER.column("once");
+    private static final int TEXT_ID = HEADER.column("text_id");
+    private static final int GRACE = HEADER.column("cancel_on_disconnect_ms");
+    private static final Action[] ACTIONS = {Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL};
+    private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+    private static final Truth[] TRUTHS = Truth.values();
     private static final Side[] SIDES = Side.values();
     private static final Type[] TYPES = Type.values();
     private static final TimeInForce[] TIFS = TimeInForce.values();
@@ -73,8 +98,9 @@ public final class OrderFile {
         long account = row.integer(ACCOUNT, 1, Long.MAX_VALUE);
         Action action = row.word(ACTION, ACTIONS);
         long id = row.integer(ID, 1, Long.MAX_VALUE);
-        int pair = pairIds.find(row.text(PAIR));
-        if (pair == Names.UNKNOWN) {
+        boolean allPairs = action == Action.MASS_CANCEL && !row.has(PAIR);
+        int pair = allPairs ? Request.ALL_PAIRS : pairIds.find(row.text(PAIR));
+        if (!allPairs && pair == Names.UNKNOWN) {
             reject(Reason.UNKNOWN_PAIR);
             order.unknownPair = Names.isAllowed(row.text(PAIR)) ? row.text(PAIR) : "";
             // The other cells are still checked, on any grid.
@@ -83,9 +109,51 @@ public final class OrderFile {
         switch (action) {
             case NEW -> parseNew(row, account, id, pair);
             case CANCEL -> order.request.cancel(account, id, pair, target(row));
+            case MASS_CANCEL -> massCancel(row, account, id, pair);
             default -> order.request.replace(account, id, pair, target(row), price(row, pair), quantity(row, pair));
         }
+        order.request.with(options(row));
+        order.graceMillis = row.has(GRACE) ? grace(row) : OrderRow.NO_TIMER_CHANGE;
         return order;
+    }
+
+    /** A cell that seems to narrow it must not be passed over, since more would be cancelled than was meant. */
+    private void massCancel(CsvInput row, long account, long id, int pair) {
+        for (int column : new int[] {SIDE, PRICE, QUANTITY, TARGET}) {
+            if (row.has(column)) {
+                throw row.badValue(column, "does not apply: a mass cancel takes only an account and a pair");
+            }
+        }
+        order.request.massCancel(account, id, pair);
+    }
+
+    private static RequestOptions options(CsvInput row) {
+        RequestOptions options = RequestOptions.NONE;
+        if (row.has(EXPIRES)) {
+            options = options.withExpiry(row.integer(EXPIRES, 0, MAX_TIME_MICROS) + 1);
+        }
+        if (row.has(VALID_UNTIL)) {
+            options = options.withValidUntil(row.integer(VALID_UNTIL, 0, MAX_TIME_MICROS) + 1);
+        }
+        if (row.has(SELF_TRADE)) {
+            options = options.withSelfTrade(row.word(SELF_TRADE, SELF_TRADES));
+        }
+        if (row.has(TEXT_ID)) {
+            if (!RequestOptions.isLabel(row.text(TEXT_ID))) {
+                throw row.badValue(
+                        TEXT_ID, "is not up to " + RequestOptions.MAX_LABEL_CHARS + " printable ASCII characters");
+            }
+            options = options.withLabel(row.text(TEXT_ID));
+        }
+        return row.has(ONCE) && row.word(ONCE, TRUTHS) == Truth.TRUE ? options.withOnce() : options;
+    }
+
+    private static long grace(CsvInput row) {
+        long millis = row.integer(GRACE, 0, AccountCall.CancelAfter.MAX_MILLIS);
+        if (millis != 0 && millis < AccountCall.CancelAfter.MIN_MILLIS) {
+            throw row.badValue(GRACE, "is neither 0 nor at least " + AccountCall.CancelAfter.MIN_MILLIS);
+        }
+        return millis;
     }
 
     private void parseNew(CsvInput row, long account, long id, int pair) {

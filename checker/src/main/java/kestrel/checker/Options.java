@@ -1,0 +1,71 @@
+package kestrel.checker;
+
+import org.jspecify.annotations.Nullable;
+
+/** Judges the answers that a request's options call for on one pair: it is taken once, and not after its time. */
+final class Options {
+    /** The venue's logical time can run a little ahead of its clock. */
+    static final long CLOCK_SLACK_MICROS = 1000;
+
+    /** Copies that were sent and not refused. */
+    private static final int COPIES = 0;
+
+    private static final int DECIDED = 1;
+
+    private final Pair pair;
+    private final Workspace workspace;
+    private final Table once = new Table(DECIDED + 1);
+
+    Options(Pair pair, Workspace workspace) {
+        this.pair = pair;
+        this.workspace = workspace;
+    }
+
+    void sent(Request request) {
+        if (request.once) {
+            once.add(once.findOrAdd(request.account, request.id), COPIES, 1);
+        }
+    }
+
+    /** Such a request is a duplicate if its terms differ from the other's. */
+    boolean hasCopy(Request request) {
+        int row = request.once ? once.find(request.account, request.id) : Table.NONE;
+        return row != Table.NONE && once.get(row, COPIES) > 1;
+    }
+
+    void accepted(Request request) {
+        decided(request);
+        if (request.validUntil != 0 && request.sentMicros > request.validUntil && request.action != Action.CANCEL) {
+            violation(Promise.DEADLINES, request + " was accepted, though it was sent after its valid_until");
+        }
+    }
+
+    /** The reason is null for a refusal. */
+    void turnedDown(Request request, @Nullable Rejection reason, long micros) {
+        int row = request.once ? once.find(request.account, request.id) : Table.NONE;
+        if (reason == null && row != Table.NONE) {
+            once.add(row, COPIES, -1);
+        } else if (reason == Rejection.REPEATED && !hasCopy(request)) {
+            violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as repeated, but had not come before");
+        } else if (reason == Rejection.STALE || reason == Rejection.INSUFFICIENT_FUNDS) {
+            decided(request);
+        }
+        if (reason == Rejection.STALE && (request.validUntil == 0 || (micros != 0 && micros <= request.validUntil))) {
+            violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as stale before its valid_until");
+        }
+    }
+
+    private void decided(Request request) {
+        int row = request.once ? once.find(request.account, request.id) : Table.NONE;
+        if (row != Table.NONE) {
+            once.add(row, DECIDED, 1);
+            if (once.get(row, DECIDED) > 1) {
+                violation(Promise.TAKEN_ONCE, request + " was marked once, and was decided again");
+            }
+        }
+    }
+
+    private void violation(Promise promise, String message) {
+        workspace.violation(promise, pair.id(), message);
+    }
+}

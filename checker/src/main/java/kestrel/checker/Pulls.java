@@ -1,0 +1,106 @@
+package kestrel.checker;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** What may take an account's orders off one pair's book: its mass cancels in flight, and its timers. */
+final class Pulls {
+    /** A mass cancel that was done at this tick, so that no order sent before it can still be on the book. */
+    private record Cutoff(long id, long sendOrder, long doneTick) {}
+
+    private final Pair pair;
+    private final Workspace workspace;
+    private final Long2ObjectHashMap<List<Request>> open = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Cutoff> cutoffs = new Long2ObjectHashMap<>();
+
+    Pulls(Pair pair, Workspace workspace) {
+        this.pair = pair;
+        this.workspace = workspace;
+    }
+
+    void add(Request pull) {
+
+        open.computeIfAbsent(pull.account, (long account) -> new ArrayList<>()).add(pull);
+    }
+
+    /** Oldest first. */
+    ArrayDeque<Request> massCancels(long account, long id, Request.State state) {
+        ArrayDeque<Request> found = new ArrayDeque<>(0);
+        for (Request pull : open.getOrDefault(account, List.of())) {
+            if (pull.action == Action.MASS_CANCEL && pull.id == id && pull.state == state) {
+                found.add(pull);
+            }
+        }
+        return found;
+    }
+
+    /** Timers have no names here, so the newest goes, and the time from which one may fire stays the earliest. */
+    void timerStopped(long account) {
+        List<Request> pulls = open.getOrDefault(account, List.of());
+        pulls.reversed().stream()
+                .filter(pull -> pull.action == Action.TIMER)
+                .findFirst()
+                .ifPresent(this::remove);
+    }
+
+    void done(Event event) {
+        Request massCancel =
+                massCancels(event.account, event.id, Request.State.ACCEPTED).peekFirst();
+        if (massCancel == null || event.outcome != Outcome.APPLIED) {
+            violation(Promise.ONE_OUTCOME, event + " has no pair_seq, but does not apply an accepted mass cancel");
+            return;
+        }
+        Cutoff earlier = cutoffs.get(event.account);
+        if (earlier == null || earlier.sendOrder < massCancel.sendOrder) {
+            cutoffs.put(event.account, new Cutoff(massCancel.id, massCancel.sendOrder, event.tick));
+        }
+        remove(massCancel);
+    }
+
+    /** Gives a removal the earliest start, and the latest place among the sends, that its possible causes allow. */
+    void explain(Request removal) {
+        Action wanted = removal.cause == Removal.TIMER ? Action.TIMER : Action.MASS_CANCEL;
+        removal.sendOrder = -1;
+        for (Request pull : open.getOrDefault(removal.account, List.of())) {
+            if (pull.action == wanted && (wanted == Action.TIMER || pull.state == Request.State.ACCEPTED)) {
+                removal.sentTick = Math.min(removal.sentTick, pull.sentTick);
+                removal.sendOrder = Math.max(
+                        removal.sendOrder,
+                        wanted == Action.TIMER || pull.sendOrder == Request.ORDER_UNKNOWN
+                                ? Long.MAX_VALUE
+                                : pull.sendOrder);
+            }
+        }
+    }
+
+    /** An order was still on the book for something that started at this tick. */
+    void checkStillOpen(long account, long id, long sendOrder, long tick) {
+        Cutoff cutoff = cutoffs.isEmpty() ? null : cutoffs.get(account);
+        if (cutoff != null
+                && sendOrder != Request.ORDER_UNKNOWN
+                && sendOrder < cutoff.sendOrder
+                && tick > cutoff.doneTick) {
+            violation(
+                    Promise.MASS_CANCEL_COMPLETE,
+                    "account " + account + " order " + id + " outlived mass cancel " + cutoff.id);
+        }
+    }
+
+    void remove(Request pull) {
+        List<Request> pulls = open.get(pull.account);
+        if (pulls != null && pulls.remove(pull) && pulls.isEmpty()) {
+            open.remove(pull.account);
+        }
+        workspace.release(pull.sentTick);
+    }
+
+    List<Request> all() {
+        return open.values().stream().flatMap(List::stream).toList();
+    }
+
+    private void violation(Promise promise, String message) {
+        workspace.violation(promise, pair.id(), message);
+    }
+}

@@ -1,0 +1,8 @@
+package kestrel.checker;
+
+/** Why the venue says that it took an order off its book. */
+public enum Removal {
+    MASS_CANCEL,
+    TIMER,
+    EXPIRY
+}

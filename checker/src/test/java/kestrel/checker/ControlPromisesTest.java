@@ -1,0 +1,128 @@
+package kestrel.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.checker.PromisesTest.Fault;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** As {@link PromisesTest}, for mass cancels, timers, deadlines, self-trade choices and requests marked once. */
+class ControlPromisesTest {
+    private static final String HISTORY = """
+            funded 1 0 10000
+            funded 1 1 1000
+            funded 2 0 10000
+            clock 1000000
+            options once CANCEL_TAKER 2000000 1500000
+            limit 1 1 0 SELL GTC 100 1
+            accepted 1 1 0 0 100
+            resting 1 1 0 1 SELL 100 1
+            read early
+            answer early 1 0 10000 10000 0 1 1000 1000 0
+            clock 2000010
+            removed 1 1 0 2 EXPIRED EXPIRY
+            options once CANCEL_TAKER 2000000 0
+            limit 1 1 0 SELL GTC 100 1
+            rejected 1 1 0 REPEATED
+            options plain CANCEL_TAKER 0 1900000
+            limit 1 2 0 SELL GTC 100 1
+            rejected 1 2 0 STALE
+            limit 1 3 0 SELL GTC 100 1
+            accepted 1 3 0 0 100
+            resting 1 3 0 3 SELL 100 1
+            options plain CANCEL_MAKER 0 0
+            limit 1 4 0 BUY GTC 100 2
+            accepted 1 4 0 0 2000
+            done 1 3 0 4 SELF_TRADE
+            resting 1 4 0 4 BUY 100 2
+            mass 1 5 0
+            limit 1 6 0 BUY GTC 90 1
+            accepted 1 5 0 0 0
+            accepted 1 6 0 0 900
+            removed 1 4 0 5 CANCELLED MASS_CANCEL
+            done 1 5 0 0 APPLIED
+            resting 1 6 0 6 BUY 90 1
+            timer 1 0
+            removed 1 6 0 7 CANCELLED TIMER
+            stopped 1 0
+            read late
+            answer late 1 0 10000 10000 0 1 1000 1000 0
+            """;
+
+    static Stream<Fault> faults() {
+        String expiry = "removed 1 1 0 2 EXPIRED EXPIRY\n";
+        String done = "done 1 5 0 0 APPLIED\n";
+        String removal = "removed 1 4 0 5 CANCELLED MASS_CANCEL\n";
+        return Stream.of(
+                new Fault(Promise.DEADLINES, "expires early", "clock 2000010", "clock 1998000"),
+                new Fault(
+                        Promise.DEADLINES,
+                        "trades after its expiry",
+                        expiry,
+                        "limit 2 9 0 BUY IOC 100 1\naccepted 2 9 0 0 1000\nfill 2 9 0 2 BUY 100 1 1 TAKER 1\n"),
+                new Fault(Promise.DEADLINES, "accepted too late", "2000000 1500000", "2000000 900000"),
+                new Fault(Promise.JUSTIFIED_REJECTION, "stale in time", "0 1900000", "0 2100000"),
+                new Fault(Promise.JUSTIFIED_REJECTION, "repeats nothing", "1 2 0 STALE", "1 2 0 REPEATED"),
+                new Fault(Promise.TAKEN_ONCE, "a second order", "rejected 1 1 0 REPEATED", "accepted 1 1 0 0 100"),
+                new Fault(Promise.REMOVAL_HAS_CAUSE, "no expiry time", "2000000 1500000", "0 1500000"),
+                new Fault(Promise.REMOVAL_HAS_CAUSE, "no timer", "timer 1 0\n", ""),
+                new Fault(Promise.REMOVAL_HAS_CAUSE, "a stopped timer", "timer 1 0\n", "timer 1 0\nstopped 1 0\n"),
+                new Fault(
+                        Promise.REMOVAL_HAS_CAUSE,
+                        "takes a later order",
+                        done + "resting 1 6 0 6 BUY 90 1\n",
+                        "resting 1 6 0 6 BUY 90 1\nremoved 1 6 0 7 CANCELLED MASS_CANCEL\n" + done),
+                new Fault(Promise.MASS_CANCEL_COMPLETE, "misses an order", removal, ""),
+                new Fault(Promise.ONE_OUTCOME, "a mass cancel is never done", done, ""),
+                new Fault(Promise.ONE_OUTCOME, "removed twice", expiry, expiry + expiry.replace("0 2", "0 3")),
+                new Fault(Promise.PAIR_SEQUENCE, "a removal shares a number", removal, removal.replace("0 5", "0 4")),
+                new Fault(Promise.TRADING_RULES, "an expiry that cancels", "EXPIRED EXPIRY", "CANCELLED EXPIRY"),
+                new Fault(Promise.TRADING_RULES, "the wrong side of a self-trade ends", "CANCEL_MAKER", "CANCEL_TAKER"),
+                new Fault(Promise.TRADING_RULES, "only one side of a self-trade ends", "CANCEL_MAKER", "CANCEL_BOTH"),
+                new Fault(
+                        Promise.BALANCE_READ,
+                        "a removal frees nothing",
+                        "late 1 0 10000 10000 0",
+                        "late 1 0 10000 9100 900"));
+    }
+
+    @Test
+    void theCorrectHistoryPasses() {
+        Verdict verdict = Script.check(HISTORY);
+        assertThat(verdict.examples()).isEmpty();
+        assertThat(List.of(verdict.requests(), verdict.reads(), verdict.inconclusive()))
+                .containsExactly(4L, 2L, 0L);
+    }
+
+    @Test
+    void aRefusalMayBeForEitherOfTwoCopiesInFlight() {
+        String sent = """
+                funded 1 1 1000
+                options once CANCEL_TAKER 0 0
+                limit 1 1 0 SELL GTC 100 1
+                mass 1 2 0
+                options once CANCEL_TAKER 0 0
+                limit 1 1 0 SELL GTC 100 1
+                refused 1 1 0
+                accepted 1 1 0 0 100
+                accepted 1 2 0 0 0
+                resting 1 1 0 1 SELL 100 1
+                """;
+        String done = "done 1 2 0 0 APPLIED";
+        assertThat(Script.check(sent + done).examples()).isEmpty();
+        assertThat(Script.check(sent + "removed 1 1 0 2 CANCELLED MASS_CANCEL\n" + done)
+                        .examples())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("faults")
+    void aDoctoredHistoryIsCaught(Fault fault) {
+        assertThat(HISTORY).contains(fault.right());
+        assertThat(Script.check(HISTORY.replace(fault.right(), fault.wrong())).counts())
+                .containsKey(fault.promise());
+    }
+}

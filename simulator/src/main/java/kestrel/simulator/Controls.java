@@ -1,0 +1,25 @@
+package kestrel.simulator;
+
+import java.util.SplittableRandom;
+import kestrel.protocol.Allowance;
+
+/**
+ * Which of the traders' controls a run uses. They draw from a stream of their own, so that a seed has the same shape and
+ * storm with and without them.
+ *
+ * @param used false leaves plain orders, cancels and replaces, each with a fresh id
+ * @param allowance of the traders' key
+ */
+record Controls(boolean used, Allowance allowance, SplittableRandom random) {
+    static Controls draw(long seed) {
+        SplittableRandom random = new SplittableRandom(Long.reverse(seed));
+        boolean used = random.nextInt(4) > 0;
+        int rate = used && random.nextInt(4) == 0 ? random.nextInt(30, 200) : 0;
+        int openOrders = used && random.nextInt(4) == 0 ? random.nextInt(2, 12) : 0;
+        return new Controls(used, new Allowance(rate, openOrders), random);
+    }
+
+    static Controls none() {
+        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0));
+    }
+}

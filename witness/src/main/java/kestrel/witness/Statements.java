@@ -1,0 +1,250 @@
+package kestrel.witness;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import kestrel.client.AccountOrders;
+import kestrel.client.Client;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.protocol.Action;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.Fill;
+import kestrel.protocol.funds.OpenOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds what the venue states about one client's orders to that client's own reports: the state that comes with a
+ * tracked order's events, open orders at their cursor, fates and recent fills. It keeps every report, so it suits runs of
+ * up to about a million. The client must have had all its accounts' reports from the start.
+ */
+public final class Statements {
+    private record Id(long account, long clientOrderId) {}
+
+    private record Place(int pair, Id order) {}
+
+    private record TradeSide(long account, int pair, long tradeSeq) {}
+
+    private record Listing(long account, int pair, AccountOrders orders) {}
+
+    private record ToldFate(Id request, Fate fate) {}
+
+    private record ToldFills(long account, List<Fill> fills, Set<TradeSide> toldBefore) {}
+
+    /** One order, as its reports show it so far. */
+    private static final class Order {
+        final boolean tracked;
+        final long expiresAt;
+        OrderState state;
+
+        Order(Request placed) {
+            tracked = placed.options.isTracked();
+            expiresAt = placed.options.expiresAt();
+            state = new OrderState(placed.options.label(), placed.price, placed.quantity, 0, 0);
+        }
+    }
+
+    /** An event of an order, and the order as it rested afterwards, if it did. */
+    private record Version(
+            int shard, long position, Place place, @Nullable OpenOrder resting) {}
+
+    private final Map<Place, Order> orders = new HashMap<>();
+    private final List<Version> versions = new ArrayList<>();
+    private final Map<Id, Report> endings = new HashMap<>();
+    private final Set<Id> onceIds = new HashSet<>();
+    private final Map<TradeSide, Report> trackedFills = new HashMap<>();
+    private final List<Listing> listings = new ArrayList<>();
+    private final List<ToldFate> fates = new ArrayList<>();
+    private final List<ToldFills> fills = new ArrayList<>();
+    private final List<String> problems = new ArrayList<>();
+
+    public void heard(Report report) {
+        Id id = new Id(report.account, report.clientOrderId);
+        Request request = report.request;
+        boolean once = request != null && request.options.once() && request.clientOrderId == report.clientOrderId;
+        if (report.fate != null) {
+            fates.add(new ToldFate(id, report.fate));
+            require(report.fate.state() != Fate.State.UNKNOWN, report + " repeats a request whose fate is unknown");
+        } else if (report.event == Event.ACCEPTED && once) {
+            onceIds.add(id);
+        } else if (report.event == Event.REJECTED
+                && report.reason != Reason.REPEATED
+                && once
+                && !onceIds.contains(id)) {
+            endings.putIfAbsent(id, report.copy());
+        } else if (report.event == Event.DONE && onceIds.contains(id)) {
+            endings.putIfAbsent(id, report.copy());
+        }
+        if (report.pairSeq != 0 && report.side != null) {
+            onOrderEvent(report, new Place(report.pair, id));
+        } else if (report.outcome == Outcome.APPLIED && request != null && request.action == Action.REPLACE) {
+            rename(report, request);
+        }
+    }
+
+    public CompletableFuture<Void> askOpenOrders(Client client, long account, int pair) {
+        return client.openOrders(account, pair).thenAccept(told -> listings.add(new Listing(account, pair, told)));
+    }
+
+    /** For a request marked once, whose id no other request has used. */
+    public CompletableFuture<Void> askFate(Client client, long account, long clientOrderId) {
+        Id id = new Id(account, clientOrderId);
+        boolean accepted = onceIds.contains(id);
+        return client.fate(account, clientOrderId).thenAccept(fate -> {
+            fates.add(new ToldFate(id, fate));
+            require(!accepted || fate.state() != Fate.State.UNKNOWN, id + " was accepted, and then unknown");
+        });
+    }
+
+    public CompletableFuture<Void> askFills(Client client, long account) {
+        Set<TradeSide> told = new HashSet<>(trackedFills.keySet());
+        return client.fills(account, AccountCall.ReadFills.MAX_ROWS)
+                .thenAccept(rows -> fills.add(new ToldFills(account, rows, told)));
+    }
+
+    /** How many listings, fates and lists of fills have been told. */
+    public int count() {
+        return listings.size() + fates.size() + fills.size();
+    }
+
+    /** Call it once, when the client has had every report and no request is unfinished. */
+    public List<String> problems() {
+        listings.forEach(this::check);
+        fates.forEach(this::check);
+        fills.forEach(this::check);
+        return problems;
+    }
+
+    private void onOrderEvent(Report report, Place place) {
+        Request request = report.request;
+        boolean ofRequest = request != null && request.order() == report.clientOrderId;
+        if (request != null && ofRequest && request.action == Action.NEW && !orders.containsKey(place)) {
+            orders.put(place, new Order(request));
+        }
+        Order order = orders.get(place);
+        if (order == null) {
+            problems.add(report + " is about no open order");
+            return;
+        }
+        OrderState was = order.state;
+        long price = was.price();
+        long total = was.total();
+        if (request != null && ofRequest && request.action == Action.REPLACE && report.outcome != Outcome.CANCELLED) {
+            price = request.price;
+            total = request.quantity;
+        }
+        long lots = report.event == Event.FILL ? report.quantity : 0;
+        long value = order.tracked ? was.filledValue() + lots * report.price : 0;
+        order.state = new OrderState(was.label(), price, total, was.filled() + lots, value);
+        require(
+                Objects.equals(report.order, order.tracked ? order.state : null),
+                report + " has " + report.order + ", not " + order.state);
+        if (lots != 0 && order.tracked) {
+            trackedFills.put(new TradeSide(report.account, report.pair, report.tradeSeq), report.copy());
+        }
+        if (report.event == Event.DONE) {
+            orders.remove(place);
+        }
+        addVersion(report, place, report.event == Event.DONE ? null : order, Objects.requireNonNull(report.side));
+    }
+
+    private void rename(Report done, Request replace) {
+        Place place = new Place(done.pair, new Id(done.account, replace.target));
+        Order order = orders.get(place);
+        if (order != null && order.tracked && !replace.options.label().isEmpty()) {
+            OrderState was = order.state;
+            order.state =
+                    new OrderState(replace.options.label(), was.price(), was.total(), was.filled(), was.filledValue());
+            addVersion(done, place, order, replace.side);
+        }
+    }
+
+    private void addVersion(Report report, Place place, @Nullable Order order, Side side) {
+        OpenOrder resting = order == null
+                ? null
+                : new OpenOrder(
+                        place.order.account, place.order.clientOrderId, place.pair, side, order.state, order.expiresAt);
+        versions.add(new Version(report.shard, report.position, place, resting));
+    }
+
+    private void check(Listing listing) {
+        Map<Place, @Nullable OpenOrder> then = new HashMap<>();
+        for (Version version : versions) {
+            if (version.place.order.account == listing.account
+                    && (listing.pair == Request.ALL_PAIRS || listing.pair == version.place.pair)
+                    && listing.orders.cursor().covers(version.shard, version.position)) {
+                then.put(version.place, version.resting);
+            }
+        }
+        Set<@Nullable OpenOrder> expected = new HashSet<>(then.values());
+        expected.remove(null);
+        require(
+                expected.equals(new HashSet<>(listing.orders.rows())),
+                "open orders were " + listing.orders.rows() + " where the reports up to their cursor give " + expected);
+    }
+
+    private void check(ToldFate told) {
+        Report ending = endings.get(told.request);
+        Fate fate = told.fate;
+        boolean right = switch (fate.state()) {
+            case UNKNOWN -> true;
+            case PENDING, OPEN -> onceIds.contains(told.request);
+            case REJECTED -> ending != null && ending.reason == fate.reason();
+            case DONE ->
+                ending != null
+                        && ending.outcome == fate.outcome()
+                        && (fate.action() != Action.NEW || isSameEnd(ending.order, fate.order()));
+        };
+        require(right, told.request + " had the fate " + fate + ", but ended as " + ending);
+    }
+
+    private static boolean isSameEnd(@Nullable OrderState reported, OrderState told) {
+        return reported != null
+                && told.equals(new OrderState(
+                        "", reported.price(), reported.total(), reported.filled(), reported.filledValue()));
+    }
+
+    private void check(ToldFills told) {
+        Set<TradeSide> listed = new HashSet<>();
+        for (Fill fill : told.fills) {
+            TradeSide key = new TradeSide(told.account, fill.pair(), fill.tradeSeq());
+            Report report = trackedFills.get(key);
+            require(
+                    listed.add(key)
+                            && report != null
+                            && report.side != null
+                            && fill.equals(new Fill(
+                                    fill.timeMicros(),
+                                    report.clientOrderId,
+                                    report.pair,
+                                    report.tradeSeq,
+                                    report.side,
+                                    report.maker,
+                                    report.price,
+                                    report.quantity,
+                                    report.fee)),
+                    fill + " is listed twice, or was reported as " + report);
+        }
+        if (told.fills.size() < AccountCall.ReadFills.MAX_ROWS) {
+            told.toldBefore.forEach(key -> require(
+                    key.account != told.account || listed.contains(key), key + " was reported, and then not listed"));
+        }
+    }
+
+    private void require(boolean holds, String problem) {
+        if (!holds) {
+            problems.add(problem);
+        }
+    }
+}

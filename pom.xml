@@ -27,6 +27,7 @@
     <module>settlement</module>
     <module>client</module>
     <module>gateway</module>
+    <module>history</module>
     <module>node</module>
     <module>cluster</module>
     <module>doors</module>

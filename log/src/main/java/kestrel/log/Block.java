@@ -86,6 +86,10 @@ public final class Block {
         return this;
     }
 
+    public void clear() {
+        reset(0, 0);
+    }
+
     Block reset(long position, int chain) {
         start = position;
         bytes.clear().i32(chain);

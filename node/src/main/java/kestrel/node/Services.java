@@ -64,7 +64,8 @@ final class Services implements Agent {
             twins = new Twins(
                     host,
                     leaders,
-                    new Archive(new Folder(archiveDisk, "ledger", mesh.spec().id()), mesh.self()));
+                    new Archive(new Folder(archiveDisk, "ledger", mesh.spec().id()), mesh.self()),
+                    new Folder(archiveDisk, "ledger-index", mesh.spec().id()));
         }
     }
 

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import kestrel.history.Historian;
 import kestrel.log.Archive;
+import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Host;
@@ -24,13 +26,15 @@ final class Twins implements Agent {
     private final Host host;
     private final Leaders leaders;
     private final Archive archive;
+    private final Historian historian;
     private final Shifts shifts;
     private final Map<Integer, DerivedService> byIndex = new TreeMap<>();
     private final Map<Integer, Handover> handovers = new TreeMap<>();
     private DerivedService[] services = {};
     private long version = -1;
 
-    Twins(Host host, Leaders leaders, Archive archive) {
+    Twins(Host host, Leaders leaders, Archive archive, Folder indexFolder) {
+        historian = new Historian(host, archive, indexFolder);
         this.host = host;
         this.leaders = leaders;
         this.archive = archive;
@@ -98,7 +102,7 @@ final class Twins implements Agent {
 
     /** The part of a turn that no client waits for. */
     long work(long nowNanos) {
-        return shifts.stepStandbys(nowNanos);
+        return Math.min(shifts.stepStandbys(nowNanos), historian.step(nowNanos));
     }
 
     private void place(Venue venue) {

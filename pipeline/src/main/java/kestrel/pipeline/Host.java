@@ -181,8 +181,7 @@ public final class Host {
         return stallNanos;
     }
 
-    @Nullable
-    Source source(String service) {
+    public @Nullable Source source(String service) {
         return sources.get(service);
     }
 

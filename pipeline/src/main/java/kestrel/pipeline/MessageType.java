@@ -54,5 +54,7 @@ public enum MessageType {
     /** Opens, carries or closes one of {@link Tunnels}. */
     TUNNEL,
     /** Asks a shard's twin for a page of its resting orders. */
-    READ_BOOK
+    READ_BOOK,
+    /** Asks a twin for a page of what its log says about an account, an order or a trade. */
+    SEARCH
 }

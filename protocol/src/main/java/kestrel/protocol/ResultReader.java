@@ -57,6 +57,16 @@ public final class ResultReader {
         return subject != Subject.REQUEST || request.action == Action.NEW;
     }
 
+    /** Whether the record just read is part of an order's history: a request for it, or one of its events. */
+    public boolean concerns(LaneRecord kind, long owner, long order) {
+        boolean requested = request.account == owner && (request.order() == order || request.clientOrderId == order);
+        return switch (kind) {
+            case REQUEST -> requested;
+            case TRADE -> requested || (trade.makerAccount == owner && trade.makerOrder == order);
+            default -> account == owner && (clientOrderId == order || (requested && !endsOrder()));
+        };
+    }
+
     private void readResting() {
         account = request.account;
         clientOrderId = request.order();

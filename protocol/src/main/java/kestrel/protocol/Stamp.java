@@ -15,6 +15,11 @@ public final class Stamp {
         return Math.max(micros(floor) + 1, wallMicros) << PARTITION_BITS | partition;
     }
 
+    /** The least stamp of a moment. */
+    public static long at(long micros) {
+        return Math.multiplyExact(micros, MAX_PARTITIONS);
+    }
+
     public static long micros(long stamp) {
         return stamp >>> PARTITION_BITS;
     }

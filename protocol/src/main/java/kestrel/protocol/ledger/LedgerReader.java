@@ -55,6 +55,13 @@ public final class LedgerReader {
         return kind;
     }
 
+    /** Reads the rest of the entry, which has this stamp. */
+    public void visit(long stamp, LedgerVisitor visitor) {
+        while (hasNext()) {
+            visitor.record(stamp, next(), this);
+        }
+    }
+
     public Pair pair() {
         return Objects.requireNonNull(pair);
     }

@@ -6,6 +6,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A settled trade, with the terms of both orders. It names its assets and amounts, so its postings need nothing else.
@@ -76,6 +77,14 @@ public final class LedgerTrade {
 
     public long account(Side side) {
         return side == takerSide ? takerAccount : makerAccount;
+    }
+
+    /** The side that an order took in this trade, or null if it had no part. */
+    public @Nullable Side sideOf(long account, long order) {
+        if (account == takerAccount && order == takerOrder) {
+            return takerSide;
+        }
+        return account == makerAccount && order == makerOrder ? takerSide.opposite() : null;
     }
 
     public long fee(Side side) {

@@ -1,0 +1,164 @@
+package kestrel.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import kestrel.cluster.CommandException;
+import kestrel.history.Historian;
+import kestrel.history.Page;
+import kestrel.history.Search;
+import kestrel.node.Inspector;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Wiring;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Venue;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches a running cluster's ledger, archive included, and its shards' logs. Calls block, may come from any thread,
+ * and throw {@link CommandException}. A search reflects all that funds had committed when {@link #now} was called.
+ */
+public final class History implements AutoCloseable {
+    private static final long RETRY_NANOS = 2_000_000;
+    private static final long STATUS_MILLIS = 500;
+
+    /** What a twin said: a page, or why it has none. */
+    private record Said(@Nullable Page page, String problem) {}
+
+    private final ClusterSpec spec;
+    private final LoopThread loop;
+    /** Only the loop's thread uses it. */
+    private final Inspector inspector;
+
+    public History(ClusterSpec spec) {
+        this.spec = spec;
+        CompletableFuture<Inspector> made = new CompletableFuture<>();
+        loop = LoopThread.start("history", EventLoop.Options.defaults().withNotes(_ -> {}), platform -> {
+            made.complete(new Inspector(platform, spec));
+            return made.join();
+        });
+        inspector = made.join();
+    }
+
+    /** Asks funds how far it has come. */
+    public Moment now() {
+        Patience patience = new Patience(Patience.RECOVERY);
+        while (true) {
+            long stamp = Long.MAX_VALUE;
+            for (int partition = 0; partition < spec.partitions(); partition++) {
+                stamp = Math.min(stamp, committedStamp(partition));
+            }
+            Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
+            if (stamp > 0 && venue.isPresent()) {
+                return new Moment(new Wiring(spec, venue.get()), stamp);
+            }
+            if (patience.isOver("")) {
+                throw new CommandException("funds has no leader; see kestrel status");
+            }
+            LockSupport.parkNanos(RETRY_NANOS);
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    /** Zero if no member says that it leads. It does not wait for the others. */
+    private long committedStamp(int partition) {
+        List<String> members = spec.members(partition);
+        CompletableFuture<Long> stamp = new CompletableFuture<>();
+        int[] unanswered = {members.size()};
+        loop.post(() -> members.forEach(member -> inspector.status(member, status -> {
+            if (status != null && status.leader()) {
+                status.service(ServiceNames.funds(partition)).ifPresent(funds -> stamp.complete(funds.watermark()));
+            }
+            if (--unanswered[0] == 0) {
+                stamp.complete(0L);
+            }
+        })));
+        return loop.await(stamp.completeOnTimeout(0L, STATUS_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private Said ask(String twin, Encoder question) {
+        CompletableFuture<Said> said = new CompletableFuture<>();
+        loop.post(() -> inspector.search(
+                twin,
+                question,
+                answer -> said.complete(
+                        answer == null
+                                ? new Said(null, "cannot be reached")
+                                : switch (answer.code(Historian.Answer.values())) {
+                                    case FOUND -> new Said(Page.read(answer), "");
+                                    case LATER -> new Said(null, "has not caught up");
+                                    case FAILED -> new Said(null, "says that " + answer.text());
+                                })));
+        return loop.await(said);
+    }
+
+    /** The cluster up to one stamp. */
+    public final class Moment {
+        private final Wiring wiring;
+        private final long stamp;
+
+        private Moment(Wiring wiring, long stamp) {
+            this.wiring = wiring;
+            this.stamp = stamp;
+        }
+
+        public Listing listing() {
+            return wiring.venue().listing();
+        }
+
+        /** The opening balances are complete by the first page that has entries. */
+        public void readLedger(Search search, Consumer<Page> pages) {
+            read(wiring.venue().placement().settlementIndex(), search, pages);
+        }
+
+        public void readShard(int shard, Search search, Consumer<Page> pages) {
+            read(shard, search, pages);
+        }
+
+        /** One page, which may be empty without being the last. */
+        public Page ledgerPage(Search search) {
+            return page(wiring.venue().placement().settlementIndex(), search);
+        }
+
+        private void read(int index, Search search, Consumer<Page> pages) {
+            for (long next = search.position(); next != Page.END; ) {
+                Page page = page(index, search.from(next));
+                pages.accept(page);
+                next = page.next();
+            }
+        }
+
+        private Page page(int index, Search search) {
+            String service = wiring.service(index);
+            Encoder question = Historian.question(
+                    service, stamp, search.between(search.fromStamp(), Math.min(search.toStamp(), stamp + 1)));
+            Patience patience = new Patience(Patience.RECOVERY);
+            while (true) {
+                List<String> problems = new ArrayList<>();
+                for (String twin : wiring.twins(index)) {
+                    Said said = ask(twin, question);
+                    if (said.page != null) {
+                        return said.page;
+                    }
+                    problems.add(twin + " " + said.problem);
+                }
+                if (patience.isOver("")) {
+                    throw new CommandException("cannot search the " + service + " log: " + String.join("; ", problems));
+                }
+                LockSupport.parkNanos(RETRY_NANOS);
+            }
+        }
+    }
+}

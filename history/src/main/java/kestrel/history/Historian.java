@@ -1,0 +1,178 @@
+package kestrel.history;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.log.Archive;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Source;
+import kestrel.platform.Agent;
+import kestrel.platform.Worker;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the ledger's index up to date on a process that holds settlement, and answers searches of any derived log.
+ * The process's own thread only hands work to two workers, which read the files.
+ */
+public final class Historian implements Agent {
+    /** The first byte of an answer. A page follows {@code FOUND}, and the cause follows {@code FAILED}. */
+    public enum Answer {
+        FOUND,
+        /** The log is not here, has not got that far yet, or has too many searches waiting. */
+        LATER,
+        FAILED
+    }
+
+    private static final int MAX_SEARCHES = 256;
+    private static final long WAIT_NANOS = 200_000_000;
+    private static final long POLL_NANOS = 1_000_000;
+    private static final long INDEX_CHECK_NANOS = 500_000_000;
+
+    private static final class Asked {
+        final String service;
+        final long throughStamp;
+        final Search search;
+        final Consumer<Encoder> answer;
+        final long deadlineNanos;
+        /** Where the log ended once it had passed the stamp. */
+        long end = -1;
+
+        Asked(Decoder question, Consumer<Encoder> answer, long deadlineNanos) {
+            service = question.text();
+            throughStamp = question.i64();
+            search = Search.read(question);
+            this.answer = answer;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final Host host;
+    private final Archive archive;
+    private final LedgerIndex index;
+    private final List<Asked> waiting = new ArrayList<>();
+    // Each belongs to one worker.
+    private final LogFiles indexed = new LogFiles();
+    private final LogFiles searched = new LogFiles();
+    private final StretchReader lookUp;
+    private @Nullable Worker indexer;
+    private @Nullable Worker searcher;
+    private int running;
+    private long indexAt;
+    private boolean failing;
+
+    public Historian(Host host, Archive archive, Folder indexFolder) {
+        this.host = host;
+        this.archive = archive;
+        index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
+        lookUp = new StretchReader(indexFolder);
+        host.mesh().onCall(MessageType.SEARCH, (question, answer) -> {
+            if (waiting.size() + running < MAX_SEARCHES) {
+                waiting.add(new Asked(question, answer, host.platform().nanos() + WAIT_NANOS));
+            } else {
+                answer.accept(new Encoder().code(Answer.LATER));
+            }
+        });
+    }
+
+    /** Asks for a page that reflects at least everything up to a stamp. */
+    public static Encoder question(String service, long throughStamp, Search search) {
+        Encoder out = new Encoder().text(service).i64(throughStamp);
+        search.write(out);
+        return out;
+    }
+
+    /** The index asks for no turns of its own, since a process never rests for long. */
+    @Override
+    public long step(long nowNanos) {
+        if (nowNanos >= indexAt) {
+            extendIndex(nowNanos);
+        }
+        if (waiting.isEmpty()) {
+            return IDLE;
+        }
+        waiting.removeIf(asked -> start(asked, nowNanos));
+        return nowNanos + POLL_NANOS;
+    }
+
+    private void extendIndex(long nowNanos) {
+        indexAt = nowNanos + INDEX_CHECK_NANOS;
+        Source source = host.source(ServiceNames.SETTLEMENT);
+        Log log = source == null ? null : source.store().log();
+        if (log == null || !index.hasWork(log.stored())) {
+            return;
+        }
+        if (indexer == null) {
+            indexer = host.platform().newWorker("ledger-index");
+        }
+        long stored = log.stored();
+        indexAt = IDLE;
+        indexer.submit(() -> indexOnce(log.segments(), stored), failure -> {
+            indexAt = failure.isEmpty() ? 0 : host.platform().nanos() + INDEX_CHECK_NANOS;
+            if (!failing && !failure.isEmpty()) {
+                host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
+            }
+            failing = !failure.isEmpty();
+        });
+    }
+
+    private String indexOnce(Segments segments, long stored) {
+        try {
+            index.work(indexed.open(segments, archive::segments, stored));
+            return "";
+        } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+
+    /** Returns false while the search waits for the log to reach its files. */
+    private boolean start(Asked asked, long nowNanos) {
+        Source source = host.source(asked.service);
+        Log log = source == null ? null : source.store().log();
+        if (source == null || log == null || nowNanos >= asked.deadlineNanos) {
+            asked.answer.accept(new Encoder().code(Answer.LATER));
+            return true;
+        }
+        if (asked.end < 0 && source.watermark() >= asked.throughStamp) {
+            asked.end = source.visible();
+        }
+        if (asked.end < 0 || log.stored() < asked.end) {
+            log.spill();
+            return false;
+        }
+        if (searcher == null) {
+            searcher = host.platform().newWorker("search");
+        }
+        long start = log.start();
+        running++;
+        searcher.submit(() -> search(asked, log.segments(), start), out -> {
+            running--;
+            asked.answer.accept(out);
+        });
+        return true;
+    }
+
+    private Encoder search(Asked asked, Segments segments, long start) {
+        Encoder out = new Encoder();
+        try {
+            Page page = asked.service.equals(ServiceNames.SETTLEMENT)
+                    ? new LedgerSearch(
+                                    asked.search, searched.open(segments, archive::segments, asked.end), index, lookUp)
+                            .run()
+                    : ResultSearch.run(asked.search, searched.open(segments, () -> null, asked.end), start);
+            page.write(out.code(Answer.FOUND));
+        } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
+            out.code(Answer.FAILED).text(String.valueOf(e.getMessage()));
+        }
+        return out;
+    }
+}

@@ -1,0 +1,174 @@
+package kestrel.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.log.Entry;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.LedgerWriter;
+import kestrel.protocol.ledger.PostingSink;
+
+/** Finds one page in the ledger: by the index as far as that goes, and by reading every entry where it does not. */
+final class LedgerSearch {
+    private static final int PROBE_BYTES = 2048;
+    private static final int DENSE_ENTRIES = 16;
+
+    private final Search search;
+    private final LogFiles ledger;
+    private final LedgerIndex index;
+    private final StretchReader lookUp;
+    private final LedgerReader reader = new LedgerReader();
+    private final LedgerWriter writer = new LedgerWriter();
+    private final Longs positions = new Longs();
+    private final Encoder kept = new Encoder();
+    private final List<Page.Found> found = new ArrayList<>();
+    private final Map<Integer, Long> opening = new TreeMap<>();
+    private final PostingSink open = this::open;
+    private final PostingSink notice = this::notice;
+    private long position;
+    private long foundBytes;
+    private long readBytes;
+    private boolean posted;
+    private boolean ended;
+
+    LedgerSearch(Search search, LogFiles ledger, LedgerIndex index, StretchReader lookUp) {
+        this.search = search;
+        this.ledger = ledger;
+        this.index = index;
+        this.lookUp = lookUp;
+        position = search.position();
+    }
+
+    Page run() {
+        while (goesOn() && position < ledger.end()) {
+            Stretch stretch = index.at(position);
+            if (stretch == null || stretch.to().position() > ledger.end()) {
+                scan(ledger.end());
+                continue;
+            }
+            try {
+                search(stretch);
+            } catch (MalformedException _) {
+                index.onDamaged(stretch);
+                scan(stretch.to().position());
+            }
+        }
+        return new Page(found, opening, ended || position >= ledger.end() ? Page.END : position);
+    }
+
+    private boolean goesOn() {
+        return !ended && foundBytes < Page.FULL_BYTES && readBytes < Page.MAX_READ_BYTES;
+    }
+
+    private void search(Stretch stretch) {
+        long end = stretch.to().position();
+        if (stretch.firstStamp() >= search.toStamp()) {
+            ended = true;
+            return;
+        }
+        if (stretch.lastStamp() < search.fromStamp()
+                && (search.topic() != Search.Topic.STATEMENT
+                        || (position == stretch.from() && lookUp.sums(stretch, search.owner(), open)))) {
+            position = end;
+            return;
+        }
+        findPositions(stretch);
+        if (search.topic() == Search.Topic.TRADE && positions.size() > 0) {
+            scan(end);
+            return;
+        }
+        for (int i = 0; i < positions.size() && goesOn(); i++) {
+            if (positions.get(i) >= position) {
+                boolean dense = i + DENSE_ENTRIES < positions.size()
+                        && positions.get(i + DENSE_ENTRIES) - positions.get(i) < LogFiles.BULK_BYTES / 2;
+                take(positions.get(i), dense ? LogFiles.BULK_BYTES : PROBE_BYTES);
+            }
+        }
+        if (goesOn()) {
+            position = end;
+        }
+    }
+
+    private void findPositions(Stretch stretch) {
+        long owner = search.owner();
+        positions.clear();
+        if (search.topic() == Search.Topic.OPERATIONS) {
+            lookUp.positions(stretch, Stretch.Key.OPERATIONS, 0, 0, positions);
+        } else if (search.topic() == Search.Topic.TRADE) {
+            lookUp.positions(stretch, Stretch.Key.TRADES, owner, search.id() / Stretch.TRADE_RUN, positions);
+        } else if (search.topic() == Search.Topic.ORDER && lookUp.sums(stretch, owner, (_, _, _) -> {})) {
+            lookUp.positions(stretch, Stretch.Key.ORDER, owner, search.id(), positions);
+        } else {
+            lookUp.positions(stretch, Stretch.Key.ACCOUNT, owner, 0, positions);
+        }
+    }
+
+    private void scan(long end) {
+        while (goesOn() && position < end) {
+            take(position, LogFiles.BULK_BYTES);
+        }
+    }
+
+    private void take(long at, int wantedBytes) {
+        Entry entry = ledger.at(at, wantedBytes);
+        position = entry.end();
+        readBytes += position - at;
+        ended = entry.stamp() >= search.toStamp();
+        boolean early = entry.stamp() < search.fromStamp();
+        if (ended || (early && search.topic() != Search.Topic.STATEMENT)) {
+            return;
+        }
+        writer.wrap(kept.clear(), reader.wrap(entry.payload()).lane());
+        while (reader.hasNext()) {
+            LedgerRecord kind = reader.next();
+            if (early) {
+                reader.postings(open);
+            } else if (isWanted(kind)) {
+                keep(kind);
+            }
+        }
+        if (!kept.isEmpty()) {
+            found.add(new Page.Found(entry.stamp(), new Encoder(0).raw(kept)));
+            foundBytes += kept.size();
+        }
+    }
+
+    private boolean isWanted(LedgerRecord kind) {
+        LedgerTrade trade = reader.trade;
+        long owner = search.owner();
+        return switch (search.topic()) {
+            case ACCOUNT, STATEMENT -> {
+                posted = false;
+                reader.postings(notice);
+                yield posted;
+            }
+            case ORDER -> kind == LedgerRecord.TRADE && trade.sideOf(owner, search.id()) != null;
+            case TRADE -> kind == LedgerRecord.TRADE && trade.pair == owner && trade.tradeSeq == search.id();
+            case OPERATIONS -> kind == LedgerRecord.OPERATION;
+        };
+    }
+
+    private void keep(LedgerRecord kind) {
+        switch (kind) {
+            case TRADE -> writer.trade(reader.trade);
+            case TRANSFER -> writer.transfer(reader.transfer);
+            case PAIR -> writer.pair(reader.pair());
+            case OPERATION -> writer.operation(reader.operated());
+        }
+    }
+
+    private void notice(long account, int asset, long units) {
+        posted |= account == search.owner();
+    }
+
+    private void open(long account, int asset, long units) {
+        if (account == search.owner()) {
+            opening.merge(asset, units, Math::addExact);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package kestrel.history;
+
+import java.util.function.Supplier;
+import kestrel.log.Block;
+import kestrel.log.Entry;
+import kestrel.log.Segments;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a log's entries at any position, from its own files or its archive. One worker uses it. */
+final class LogFiles {
+    static final int BULK_BYTES = 256 * 1024;
+
+    /** No file has a valid entry there. */
+    static final class Unreadable extends RuntimeException {
+        Unreadable(long position) {
+            super("the log cannot be read at position " + position, null, false, false);
+        }
+    }
+
+    private final Block block = new Block(0);
+    private final Entry entry = new Entry();
+    private @Nullable Segments own;
+    private Supplier<@Nullable Segments> archive = () -> null;
+    private @Nullable Segments archived;
+    private long end;
+
+    /** Starts on a log whose files hold everything before {@code stored}. */
+    LogFiles open(Segments segments, Supplier<@Nullable Segments> archiveNow, long stored) {
+        own = segments;
+        archive = archiveNow;
+        archived = null;
+        end = stored;
+        block.clear();
+        return this;
+    }
+
+    long end() {
+        return end;
+    }
+
+    /** Valid until the next call. If the entry is not in memory, about {@code wantedBytes} are read. */
+    Entry at(long position, int wantedBytes) {
+        if (!block.holds(position) && !load(own, position, wantedBytes) && !load(archived, position, wantedBytes)) {
+            // The segment may have moved there since the archive was listed.
+            archived = archive.get();
+            if (!load(archived, position, wantedBytes)) {
+                throw new Unreadable(position);
+            }
+        }
+        return entry.read(block, position);
+    }
+
+    private boolean load(@Nullable Segments from, long position, int wantedBytes) {
+        return from != null && from.read(position, end, wantedBytes, block) && !block.isEmpty();
+    }
+}

@@ -1,0 +1,47 @@
+package kestrel.history;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/**
+ * What to look for in a log.
+ *
+ * @param owner an account, or for {@link Topic#TRADE} a pair
+ * @param id a client order id, or a trade's number
+ * @param fromStamp of the first entry wanted
+ * @param toStamp just after the last
+ * @param position where the search goes on from: zero, and then each page's {@link Page#next}
+ */
+public record Search(Topic topic, long owner, long id, long fromStamp, long toStamp, long position) {
+    public enum Topic {
+        /** Every record that posts to the account. */
+        ACCOUNT,
+        /** The same, with what the account held before {@code fromStamp}. */
+        STATEMENT,
+        /** The order's trades. A shard's log has only this topic, and gives every entry that mentions the order. */
+        ORDER,
+        TRADE,
+        OPERATIONS
+    }
+
+    /** Over all time. */
+    public static Search of(Topic topic, long owner, long id) {
+        return new Search(topic, owner, id, 0, Long.MAX_VALUE, 0);
+    }
+
+    public Search between(long from, long to) {
+        return new Search(topic, owner, id, from, to, position);
+    }
+
+    public Search from(long next) {
+        return new Search(topic, owner, id, fromStamp, toStamp, next);
+    }
+
+    public void write(Encoder out) {
+        out.code(topic).varint(owner).varint(id).i64(fromStamp).i64(toStamp).varint(position);
+    }
+
+    static Search read(Decoder in) {
+        return new Search(in.code(Topic.values()), in.varint(), in.varint(), in.i64(), in.i64(), in.varint());
+    }
+}

@@ -1,0 +1,236 @@
+package kestrel.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Segments;
+import kestrel.platform.DiskFile;
+import kestrel.platform.Worker;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Side;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.LedgerWriter;
+import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.simworld.SimDisk;
+import org.junit.jupiter.api.Test;
+
+/** Holds searches by the index to a plain reading of the records that were written. */
+class LedgerSearchTest {
+    private static final int ENTRIES = 3000;
+    private static final int SEGMENT_BYTES = 16 * 1024;
+    private static final long BUSY = 1;
+    private static final int ACCOUNTS = 300;
+
+    private record Posting(long account, int asset, long units) {}
+
+    private record Written(
+            long stamp, LedgerRecord kind, List<Posting> postings, List<List<Long>> orders, long tradeSeq) {}
+
+    private final SimDisk disk = new SimDisk(new Random(1));
+    private final Folder indexFolder = new Folder(disk, "index", 7);
+    private final List<Written> written = new ArrayList<>();
+    private final LogFiles files = new LogFiles();
+    private LedgerIndex index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
+
+    @Test
+    void everySearchFindsWhatTheLedgerHoldsWithOrWithoutTheIndex() {
+        writeLedger(1);
+        requireRightAnswers();
+        indexAll();
+        assertThat(disk.list("index")).hasSizeGreaterThan(5);
+        requireRightAnswers();
+    }
+
+    @Test
+    void anIndexedSearchReadsOnlyTheEntriesThatItNeeds() {
+        writeLedger(1);
+        indexAll();
+        Search late = Search.of(Search.Topic.STATEMENT, BUSY, 0).between(ENTRIES - 5, Long.MAX_VALUE);
+        try (DiskFile first = disk.open(new Folder(disk, "ledger1", 7).numbered(0, ".segment"))) {
+            first.write(0, new byte[SEGMENT_BYTES], 0, SEGMENT_BYTES);
+        }
+        require(late);
+        assertThatThrownBy(() -> require(Search.of(Search.Topic.ACCOUNT, BUSY, 0)))
+                .isInstanceOf(LogFiles.Unreadable.class);
+    }
+
+    @Test
+    void aDamagedIndexFileIsPassedOverAndMadeAgain() {
+        writeLedger(1);
+        indexAll();
+        try (DiskFile file = disk.open(Stretch.path(indexFolder, 0))) {
+            for (long at = Stretch.HEADER_BYTES; at < file.size(); at += 97) {
+                file.write(at, new byte[] {0x55}, 0, 1);
+            }
+        }
+        disk.delete("index/" + disk.list("index").get(2));
+        requireRightAnswers();
+        assertThat(index.hasWork(files.end())).isTrue();
+        indexAll();
+        requireRightAnswers();
+        assertThat(index.hasWork(files.end())).isFalse();
+    }
+
+    @Test
+    void theIndexOfAnotherHistoryIsReplaced() {
+        writeLedger(1);
+        indexAll();
+        writeLedger(2);
+        index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
+        indexAll();
+        requireRightAnswers();
+    }
+
+    private void indexAll() {
+        while (index.hasWork(files.end())) {
+            index.work(files);
+        }
+    }
+
+    private void requireRightAnswers() {
+        Random random = new Random(3);
+        for (int i = 0; i < 40; i++) {
+            long account = i < 8 ? i % 2 : random.nextInt(ACCOUNTS);
+            long from = random.nextInt(ENTRIES);
+            require(Search.of(Search.Topic.STATEMENT, account, 0).between(from, from + random.nextInt(ENTRIES)));
+            require(Search.of(Search.Topic.ACCOUNT, account, 0));
+            require(Search.of(Search.Topic.ORDER, account, random.nextInt(5)));
+            require(Search.of(Search.Topic.TRADE, 0, 1 + random.nextInt(2 * ENTRIES)));
+        }
+        require(Search.of(Search.Topic.OPERATIONS, 0, 0));
+    }
+
+    private void require(Search search) {
+        List<Written> found = new ArrayList<>();
+        Map<Integer, Long> opening = new TreeMap<>();
+        for (long next = 0; next != Page.END; ) {
+            Encoder sent = new Encoder();
+            new LedgerSearch(search.from(next), files, index, new StretchReader(indexFolder))
+                    .run()
+                    .write(sent);
+            Page page = Page.read(new Decoder().wrap(sent));
+            page.opening().forEach((asset, units) -> opening.merge(asset, units, Long::sum));
+            page.forEachRecord((stamp, kind, reader) -> found.add(describe(stamp, kind, reader)));
+            next = page.next();
+        }
+        assertThat(found)
+                .as("%s", search)
+                .isEqualTo(written.stream()
+                        .filter(record -> matches(search, record))
+                        .toList());
+        for (int asset = 0; asset < 2 && search.topic() == Search.Topic.STATEMENT; asset++) {
+            int wanted = asset;
+            assertThat(opening.getOrDefault(asset, 0L))
+                    .isEqualTo(written.stream()
+                            .filter(record -> record.stamp < search.fromStamp())
+                            .flatMap(record -> record.postings.stream())
+                            .filter(posting -> posting.account == search.owner() && posting.asset == wanted)
+                            .mapToLong(Posting::units)
+                            .sum());
+        }
+    }
+
+    private static boolean matches(Search search, Written record) {
+        return record.stamp >= search.fromStamp()
+                && record.stamp < search.toStamp()
+                && switch (search.topic()) {
+                    case ACCOUNT, STATEMENT ->
+                        record.postings.stream().anyMatch(posting -> posting.account == search.owner());
+                    case ORDER -> record.orders.contains(List.of(search.owner(), search.id()));
+                    case TRADE -> record.tradeSeq == search.id();
+                    case OPERATIONS -> record.kind == LedgerRecord.OPERATION;
+                };
+    }
+
+    private static Written describe(long stamp, LedgerRecord kind, LedgerReader reader) {
+        List<Posting> postings = new ArrayList<>();
+        reader.postings((account, asset, units) -> postings.add(new Posting(account, asset, units)));
+        LedgerTrade trade = reader.trade;
+        return kind == LedgerRecord.TRADE
+                ? new Written(
+                        stamp,
+                        kind,
+                        postings,
+                        List.of(
+                                List.of(trade.makerAccount, trade.makerOrder),
+                                List.of(trade.takerAccount, trade.takerOrder)),
+                        trade.tradeSeq)
+                : new Written(stamp, kind, postings, List.of(), 0);
+    }
+
+    /** All of it is in the archive. It is large enough for the busy account's records to take several pages. */
+    private void writeLedger(int seed) {
+        Random random = new Random(seed);
+        Folder folder = new Folder(disk, "ledger" + seed, 7);
+        Log log = Log.open(
+                new Segments(folder),
+                Cursor.START,
+                new LogOptions(SEGMENT_BYTES, SEGMENT_BYTES, 0),
+                new AtOnce(),
+                new AtOnce());
+        written.clear();
+        LedgerTrade trade = new LedgerTrade();
+        for (long stamp = 1; stamp <= ENTRIES; stamp++) {
+            Encoder entry = new Encoder();
+            LedgerWriter writer = new LedgerWriter().wrap(entry, 0);
+            for (int left = random.nextInt(1, 16); left > 0; left--) {
+                int dice = random.nextInt(200);
+                if (dice > 10) {
+                    writer.trade(next(trade, random));
+                } else if (dice > 0) {
+                    writer.transfer(new Transfer().set(random.nextInt(ACCOUNTS), dice % 2, random.nextInt(-9, 99)));
+                } else {
+                    writer.operation(new Operated("key", stamp, ReverseTrade.of(next(trade, random))));
+                }
+            }
+            new LedgerReader()
+                    .wrap(new Decoder().wrap(entry))
+                    .visit(stamp, (at, kind, reader) -> written.add(describe(at, kind, reader)));
+            log.append(stamp, new Decoder().wrap(entry));
+            log.flush();
+        }
+        Segments archive = new Segments(folder);
+        files.open(new Segments(new Folder(disk, "trimmed", 7)), () -> archive, log.stored());
+    }
+
+    private static LedgerTrade next(LedgerTrade trade, Random random) {
+        trade.quote = 1;
+        trade.tradeSeq++;
+        trade.pairSeq++;
+        trade.makerAccount = random.nextBoolean() ? BUSY : random.nextInt(2, ACCOUNTS / 2);
+        trade.takerAccount = random.nextInt(ACCOUNTS / 2, ACCOUNTS);
+        trade.makerOrder = random.nextInt(5);
+        trade.takerOrder = random.nextInt(5);
+        trade.takerSide = random.nextBoolean() ? Side.BUY : Side.SELL;
+        trade.baseUnits = random.nextInt(5, 1000);
+        trade.quoteUnits = random.nextInt(5, 1000);
+        trade.takerFee = random.nextInt(3);
+        return trade;
+    }
+
+    private static final class AtOnce implements Worker {
+        @Override
+        public <T> void submit(Supplier<T> task, Consumer<T> done) {
+            done.accept(task.get());
+        }
+
+        @Override
+        public void drain() {}
+    }
+}

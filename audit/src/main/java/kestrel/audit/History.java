@@ -13,6 +13,7 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.node.Inspector;
 import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.MessageType;
 import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Wiring;
 import kestrel.protocol.Encoder;
@@ -90,8 +91,9 @@ public final class History implements AutoCloseable {
 
     private Said ask(String twin, Encoder question) {
         CompletableFuture<Said> said = new CompletableFuture<>();
-        loop.post(() -> inspector.search(
+        loop.post(() -> inspector.call(
                 twin,
+                MessageType.SEARCH,
                 question,
                 answer -> said.complete(
                         answer == null

@@ -9,6 +9,7 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.LedgerVisitor;
 
 /** A running cluster's ledger, archive included, up to what funds had committed when it was opened. */
 public final class Ledger implements AutoCloseable {
@@ -39,15 +40,19 @@ public final class Ledger implements AutoCloseable {
 
     /** In the ledger's order. It waits for settlement as long as that keeps moving. */
     public void forEachTrade(TradeSink sink) {
+        forEachRecord(Long.MAX_VALUE, (stamp, kind, record) -> {
+            if (kind == LedgerRecord.TRADE) {
+                sink.trade(Stamp.micros(stamp), record.trade);
+            }
+        });
+    }
+
+    /** As {@link #forEachTrade}, for every record before a stamp. */
+    public void forEachRecord(long endStamp, LedgerVisitor visitor) {
         LedgerReader reader = new LedgerReader();
         try (Entries entries = cut.read(ServiceNames.SETTLEMENT, Cursor.START)) {
-            while (entries.next()) {
-                reader.wrap(entries.payload());
-                while (reader.lane() != listing().transferLane() && reader.hasNext()) {
-                    if (reader.next() == LedgerRecord.TRADE) {
-                        sink.trade(Stamp.micros(entries.stamp()), reader.trade);
-                    }
-                }
+            while (entries.next() && entries.stamp() < endStamp) {
+                reader.wrap(entries.payload()).visit(entries.stamp(), visitor);
             }
         } catch (Violation | Overtaken e) {
             throw new CommandException("cannot read the ledger: " + e.getMessage(), e);

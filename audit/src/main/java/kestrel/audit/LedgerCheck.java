@@ -1,24 +1,32 @@
 package kestrel.audit;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
 import kestrel.pipeline.ServiceNames;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.PostingSink;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the whole ledger, archive included, checks each record against those before it, and adds the postings up. */
 final class LedgerCheck {
-    /** A pair's terms. A batch that changes them may also hold trades under the old ones. */
-    private record Listed(Pair terms, long stamp, Pair before) {}
+    /** A pair's terms. A batch that changes them may also hold trades under any of the earlier ones. */
+    private record Listed(Pair terms, long stamp, List<Pair> inBatch) {}
 
     private final Findings findings;
+    private final OperationCheck operations;
     private final Map<Integer, Listed> pairs = new HashMap<>();
     private final Memory memory = new Memory();
     private final LongArray lastTradeSeqs = memory.newArray();
@@ -28,6 +36,7 @@ final class LedgerCheck {
 
     private LedgerCheck(Findings findings) {
         this.findings = findings;
+        operations = new OperationCheck(findings);
     }
 
     static LedgerCheck run(Cut cut, Findings findings) {
@@ -40,6 +49,7 @@ final class LedgerCheck {
                 progress.update(ledger.cursor().position());
             }
         }
+        check.operations.checkReversals(cut);
         return check;
     }
 
@@ -74,16 +84,31 @@ final class LedgerCheck {
         while (reader.hasNext()) {
             switch (reader.next()) {
                 case TRADE -> trade(stamp, reader.trade);
-                case TRANSFER -> findings.transfers.increment();
-                case OPERATION -> {}
-                case PAIR -> {
-                    Listed old = pairs.get(reader.pair().id());
-                    pairs.put(
-                            reader.pair().id(),
-                            new Listed(reader.pair(), stamp, old == null ? reader.pair() : old.terms));
-                }
+                case TRANSFER -> transfer(stamp, reader.transfer);
+                case OPERATION -> operations.onOperation(stamp, reader.operated(), this::terms);
+                case PAIR -> list(stamp, reader.pair());
             }
             reader.postings(post);
+        }
+    }
+
+    private void list(long stamp, Pair terms) {
+        Listed old = pairs.get(terms.id());
+        List<Pair> inBatch =
+                new ArrayList<>(old == null ? List.of() : old.stamp == stamp ? old.inBatch : List.of(old.terms));
+        inBatch.add(terms);
+        pairs.put(terms.id(), new Listed(terms, stamp, inBatch));
+    }
+
+    private @Nullable Pair terms(int pair) {
+        Listed listed = pairs.get(pair);
+        return listed == null ? null : listed.terms;
+    }
+
+    private void transfer(long stamp, Transfer transfer) {
+        findings.transfers.increment();
+        if (transfer.units < 0 && operations.isFrozen(transfer.account, stamp)) {
+            findings.add("ledger: account " + transfer.account + " withdrew while it was frozen");
         }
     }
 
@@ -107,8 +132,15 @@ final class LedgerCheck {
             report(listed, trade, "follows trade " + last);
         }
         lastTradeSeqs.set(trade.pair, trade.tradeSeq);
-        if (!hasAmountsOf(listed.terms, trade) && !(stamp == listed.stamp && hasAmountsOf(listed.before, trade))) {
+        if (!hasAmountsOf(listed.terms, trade)
+                && !(stamp == listed.stamp && listed.inBatch.stream().anyMatch(terms -> hasAmountsOf(terms, trade)))) {
             report(listed, trade, "has other amounts or fees than the pair's terms give");
+        }
+        if (listed.terms.state() != PairState.OPEN && stamp > listed.stamp && Stamp.partition(stamp) == 0) {
+            report(listed, trade, "was made while the pair was " + Words.of(listed.terms.state()));
+        }
+        if (operations.isFrozen(trade.takerAccount, stamp)) {
+            report(listed, trade, "was made by a frozen account");
         }
         if (!isWithinItsOrders(trade)) {
             report(listed, trade, "breaks the terms of its orders");

@@ -14,6 +14,7 @@ import kestrel.pipeline.Setting;
 import kestrel.pipeline.Tuning;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
@@ -22,6 +23,12 @@ import kestrel.protocol.Transfer;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.LedgerWriter;
+import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetFees;
+import kestrel.protocol.operate.SetFrozen;
 import kestrel.replication.FeedbackCursors;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.DerivedMachine;
@@ -217,6 +224,45 @@ class PlantedFaultTest {
             }
         }
         assertThat(cuts).isPositive();
+    }
+
+    @Test
+    void operationsThatTheLedgerDoesNotBearOut() {
+        ReverseTrade invented =
+                new ReverseTrade(0, 1, new ReverseTrade.Leg(1, 1, 2, 1, 0), new ReverseTrade.Leg(0, 2, 1, 1, 0));
+        Doctored evidence = ledger(log ->
+                log.add(operations(log.getLast(), new RevokeKey("key"), new SetFees(0, 1, 1), invented, invented)));
+
+        assertThat(Audit.run(evidence, Replay.Reach.OLDEST).violations())
+                .anyMatch(found -> found.endsWith("was made with a revoked key"))
+                .anyMatch(found -> found.endsWith("did not give the pair those terms"))
+                .anyMatch(found -> found.endsWith("for the second time"))
+                .anyMatch(found -> found.endsWith("undoes no earlier trade exactly"));
+    }
+
+    @Test
+    void tradesThatAHaltOrAFreezeShouldHaveStopped() {
+        Doctored evidence = ledger(log -> {
+            Doctored.Entry halt = operations(log.get(1), new SetFrozen(2, true), new SetFrozen(4, true));
+            Encoder terms = new Encoder();
+            new LedgerWriter()
+                    .wrap(terms, SHARDS)
+                    .pair(TestVenue.LISTING.pairs().getFirst().withState(PairState.HALTED));
+            log.addAll(2, List.of(halt, new Doctored.Entry(halt.stamp(), terms, halt.cursor())));
+        });
+
+        assertThat(Audit.run(evidence, Replay.Reach.OLDEST).violations())
+                .anyMatch(found -> found.endsWith("was made while the pair was halted"))
+                .anyMatch(found -> found.endsWith("was made by a frozen account"));
+    }
+
+    private static Doctored.Entry operations(Doctored.Entry after, Operation... operations) {
+        Encoder payload = new Encoder();
+        LedgerWriter writer = new LedgerWriter().wrap(payload, SHARDS);
+        for (int i = 0; i < operations.length; i++) {
+            writer.operation(new Operated("key", 2L + i, operations[i]));
+        }
+        return new Doctored.Entry(after.stamp(), payload, after.cursor());
     }
 
     private static void assertFinds(Evidence evidence, String pattern) {

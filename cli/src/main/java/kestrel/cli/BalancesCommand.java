@@ -19,10 +19,13 @@ final class BalancesCommand implements Runnable {
     @Mixin
     DirOption dir = new DirOption();
 
+    @Mixin
+    KeyOption keyFile = new KeyOption();
+
     @Override
     public void run() {
         ClusterFolder folder = dir.open();
-        Clients.run(folder, folder.operator(), BalancesCommand::print);
+        Clients.run(folder, keyFile.or(folder::operator), BalancesCommand::print);
     }
 
     private static void print(BlockingClient client) {
@@ -38,10 +41,6 @@ final class BalancesCommand implements Runnable {
                     write(balance, listing, units, out);
                 }
             });
-            if (fees.isEmpty()) {
-                int quote = listing.pairs().getFirst().quote();
-                fees.put(quote, new Balance(Listing.FEE_ACCOUNT, quote, 0, 0, 0));
-            }
             fees.values().forEach(balance -> write(balance, listing, units, out));
         }
     }

@@ -3,6 +3,7 @@ package kestrel.cli;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import kestrel.audit.History;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
@@ -33,6 +34,14 @@ final class Clients {
             work.accept(client);
             return true;
         });
+    }
+
+    static History history(ClusterFolder folder) {
+        if (new LocalProcesses(folder).isAllDown()) {
+            // It may be about to start, and if not, this says so soon.
+            run(folder, folder.operator(), _ -> {});
+        }
+        return new History(folder.spec());
     }
 
     private static BlockingClient connect(ClusterFolder folder, Credential key) {

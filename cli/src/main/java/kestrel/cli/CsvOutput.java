@@ -57,6 +57,24 @@ final class CsvOutput implements AutoCloseable {
         return this;
     }
 
+    CsvOutput empty(int columns) {
+        for (int left = columns; left > 0; left--) {
+            empty();
+        }
+        return this;
+    }
+
+    /** Any text, in quotes. What is not printable ASCII becomes a question mark, and what could start a formula gets an apostrophe. */
+    CsvOutput quoted(String text) {
+        empty();
+        String plain = text.replaceAll("[^ -~]", "?");
+        buffer.put('"')
+                .ascii(plain.matches("[A-Za-z0-9].*|") ? "" : "'")
+                .ascii(plain.replace("\"", "\"\""))
+                .put('"');
+        return this;
+    }
+
     CsvOutput text(String text) {
         empty();
         for (int i = 0; i < text.length(); i++) {

@@ -49,6 +49,16 @@ public final class Main {
         commands.add(OrdersCommand.class);
         commands.add(TradesCommand.class);
         commands.add(AuditCommand.class);
+        commands.add(HistoryCommand.class);
+        commands.add(StatementCommand.class);
+        commands.add(LedgerCommand.class);
+        commands.add(OperationsCommand.class);
+        commands.add(InspectCommand.class);
+        commands.add(KeyCommand.class);
+        commands.add(AssetCommand.class);
+        commands.add(PairCommand.class);
+        commands.add(AccountCommand.class);
+        commands.add(ReverseCommand.class);
         commands.add(BenchCommand.class);
         commands.add(GenerateCommand.class);
         commands.add(ChaosCommand.class);

@@ -17,10 +17,13 @@ final class OrdersCommand implements Runnable {
     @Mixin
     DirOption dir = new DirOption();
 
+    @Mixin
+    KeyOption keyFile = new KeyOption();
+
     @Override
     public void run() {
         ClusterFolder folder = dir.open();
-        Clients.run(folder, folder.trader(), OrdersCommand::print);
+        Clients.run(folder, keyFile.or(folder::trader), OrdersCommand::print);
     }
 
     private static void print(BlockingClient client) {

@@ -40,6 +40,9 @@ public final class Rehearsal {
         // Again, for the code that recovers.
         nodes = start(folder);
         passed &= run("balances", path) && run("orders", path) && run("status", path, "--json");
+        passed &= run("statement", path, "--account=1", "--from=2020-01-01");
+        // For its classes, whether or not there is such an order.
+        run("history", path, "--account=1", "--order=1");
         nodes.forEach(LoopThread::close);
         passed &= run("down", path) && run("node", path, "--help") && run("up", path, "--help");
         System.exit(passed ? 0 : 1);

@@ -26,6 +26,9 @@ final class SendCommand implements Runnable {
     @Mixin
     DirOption dir = new DirOption();
 
+    @Mixin
+    KeyOption keyFile = new KeyOption();
+
     @Option(names = "--file", required = true, paramLabel = "FILE", description = "The requests, as CSV.")
     Path file = Path.of("");
 
@@ -67,7 +70,7 @@ final class SendCommand implements Runnable {
         }
         refuseToOverwriteTheInput();
         ClusterFolder folder = dir.open();
-        Credential key = folder.trader();
+        Credential key = keyFile.or(folder::trader);
         Sender.Plan plan = new Sender.Plan(
                 parseSpeed(), connections, Duration.ofSeconds(timeoutSeconds), i -> folder.clientOptions(key, i));
         return send(plan, Clients.with(folder, key, client -> client.markets().listing()));

@@ -38,6 +38,9 @@ abstract class TransferCommand implements Runnable {
     @Mixin
     DirOption dir = new DirOption();
 
+    @Mixin
+    KeyOption keyFile = new KeyOption();
+
     @Option(names = "--file", required = true, paramLabel = "FILE", description = "CSV: account,asset,amount.")
     Path file = Path.of("");
 
@@ -60,7 +63,7 @@ abstract class TransferCommand implements Runnable {
             throw new CommandException("a batch id has 1 to " + Call.Transfers.MAX_TEXT_CHARS + " characters");
         }
         ClusterFolder folder = dir.open();
-        Clients.run(folder, folder.operator(), client -> {
+        Clients.run(folder, keyFile.or(folder::operator), client -> {
             TransferFile rows = TransferFile.read(file, client.markets().listing(), withdrawing);
             report(rows, apply(client, rows));
         });

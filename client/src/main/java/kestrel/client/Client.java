@@ -200,7 +200,11 @@ public final class Client implements Agent {
      * Fails with the code {@code declined} if it does not fit the venue.
      */
     public CompletableFuture<Venue> operate(Operation operation) {
-        long id = platform.random().nextLong();
+        return operate(platform.random().nextLong(), operation);
+    }
+
+    /** The same under an id of the caller's, so that a call that timed out can be made again without acting twice. */
+    public CompletableFuture<Venue> operate(long id, Operation operation) {
         return query(queries -> queries.operate(id, operation));
     }
 

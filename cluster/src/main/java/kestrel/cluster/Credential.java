@@ -1,8 +1,13 @@
 package kestrel.cluster;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Objects;
+import kestrel.runtime.FolderDisk;
 
 /** A secret with its name, kept in a file of its own so that it can be handed out alone. */
 public record Credential(String id, String secret) {
@@ -16,6 +21,36 @@ public record Credential(String id, String secret) {
 
     static Credential read(Path file) {
         return TomlFile.read(file, toml -> new Credential(toml.text("id"), toml.text("secret")));
+    }
+
+    /** A file that a user names. It must be private to its owner, or the secret may no longer be one. */
+    public static Credential readPrivate(Path file) {
+        try {
+            String permissions = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+            if (!permissions.endsWith("------")) {
+                throw new CommandException(file + " is open to other users (" + permissions
+                        + "); run chmod 600 on it, or revoke the key if they may have read it");
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("read", file, e);
+        }
+        return read(file);
+    }
+
+    /** Makes a secret, and saves it in a new file that only its owner can read. */
+    public static Credential create(String id, Path file) {
+        Credential made = generate(id);
+        try {
+            Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+            Files.createDirectories(
+                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            ClusterFolder.writeDurably(file, made.toml(), "rw-------");
+            new FolderDisk(folder).syncFolder("");
+        } catch (IOException e) {
+            throw CommandException.cannot("create", file, e);
+        }
+        return made;
     }
 
     String toml() {

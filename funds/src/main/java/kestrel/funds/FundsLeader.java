@@ -32,6 +32,7 @@ final class FundsLeader implements Leadership {
     private final TimerDesk timers;
     private final AccountDesk accounts;
     private final Throttles throttles;
+    private final Freezer freezer;
 
     FundsLeader(FundsState state, LeaderContext context, Limits limits) {
         this.state = state;
@@ -49,6 +50,8 @@ final class FundsLeader implements Leadership {
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         sessions = new SessionDesk(state, recorder, outbox, admission, queues, limits);
         operators = new OperatorDesk(state, recorder, outbox, this::configure);
+        freezer = new Freezer(state, removals, waiters);
+        freezer.follow(state.venue());
         reads = new ReadDesk(state, outbox, barriers, waiters);
         timers = new TimerDesk(state, recorder, removals, queues, waiters);
         accounts = new AccountDesk(state, context, outbox, barriers, waiters, reads, finder, timers);
@@ -127,6 +130,7 @@ final class FundsLeader implements Leadership {
         }
         List<Pair> known = current == null ? List.of() : current.listing().pairs();
         recorder.configure(venue);
+        freezer.follow(venue);
         if (state.partition == 0) {
             long salt = FundsState.saltOf(venue);
             for (Pair pair : venue.listing().pairs()) {

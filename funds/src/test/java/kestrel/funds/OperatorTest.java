@@ -97,6 +97,17 @@ class OperatorTest extends Story {
     }
 
     @Test
+    void freezingCancelsOpenOrdersEvenIfTheLeaderDiesFirst() {
+        answers(buy(1, BTC_USD, 10, 1), buy(2, ETH_USD, 10, 1), sell(1, BTC_USD, 20, 1));
+        client.call(new Call.Operate(1, 50, new SetFrozen(ANN, true)));
+        venue.seal(0);
+        group.failOver();
+        venue.run();
+        assertThat(venue.balance(ANN, USD).locked()).isZero();
+        assertThat(venue.balance(BOB, FakeVenue.BTC).locked()).isEqualTo(1);
+    }
+
+    @Test
     void newFeesApplyToRestingOrders() {
         answers(sell(1, BTC_USD, 100, 5));
         operate(new SetFees(BTC_USD, 100, 0));

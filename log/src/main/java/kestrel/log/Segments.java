@@ -147,7 +147,8 @@ public final class Segments {
         }
     }
 
-    private @Nullable Cursor readHeader(DiskFile file, long start) {
+    @Nullable
+    Cursor readHeader(DiskFile file, long start) {
         byte[] header = new byte[HEADER_BYTES];
         if (!Preamble.check(folder, path(start), file) || file.read(0, header, 0, HEADER_BYTES) < HEADER_BYTES) {
             return null;

@@ -99,11 +99,6 @@ public final class Inspector implements Agent {
                         reply -> answer.accept(reply == null ? process + " cannot be reached" : reply.text()));
     }
 
-    /** See {@link Historian}. The answer is null if the process cannot be reached. */
-    public void search(String process, Encoder question, Consumer<@Nullable Decoder> answer) {
-        mesh.link(process).call(MessageType.SEARCH, question, answer);
-    }
-
     /** Follows a log. The ledger can be read from {@link Cursor#START}, archive included. See {@link Wiring}. */
     public Upstream open(StreamSpec stream, List<String> copies, Cursor from) {
         return upstreams.open(stream, copies, from);

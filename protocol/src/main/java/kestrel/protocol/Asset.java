@@ -22,6 +22,11 @@ public record Asset(int id, String name, int decimals) {
         return BigDecimal.valueOf(units, decimals);
     }
 
+    /** Says why {@link #units} threw, after the amount's name. */
+    public String whyNotUnits() {
+        return "is not a whole, 64-bit number of units of %s, which has %d decimals".formatted(name, decimals);
+    }
+
     public String text(long units) {
         return amount(units).stripTrailingZeros().toPlainString();
     }

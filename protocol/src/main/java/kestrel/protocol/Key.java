@@ -20,6 +20,9 @@ public record Key(
         Allowance allowance,
         boolean revoked) {
 
+    public static final String ID_RULE =
+            "a key's id has up to 32 letters, digits and . _ -, and starts with a letter or digit";
+
     /** Each level includes those before it. */
     public enum Access {
         READ,
@@ -29,6 +32,11 @@ public record Key(
 
     public Key(String id, String secretHash, Access access, long firstAccount, long lastAccount) {
         this(id, secretHash, access, firstAccount, lastAccount, Allowance.UNLIMITED, false);
+    }
+
+    /** Such an id is safe as a file's name and in an HTTP header. */
+    public static boolean isId(String text) {
+        return text.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,31}");
     }
 
     public static String hash(String secret) {
@@ -77,5 +85,12 @@ public record Key(
                 in.varint(),
                 Allowance.read(in),
                 in.flag());
+    }
+
+    /** Leaves the hash out. */
+    @Override
+    public String toString() {
+        return "Key[id=%s, access=%s, accounts=%d-%d, %s%s]"
+                .formatted(id, access, firstAccount, lastAccount, allowance, revoked ? ", revoked" : "");
     }
 }

@@ -59,7 +59,7 @@ public final class ResultReader {
 
     /** Whether the record just read is part of an order's history: a request for it, or one of its events. */
     public boolean concerns(LaneRecord kind, long owner, long order) {
-        boolean requested = request.account == owner && (request.order() == order || request.clientOrderId == order);
+        boolean requested = request.account == owner && request.order() == order;
         return switch (kind) {
             case REQUEST -> requested;
             case TRADE -> requested || (trade.makerAccount == owner && trade.makerOrder == order);

@@ -78,6 +78,11 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         return slices.get(lane);
     }
 
+    /** No lane from this one up has a slice. */
+    public int laneLimit() {
+        return slices.size();
+    }
+
     long epoch() {
         return epoch;
     }

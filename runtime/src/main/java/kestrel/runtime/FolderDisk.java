@@ -11,10 +11,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
@@ -23,17 +25,28 @@ import org.jspecify.annotations.Nullable;
 /** A disk that is a folder of the file system. The folder is created with the first file. */
 public final class FolderDisk implements Disk {
     private final Path root;
+    private final Set<OpenOption> openOptions;
     private volatile @Nullable Boolean directWritesFit;
 
     public FolderDisk(Path root) {
+        this(root, Set.of(READ, WRITE));
+    }
+
+    private FolderDisk(Path root, Set<OpenOption> openOptions) {
         this.root = root.toAbsolutePath().normalize();
+        this.openOptions = openOptions;
+    }
+
+    /** Its files open without the right to write them. */
+    public static FolderDisk readOnly(Path root) {
+        return new FolderDisk(root, Set.of(READ));
     }
 
     @Override
     public DiskFile open(String path) {
         Path file = resolve(path);
         try {
-            return new ChannelFile(file, FileChannel.open(file, READ, WRITE));
+            return new ChannelFile(file, FileChannel.open(file, openOptions));
         } catch (IOException e) {
             throw failed("open", file, e);
         }

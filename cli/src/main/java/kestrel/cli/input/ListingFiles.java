@@ -144,10 +144,7 @@ public final class ListingFiles {
         try {
             return asset.units(amount);
         } catch (ArithmeticException _) {
-            throw row.badValue(
-                    column,
-                    "%sis not a whole, 64-bit number of units of %s, which has %d decimals"
-                            .formatted(times, asset.name(), asset.decimals()));
+            throw row.badValue(column, times + asset.whyNotUnits());
         }
     }
 

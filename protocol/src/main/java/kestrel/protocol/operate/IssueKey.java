@@ -26,7 +26,7 @@ public record IssueKey(Key key) implements Operation {
 
     @Override
     public Venue applyTo(Venue venue) {
-        Declined.unlessName(key.id());
+        Declined.unless(Key.isId(key.id()), Key.ID_RULE);
         Declined.unless(venue.key(key.id()) == null, "a key named " + key.id() + " has been issued before");
         Declined.unless(key.secretHash().matches("[0-9a-f]{64}") && !key.revoked(), "a key needs its secret's SHA-256");
         Declined.unless(

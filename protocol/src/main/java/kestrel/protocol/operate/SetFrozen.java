@@ -8,7 +8,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
-/** Stops, or allows again, the orders, replaces and withdrawals of an account. */
+/** Stops, or allows again, the orders, replaces and withdrawals of an account. Freezing also cancels its open orders. */
 public record SetFrozen(long account, boolean frozen) implements Operation {
     static SetFrozen read(Decoder in) {
         return new SetFrozen(in.varint(), in.flag());

@@ -1,0 +1,118 @@
+package kestrel.audit;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import kestrel.log.Cursor;
+import kestrel.pipeline.ServiceNames;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Words;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetFees;
+import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetPairState;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the ledger to what operators did: their keys, the terms that they set, their freezes and their reversals. */
+final class OperationCheck {
+    private record TradeId(int pair, long tradeSeq) {}
+
+    private record Reversal(ReverseTrade claimed, long stamp) {}
+
+    private final Findings findings;
+    private final Set<String> revoked = new HashSet<>();
+    /** By account, the stamp of its freeze. */
+    private final Map<Long, Long> frozen = new HashMap<>();
+
+    private final Map<TradeId, Reversal> reversals = new LinkedHashMap<>();
+    private long version;
+
+    OperationCheck(Findings findings) {
+        this.findings = findings;
+    }
+
+    /** A pair's new terms come just before the operation that made them. */
+    void onOperation(long stamp, Operated done, Function<Integer, @Nullable Pair> terms) {
+        if (done.venueVersion() <= version) {
+            report(done, "follows version " + version);
+        }
+        version = done.venueVersion();
+        if (revoked.contains(done.keyId())) {
+            report(done, "was made with a revoked key");
+        }
+        switch (done.operation()) {
+            case RevokeKey(String keyId) -> revoked.add(keyId);
+            case SetFrozen(long account, boolean freeze) -> {
+                var _ = freeze ? frozen.putIfAbsent(account, stamp) : frozen.remove(account);
+            }
+            case SetFees(int pair, int maker, int taker) ->
+                requireTerms(done, terms.apply(pair), now -> now.withFees(maker, taker));
+            case SetPairState(int pair, PairState state) ->
+                requireTerms(done, terms.apply(pair), now -> now.withState(state));
+            case ReverseTrade reversal -> {
+                if (reversals.put(new TradeId(reversal.pair(), reversal.tradeSeq()), new Reversal(reversal, stamp))
+                        != null) {
+                    report(done, "reverses a trade for the second time");
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** Other partitions hear of a freeze a moment later, so only partition 0 is held to its stamp. */
+    boolean isFrozen(long account, long stamp) {
+        return !frozen.isEmpty() && Stamp.partition(stamp) == 0 && frozen.getOrDefault(account, Long.MAX_VALUE) < stamp;
+    }
+
+    /** A reversal names its trade only after that has gone by, so this reads the ledger again if there is one. */
+    void checkReversals(Cut cut) {
+        if (reversals.isEmpty()) {
+            return;
+        }
+        LedgerReader reader = new LedgerReader();
+        try (Entries ledger = cut.read(ServiceNames.SETTLEMENT, Cursor.START)) {
+            while (!reversals.isEmpty() && ledger.next()) {
+                reader.wrap(ledger.payload()).visit(ledger.stamp(), (stamp, kind, record) -> {
+                    if (kind == LedgerRecord.TRADE) {
+                        match(stamp, record.trade);
+                    }
+                });
+            }
+        }
+        reversals
+                .keySet()
+                .forEach(
+                        id -> findings.add("ledger: the reversal of trade %d of pair %d undoes no earlier trade exactly"
+                                .formatted(id.tradeSeq, id.pair)));
+    }
+
+    private void match(long stamp, LedgerTrade trade) {
+        TradeId id = new TradeId(trade.pair, trade.tradeSeq);
+        Reversal reversal = reversals.get(id);
+        if (reversal != null && stamp < reversal.stamp && reversal.claimed.equals(ReverseTrade.of(trade))) {
+            reversals.remove(id);
+        }
+    }
+
+    private void requireTerms(Operated done, @Nullable Pair now, UnaryOperator<Pair> change) {
+        if (now == null || !change.apply(now).equals(now)) {
+            report(done, "did not give the pair those terms");
+        }
+    }
+
+    private void report(Operated done, String problem) {
+        findings.add("ledger: operation %d, %s by key %s, %s"
+                .formatted(done.venueVersion(), Words.of(done.operation().kind()), done.keyId(), problem));
+    }
+}

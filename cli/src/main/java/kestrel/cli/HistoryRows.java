@@ -1,0 +1,138 @@
+package kestrel.cli;
+
+import java.util.List;
+import java.util.Objects;
+import kestrel.audit.OrderHistory;
+import kestrel.protocol.Action;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Words;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.operate.ReverseTrade;
+
+/** Writes an order's history as CSV. */
+final class HistoryRows implements OrderHistory.Listener {
+    static final String HEADER =
+            "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount";
+
+    private final Listing listing;
+    private final long account;
+    private final long order;
+    private final CsvOutput out;
+    private final Columns columns;
+    private final LedgerTrade fill = new LedgerTrade();
+    private List<Long> lastTerms = List.of();
+
+    HistoryRows(Listing listing, long account, long order, CsvOutput out) {
+        this.listing = listing;
+        this.account = account;
+        this.order = order;
+        this.out = out;
+        columns = new Columns(listing, out);
+    }
+
+    @Override
+    public void onResult(long stamp, LaneRecord kind, ResultReader result) {
+        Request request = result.request;
+        Pair pair = listing.pairs().get(request.pair);
+        switch (kind) {
+            case REQUEST -> onRequest(stamp, pair, request, result.pairSeq);
+            case TRADE -> onFill(stamp, fill.set(pair, request, result.pairSeq, result.trade));
+            case RESTING -> {
+                start(stamp, "resting", "", pair.id(), result.pairSeq)
+                        .number(order)
+                        .text(Words.of(result.side))
+                        .empty();
+                columns.priceAndQuantity(pair.id(), request.price, result.quantity)
+                        .empty(2);
+                endWithMoney(pair.paidAsset(result.side), result.released);
+            }
+            default -> {
+                start(stamp, "done", Words.of(result.outcome), pair.id(), result.pairSeq)
+                        .number(result.clientOrderId)
+                        .empty(6);
+                endWithMoney(pair.paidAsset(result.side), result.released);
+            }
+        }
+    }
+
+    @Override
+    public void onOldTrade(long stamp, LedgerTrade trade) {
+        Side side = Objects.requireNonNull(trade.sideOf(account, order));
+        boolean taker = side == trade.takerSide;
+        long limit = taker ? (trade.takerMarket ? 0 : trade.takerLimit) : trade.price;
+        long total = taker ? trade.takerTotal : trade.makerTotal;
+        TimeInForce tif = taker ? trade.takerTif : trade.makerPostOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
+        List<Long> terms = List.of((long) trade.pair, (long) side.ordinal(), limit, total);
+        if (!terms.equals(lastTerms)) {
+            lastTerms = terms;
+            start(stamp, "terms", "", trade.pair, 0)
+                    .number(order)
+                    .text(Words.of(side))
+                    .text(Words.of(tif));
+            columns.priceAndQuantity(trade.pair, limit, total).empty(5).endRow();
+        }
+        onFill(stamp, trade);
+    }
+
+    @Override
+    public void onSettled(long stamp, LedgerRecord kind, LedgerReader record) {
+        ReverseTrade trade = kind == LedgerRecord.TRADE
+                ? ReverseTrade.of(record.trade)
+                : (ReverseTrade) record.operated().operation();
+        record.postings((owner, asset, units) -> {
+            start(stamp, "posting", Columns.kindOf(kind, record), trade.pair(), 0)
+                    .empty(5)
+                    .number(trade.tradeSeq())
+                    .empty()
+                    .number(owner);
+            columns.assetAndAmount(asset, units).endRow();
+        });
+    }
+
+    private void onRequest(long stamp, Pair pair, Request request, long pairSeq) {
+        boolean removal = request.action == Action.REMOVE;
+        start(stamp, Words.of(request.action), removal ? Words.of(request.removal) : "", pair.id(), pairSeq);
+        var _ = request.clientOrderId == 0 ? out.empty() : out.number(request.clientOrderId);
+        if (request.action == Action.NEW) {
+            out.text(Words.of(request.side)).text(Words.of(request.tif));
+        } else {
+            out.empty(2);
+        }
+        var _ = request.action == Action.NEW || request.action == Action.REPLACE
+                ? columns.priceAndQuantity(pair.id(), request.price, request.quantity)
+                : out.empty(2);
+        out.empty(2);
+        endWithMoney(pair.paidAsset(request.side), request.locked);
+    }
+
+    private void onFill(long stamp, LedgerTrade trade) {
+        Side side = Objects.requireNonNull(trade.sideOf(account, order));
+        start(stamp, "fill", "", trade.pair, trade.pairSeq)
+                .number(order)
+                .text(Words.of(side))
+                .empty();
+        columns.priceAndQuantity(trade.pair, trade.price, trade.quantity).number(trade.tradeSeq);
+        out.text(side == trade.takerSide ? "taker" : "maker");
+        endWithMoney(side == Side.BUY ? trade.base : trade.quote, trade.fee(side));
+    }
+
+    private CsvOutput start(long stamp, String event, String reason, int pair, long pairSeq) {
+        out.number(Stamp.micros(stamp)).text(event).text(reason);
+        columns.pair(pair);
+        return pairSeq == 0 ? out.empty() : out.number(pairSeq);
+    }
+
+    private void endWithMoney(int asset, long units) {
+        out.number(account);
+        (units == 0 ? out.empty(2) : columns.assetAndAmount(asset, units)).endRow();
+    }
+}

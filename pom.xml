@@ -34,6 +34,7 @@
     <module>web</module>
     <module>marketdata</module>
     <module>metrics</module>
+    <module>console</module>
     <module>audit</module>
     <module>checker</module>
     <module>witness</module>

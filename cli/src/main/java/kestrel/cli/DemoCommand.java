@@ -4,12 +4,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.bench.Summary;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
@@ -19,6 +21,7 @@ import kestrel.node.ProcessStatus;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.ServiceStatus;
 import kestrel.pipeline.Setting;
+import kestrel.platform.Address;
 import kestrel.protocol.Listing;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,10 +30,20 @@ import picocli.CommandLine.Option;
 final class DemoCommand implements Runnable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final int PER_SECOND = 1000;
-    private static final int REQUESTS_PER_KILL = 4000;
-    private static final long TRADING_BEFORE_KILL_NANOS = 2_000_000_000L;
+    private static final List<Role> ROLES = List.of(Role.FUNDS, Role.MATCHING, Role.SETTLEMENT, Role.GATEWAY);
+    private static final Pace BRISK = new Pace(4, 2, 0);
+    private static final Pace WATCHABLE = new Pace(25, 10, 6);
     /** Short enough for the demo to show snapshots being loaded. */
     private static final long SNAPSHOT_INTERVAL_MILLIS = 1500;
+
+    /** The seconds of trading around one kill, of those before it, and for which the victim stays down. */
+    private record Pace(int trading, int beforeKill, int down) {}
+
+    @Option(
+            names = "--stay",
+            description =
+                    "Print the console's address, and go on trading and killing, slowly enough to watch, until Ctrl-C.")
+    boolean stay;
 
     @Option(
             names = "--base-port",
@@ -53,7 +66,7 @@ final class DemoCommand implements Runnable {
                 throw e;
             }
         }
-        heading("The cluster has stopped, and its files are deleted.");
+        heading("The cluster has stopped, and its files are deleted. To watch one in the web console: demo --stay");
     }
 
     private void show(Cluster cluster) {
@@ -66,19 +79,34 @@ final class DemoCommand implements Runnable {
         Path deposits = DemoFiles.writeDeposits(folder.resolve("deposits.csv"), listing);
         kestrel(cluster, "deposit", "--file", deposits.toString(), "--batch", "demo");
 
+        Pace pace = stay ? WATCHABLE : BRISK;
+        int requests = pace.trading * PER_SECOND;
         long lastId = 0;
-        for (Role role : List.of(Role.FUNDS, Role.MATCHING, Role.SETTLEMENT, Role.GATEWAY)) {
-            Path orders =
-                    DemoFiles.writeOrders(folder.resolve("orders.csv"), listing, lastId, REQUESTS_PER_KILL, PER_SECOND);
-            tradeThroughKill(cluster, role, orders);
-            lastId += REQUESTS_PER_KILL;
-        }
-
-        heading("Auditing the logs, snapshots and ledger");
-        kestrel(cluster, "audit");
+        do {
+            if (stay) {
+                heading("Watch at " + consoleLink(cluster.folder())
+                        + "\n   Ctrl-C stops the cluster and deletes its files.");
+            }
+            for (Role role : ROLES) {
+                Path orders =
+                        DemoFiles.writeOrders(folder.resolve("orders.csv"), listing, lastId, requests, PER_SECOND);
+                tradeThroughKill(cluster, role, orders, pace);
+                lastId += requests;
+            }
+            heading("Auditing the logs, snapshots and ledger");
+            kestrel(cluster, "audit");
+        } while (stay);
     }
 
-    private static void tradeThroughKill(Cluster cluster, Role role, Path orders) {
+    /** The last gateway's, since the first is the one that gets killed. */
+    private static String consoleLink(ClusterFolder folder) {
+        Address http = Objects.requireNonNull(
+                folder.members(Role.GATEWAY).getLast().endpoints().http());
+        return folder.url(http) + "/#key=" + folder.operator().id() + ":"
+                + folder.operator().secret();
+    }
+
+    private static void tradeThroughKill(Cluster cluster, Role role, Path orders, Pace pace) {
         ProcessState victim = cluster.status().stream()
                 .filter(state -> state.spec().role() == role && (role != Role.FUNDS || state.isLeader()))
                 .findFirst()
@@ -89,8 +117,8 @@ final class DemoCommand implements Runnable {
         send.file = orders;
         CompletableFuture<String> recovery = CompletableFuture.supplyAsync(
                 () -> {
-                    LockSupport.parkNanos(TRADING_BEFORE_KILL_NANOS);
-                    return killAndRestart(cluster, victim.name());
+                    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(pace.beforeKill));
+                    return killAndRestart(cluster, victim.name(), pace);
                 },
                 task -> Thread.ofPlatform().daemon().start(task));
         Summary summary = send.send();
@@ -101,8 +129,9 @@ final class DemoCommand implements Runnable {
         SendCommand.checkNoViolations(summary);
     }
 
-    private static String killAndRestart(Cluster cluster, String name) {
+    private static String killAndRestart(Cluster cluster, String name, Pace pace) {
         cluster.processes().kill(List.of(name));
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(pace.down));
         long startNanos = System.nanoTime();
         cluster.start(List.of(name), START_TIMEOUT);
         String told = "%s was live again after %,d ms"

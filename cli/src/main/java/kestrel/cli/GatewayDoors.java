@@ -1,7 +1,7 @@
 package kestrel.cli;
 
-import java.util.List;
 import kestrel.cluster.ClusterFolder;
+import kestrel.console.WebConsole;
 import kestrel.doors.Doors;
 import kestrel.pipeline.Endpoints;
 import kestrel.runtime.EventLoop;
@@ -20,7 +20,11 @@ final class GatewayDoors {
                     throw new IllegalStateException("a door has failed: " + failure, failure);
                 }));
         Endpoints endpoints = folder.member(name).endpoints();
-        doors.listen("http", endpoints.http(), Doors.THREADS, () -> new WebDoor(doors.marketData(), List.of()));
+        doors.listen(
+                "http",
+                endpoints.http(),
+                Doors.THREADS,
+                () -> new WebDoor(doors.marketData(), WebConsole.routes(doors)));
         return doors;
     }
 }

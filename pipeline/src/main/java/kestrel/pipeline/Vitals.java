@@ -34,6 +34,16 @@ public final class Vitals {
     }
 
     /** Zero if there is none. */
+    public long get(Vital vital, String label) {
+        for (Reading reading : readings) {
+            if (reading.vital == vital && reading.label.equals(label)) {
+                return reading.value;
+            }
+        }
+        return 0;
+    }
+
+    /** Zero if there is none. */
     public long sum(Vital vital) {
         return all(vital).stream().mapToLong(Reading::value).sum();
     }

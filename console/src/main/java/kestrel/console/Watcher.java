@@ -1,0 +1,133 @@
+package kestrel.console;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import kestrel.node.Inspector;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Vitals;
+import kestrel.platform.Agent;
+import kestrel.platform.Platform;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every process for its figures, on a thread of its own. However many people watch, the processes are asked about
+ * once a second, and while nobody does there are no links to them. Safe from any thread.
+ */
+final class Watcher {
+    private static final long SHARED_NANOS = 800_000_000;
+    private static final long PATIENCE_NANOS = 600_000_000;
+    private static final long DIAL_NANOS = 1_500_000_000;
+    private static final long DIAL_POLL_NANOS = 20_000_000;
+    private static final long UNWATCHED_NANOS = 30_000_000_000L;
+
+    private final Supplier<ClusterSpec> spec;
+    private @Nullable LoopThread thread;
+    private @Nullable Asker asker;
+    private CompletableFuture<Round> latest = new CompletableFuture<>();
+    private long latestNanos;
+
+    Watcher(Supplier<ClusterSpec> spec) {
+        this.spec = spec;
+    }
+
+    synchronized CompletableFuture<Round> look() {
+        if (thread != null && (!latest.isDone() || System.nanoTime() - latestNanos < SHARED_NANOS)) {
+            return latest;
+        }
+        if (thread == null || asker == null) {
+            CompletableFuture<Asker> made = new CompletableFuture<>();
+            thread = LoopThread.start("console", EventLoop.Options.defaults().withNotes(_ -> {}), platform -> {
+                made.complete(new Asker(platform));
+                return made.join();
+            });
+            asker = made.join();
+            var _ = thread.ended().whenCompleteAsync((_, failure) -> onEnded(failure));
+        }
+        CompletableFuture<Round> round = new CompletableFuture<>();
+        Asker running = asker;
+        thread.post(() -> running.wanted = round);
+        latest = round;
+        latestNanos = System.nanoTime();
+        return round;
+    }
+
+    /** Watching must not stop a gateway, so the viewer gets the failure and the next look starts afresh. */
+    private synchronized void onEnded(@Nullable Throwable failure) {
+        thread = null;
+        latest.completeExceptionally(new IllegalStateException("the console's thread has stopped", failure));
+    }
+
+    private final class Asker implements Agent {
+        private final Platform platform;
+        private @Nullable Inspector inspector;
+        private @Nullable CompletableFuture<Round> wanted;
+        private @Nullable Round open;
+        private long dialledNanos;
+        private long askedNanos;
+
+        Asker(Platform platform) {
+            this.platform = platform;
+        }
+
+        @Override
+        public long step(long nowNanos) {
+            if (inspector != null && wanted == null && nowNanos - askedNanos > UNWATCHED_NANOS) {
+                inspector.close();
+                inspector = null;
+            }
+            if (inspector == null && wanted != null) {
+                inspector = new Inspector(platform, spec.get());
+                dialledNanos = nowNanos;
+            }
+            if (inspector == null) {
+                return IDLE;
+            }
+            long due = wanted == null ? IDLE : advance(inspector, wanted, nowNanos);
+            return Math.min(due, inspector.step(nowNanos));
+        }
+
+        private long advance(Inspector links, CompletableFuture<Round> result, long nowNanos) {
+            if (open == null) {
+                List<ProcessSpec> processes = links.spec().processes();
+                Set<String> connected = new HashSet<>();
+                processes.stream()
+                        .map(ProcessSpec::name)
+                        .filter(links::isConnected)
+                        .forEach(connected::add);
+                boolean dialling = connected.size() < processes.size() || links.venue() == null;
+                if (dialling && nowNanos - dialledNanos < DIAL_NANOS) {
+                    return nowNanos + DIAL_POLL_NANOS;
+                }
+                Map<String, Vitals> answers = new HashMap<>();
+                for (String name : List.copyOf(connected)) {
+                    links.vitals(name, vitals -> {
+                        if (vitals == null) {
+                            connected.remove(name);
+                        } else {
+                            answers.put(name, vitals);
+                        }
+                    });
+                }
+                askedNanos = nowNanos;
+                open = new Round(nowNanos / 1_000_000, processes, connected, answers);
+            }
+            if (!open.answers().keySet().containsAll(open.connected()) && nowNanos < askedNanos + PATIENCE_NANOS) {
+                return askedNanos + PATIENCE_NANOS;
+            }
+            Round done = new Round(
+                    open.askedMillis(), open.processes(), Set.copyOf(open.connected()), Map.copyOf(open.answers()));
+            open = null;
+            wanted = null;
+            result.complete(done);
+            return IDLE;
+        }
+    }
+}

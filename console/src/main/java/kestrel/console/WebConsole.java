@@ -1,0 +1,74 @@
+package kestrel.console;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import kestrel.doors.Doors;
+import kestrel.protocol.Key;
+import kestrel.web.Exchange;
+import kestrel.web.HttpError;
+import kestrel.web.Json;
+import kestrel.web.Route;
+import org.jspecify.annotations.Nullable;
+
+/** The console's routes. Its files hold no data and need no key. Books and accounts come from the trading API. */
+public final class WebConsole {
+    /** With trusted types required and none allowed, the browser itself refuses to turn any text into markup. */
+    private static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+            + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+    private static final Map<String, String> TYPES = Map.of(
+            "html", "text/html; charset=utf-8",
+            "css", "text/css; charset=utf-8",
+            "js", "text/javascript; charset=utf-8",
+            "svg", "image/svg+xml");
+
+    private final Doors doors;
+    private final Watcher watcher;
+    private final Map<String, byte[]> files = new ConcurrentHashMap<>();
+
+    private WebConsole(Doors doors) {
+        this.doors = doors;
+        watcher = new Watcher(doors.folder()::spec);
+    }
+
+    public static List<Route> routes(Doors doors) {
+        WebConsole console = new WebConsole(doors);
+        return List.of(
+                Route.get("/console/state", console::serveState),
+                Route.open("/console/*", exchange -> console.serveFile(exchange.rest(), exchange)),
+                Route.open("/", exchange -> console.serveFile("index.html", exchange)));
+    }
+
+    private void serveState(Exchange exchange) {
+        exchange.require(Key.Access.OPERATE);
+        exchange.then(watcher.look(), round -> {
+            Json out = new Json().object().text("gateway", doors.name());
+            new Picture(round, doors.directory().venue(), doors.folder()::url).write(out);
+            exchange.answer(200, out.endObject());
+        });
+    }
+
+    private void serveFile(String name, Exchange exchange) {
+        String type = name.matches("[a-z]+\\.[a-z]+") ? TYPES.get(name.substring(name.indexOf('.') + 1)) : null;
+        byte[] content = type == null ? null : files.computeIfAbsent(name, WebConsole::load);
+        if (type == null || content == null) {
+            throw new HttpError(404, "not_found", "the console has no such file; it starts at /");
+        }
+        exchange.answerHeader("content-security-policy", POLICY)
+                .answerHeader("referrer-policy", "no-referrer")
+                .answer(200, type, content);
+    }
+
+    private static byte @Nullable [] load(String name) {
+        try (InputStream in = WebConsole.class.getResourceAsStream(name)) {
+            return in == null ? null : in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

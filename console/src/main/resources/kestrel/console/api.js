@@ -1,0 +1,33 @@
+// The key goes only into a header of requests to this gateway. There is no cookie that another site could ride on.
+const STORED = 'kestrel-key';
+const PATIENCE_MILLIS = 12_000;
+
+export const hasKey = () => sessionStorage.getItem(STORED) !== null;
+export const keepKey = key => sessionStorage.setItem(STORED, key);
+export const forgetKey = () => sessionStorage.removeItem(STORED);
+
+/** Ids have 63 bits, which is more than a number holds. */
+const keepLongIds = (name, value, context) =>
+  Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? `about ${value}` : value;
+
+/** Throws an error with the HTTP `status`, which is absent if the gateway did not answer. */
+export async function get(path, query = {}, patienceMillis = PATIENCE_MILLIS) {
+  const key = sessionStorage.getItem(STORED);
+  if (!/^[!-~]+$/.test(key)) throw Object.assign(new Error('A key has no spaces or accents.'), {status: 401});
+  const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
+    headers: {Authorization: `Bearer ${key}`},
+    signal: AbortSignal.timeout(patienceMillis),
+  });
+  const body = JSON.parse(await response.text(), keepLongIds);
+  if (!response.ok) throw Object.assign(new Error(body.message), {status: response.status});
+  return body;
+}
+
+/** Runs a task about once a second, never two at once, and not while the tab is hidden. */
+export async function everySecond(task) {
+  for (;;) {
+    const pause = new Promise(resolve => setTimeout(resolve, 1000));
+    if (hasKey() && !document.hidden) await task().catch(reportError);
+    await pause;
+  }
+}

@@ -1,0 +1,84 @@
+// The headline figures, and the picture of the processes and shards.
+import {byId, html, show} from './dom.js';
+import {NONE, bytes, compact, count, micros, plural} from './format.js';
+import {STATE_WORDS} from './health.js';
+import {sum} from './rates.js';
+
+const MOST_FULL_CARDS = 6;
+const SLOW_LAG_MICROS = 1e6;
+const DISK_WARNING_SHARE = 0.6;
+
+function fact(name, text, tone) {
+  return html('div', {title: name}, html('dt', {}, name), html('dd', tone ? {class: `toned ${tone}`} : {}, text));
+}
+
+function facts(process, rates) {
+  if (process.role === 'gateway') {
+    const unreached = process.unreachable_partitions ? 'no funds' : process.unreachable_shards ? `${process.unreachable_shards} shards off` : null;
+    return [
+      fact('clients', count(process.connections)),
+      fact('requests/s', count(rates?.sentBy.get(process.name))),
+      fact('reaches', process.state === 'live' ? unreached ?? 'all' : NONE, unreached && 'bad'),
+    ];
+  }
+  const filling = process.disk_bytes > DISK_WARNING_SHARE * process.disk_budget_bytes;
+  return [
+    fact('lag', micros(process.lag_us), process.lag_us > SLOW_LAG_MICROS && 'warn'),
+    fact('disk', bytes(process.disk_bytes), process.disk_short ? 'bad' : filling && 'warn'),
+    fact('snapshot age', micros(process.snapshot_age_us)),
+  ];
+}
+
+function card(process, rates) {
+  const budget = process.disk_budget_bytes ? `, disk budget ${bytes(process.disk_budget_bytes)}` : '';
+  return html('div', {class: `card ${process.state}`, 'data-process': process.name, title: process.address + budget},
+    html('div', {class: 'name'},
+      html('b', {}, process.name),
+      process.leader === true && html('span', {class: 'tag'}, 'leader'),
+      process.shards > 0 && html('span', {class: 'hint'}, plural(process.shards, 'shard')),
+      html('span', {class: 'state'}, STATE_WORDS[process.state])),
+    html('dl', {}, facts(process, rates)));
+}
+
+function shardCell(shard, number, rates) {
+  const share = rates ? (rates.shards[number] ?? 0) / Math.max(1, ...rates.shards) : 0;
+  const twins = shard.twins.map(twin => `${twin.process}: ${STATE_WORDS[twin.state]}`);
+  const title = [`shard ${number}${shard.aside ? ', set aside' : ''}`, ...twins].join('\n');
+  return html('div', {class: shard.aside ? 'shard aside' : 'shard', title, '--share': share.toFixed(1)},
+    number, html('span', {}, shard.twins.map(twin => html('i', {class: twin.state}))));
+}
+
+function showFlow(id, rate) {
+  byId(id).classList.toggle('moving', rate > 0);
+  byId(id).firstChild.textContent = rate == null ? NONE : `${compact(Math.round(rate))}/s`;
+}
+
+function showFigures(state, rates) {
+  const ofShards = field => state.shards.some(shard => shard[field] == null) ? null : sum(state.shards.map(shard => shard[field]));
+  const matched = ofShards('requests');
+  const unsettled = matched == null || state.settlement.requests == null ? null : Math.max(0, matched - state.settlement.requests);
+  const figure = (name, text, tone = '') => html('div', {class: `figure ${tone}`}, html('span', {class: 'hint'}, name), html('b', {}, text));
+  show(byId('figures'),
+    figure('Requests a second', count(rates?.matched)),
+    figure('Trades a second', count(rates?.trades)),
+    figure('Refused a second', count(rates?.refused), rates?.refused > 0 ? 'bad' : ''),
+    figure('Median latency', micros(rates?.p50)),
+    figure('99th percentile', micros(rates?.p99)),
+    figure('Open orders', count(ofShards('open_orders'))),
+    figure('Requests to settle', count(unsettled)));
+}
+
+export function showPipeline(state, rates) {
+  const cards = (...roles) => state.processes.filter(process => roles.includes(process.role)).map(process => card(process, rates));
+  const matching = cards('matching');
+  byId('pipeline').classList.toggle('wide', matching.length > MOST_FULL_CARDS);
+  show(byId('gateways'), cards('gateway'));
+  show(byId('funds'), cards('funds'));
+  show(byId('matching'), matching);
+  show(byId('settlement'), cards('settlement', 'spare'));
+  show(byId('shards'), state.shards.map((shard, number) => shardCell(shard, number, rates)));
+  showFlow('flow-in', rates?.sent);
+  showFlow('flow-matched', rates?.matched);
+  showFlow('flow-settled', rates?.settled);
+  showFigures(state, rates);
+}

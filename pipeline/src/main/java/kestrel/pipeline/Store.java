@@ -351,6 +351,7 @@ public final class Store<M extends StateMachine> {
 
     private Opened<M> recover() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
+files.finishReplacing(logFolder);
         Restored<M> state = loadState(files);
         rehearseSnapshot(state, files);
         Segments segments = new Segments(logFolder);
@@ -410,13 +411,9 @@ public final class Store<M extends StateMachine> {
         shut();
         snapshots = null;
         needsSnapshot = false;
-        // The old log goes before the new snapshot counts, since a funds log may end in entries that never committed.
+        
         host.snapshotWorker.submit(
-                () -> {
-                    old.deleteAll();
-                    logFolder.deleteAll();
-                    old.add(snapshotFolder.file(FETCHING));
-                },
+                () -> old.replaceAll(snapshotFolder.file(FETCHING), logFolder),
                 () -> {
                     if (!closed) {
                         loader.submit(this::recover, this::onRecovered);

@@ -4,11 +4,14 @@ import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.platform.RarePath;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class StoreTest {
     private final Rig rig = new Rig(1);
@@ -50,6 +53,33 @@ class StoreTest {
         rig.world.network().healAll();
         rig.await(() -> restarted.store().covered().output().position() == b.visible());
         assertThat(disk.readAll(segment)).isEqualTo(intact);
+    }
+
+    static IntStream diskOperations() {
+        return IntStream.range(0, 20);
+    }
+
+    /** A funds member that came back with neither would count as a second lost disk. */
+    @ParameterizedTest
+    @MethodSource("diskOperations")
+    void losingPowerWhileTakingATwinsSnapshotLeavesTheOldFilesOrTheNew(int operations) {
+        long end = a.visible();
+        stream.pin(Tape.CONSUMER, 2000);
+        rig.runMillis(500);
+        rig.await(() -> {
+a.store().replaceWith(_ -> true);
+return rig.world.rarePaths().containsKey(RarePath.COPIED_FROM_PEER);
+});
+disk.haltAfter(operations, true);
+        rig.runMillis(500);
+        rig.world.host("b").kill();
+        rig.world.host("a").cutPower();
+        disk.disarm();
+
+
+        Tape restarted = rig.tape("a", "tape");
+        assertThat(restarted.store().needsSnapshot()).isFalse();
+        assertThat(restarted.visible()).isEqualTo(end);
     }
 
     @Test

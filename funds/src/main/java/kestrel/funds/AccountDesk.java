@@ -70,7 +70,7 @@ final class AccountDesk {
                 reads.start(caller, call.callId(), waitFor(read), 1, () -> orders(caller, throttle, read));
             case AccountCall.ReadFills read -> {
                 int limit = Math.min(read.limit(), AccountCall.ReadFills.MAX_ROWS);
-                throttle.chargeRows(limit);
+                throttle.chargeRows(Throttle.Kind.CALL, limit);
                 reads.start(
                         caller,
                         call.callId(),
@@ -137,7 +137,7 @@ final class AccountDesk {
             return new Reply.Failed(read.callId(), Reason.TOO_MANY_ORDERS);
         }
         waiters.spend(count);
-        throttle.chargeRows(count);
+        throttle.chargeRows(Throttle.Kind.CALL, count);
         List<OpenOrder> rows = new ArrayList<>(count);
         finder.forEach(read.account(), read.pair(), order -> {
             if (state.isResting(order)) {

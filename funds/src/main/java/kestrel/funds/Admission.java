@@ -283,7 +283,10 @@ final class Admission {
             return Verdict.WAIT_FOR_SEARCH;
         }
         int[] orders = removals.choose(request.account, request.pair);
-        if (orders.length > Removals.MAX_AT_ONCE) {
+        boolean tooMany = orders.length > Removals.MAX_AT_ONCE;
+        int inVain = removals.count(request.account, request.pair) - (tooMany ? 0 : orders.length);
+        from.throttle.chargeRows(Throttle.Kind.CANCEL, inVain);
+        if (tooMany) {
             return reject(from, request, Reason.TOO_MANY_ORDERS);
         }
         // Like a cancel, it is never refused if an order would get its first removal.

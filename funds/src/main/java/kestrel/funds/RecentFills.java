@@ -10,7 +10,7 @@ import kestrel.state.RecordTable;
 
 /** The partition's latest fills of tracked orders: a ring, in which each account's fills are linked from its newest. */
 final class RecentFills {
-    private static final int CAPACITY = 1 << 20;
+    static final int CAPACITY = 1 << 20;
 
     private static final int ACCOUNT = 0;
 

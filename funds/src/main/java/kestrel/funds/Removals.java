@@ -31,6 +31,11 @@ final class Removals {
         return finder.isReady(account);
     }
 
+    /** How many orders {@link #choose} looks at. */
+    int count(long account, int pair) {
+        return finder.count(account, pair);
+    }
+
     /** The pair may be {@link Request#ALL_PAIRS}. Returns how many removals it sent. If that is {@link #MAX_AT_ONCE}, call it again in a later turn. */
     int removeAll(long account, int pair, Removal why) {
         int count = 0;

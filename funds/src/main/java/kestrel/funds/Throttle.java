@@ -63,7 +63,7 @@ final class Throttle {
         return within;
     }
 
-    void chargeRows(int rows) {
-        ahead[Kind.CALL.ordinal()] += perSecond == 0 ? 0 : (double) rows / ROWS_PER_REQUEST;
+    void chargeRows(Kind kind, int rows) {
+        ahead[kind.ordinal()] += perSecond == 0 ? 0 : (double) rows / ROWS_PER_REQUEST;
     }
 }

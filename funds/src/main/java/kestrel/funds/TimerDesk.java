@@ -10,6 +10,7 @@ import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.Deadlines;
 import kestrel.state.Memory;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class TimerDesk {
     private final Waiters clock;
     private final Deadlines deadlines = new Deadlines(new Memory());
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
+
+    /** Due, and set aside for one turn while their accounts' orders are searched for. */
+    private final IntArrayList searching = new IntArrayList();
 
     TimerDesk(FundsState state, Recorder recorder, Removals removals, RequestQueues queues, Waiters clock) {
         this.state = state;
@@ -90,8 +94,12 @@ final class TimerDesk {
                     stop(timer);
                 }
             } else {
-                deadlines.set(timer, 0, clock.now() + NANOS_PER_MILLI);
+                deadlines.remove(timer, 0);
+                searching.addInt(timer);
             }
+        }
+        while (!searching.isEmpty()) {
+            deadlines.set(searching.popInt(), 0, clock.now());
         }
         return deadlines.isDue(clock.now());
     }

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -63,5 +64,24 @@ abstract class Story {
     @AfterEach
     final void endsConsistent() {
         venue.assertConsistent();
+    }
+
+    final void passMillis(long millis) {
+        for (long passed = 0; passed < millis; passed += 50) {
+            venue.advanceMillis(50);
+            venue.run();
+        }
+    }
+
+    final void failOver() {
+        group.failOver();
+        client.reattach();
+        venue.run();
+    }
+
+    final List<Long> openIds() {
+        List<Long> ids = new ArrayList<>();
+        group.machine().forEachOpenOrder(order -> ids.add(order.clientOrderId()));
+        return ids;
     }
 }

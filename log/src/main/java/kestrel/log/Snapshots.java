@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Snapshots {
     private static final String SUFFIX = ".snapshot";
-    
-/** While this file exists, every other snapshot and the log are as good as deleted. */
-private static final String REPLACEMENT = "replacement.ready";
 
-private static final int KEPT = 2;
+    /** While this file exists, every other snapshot and the log are as good as deleted. */
+    private static final String REPLACEMENT = "replacement.ready";
+
+    private static final int KEPT = 2;
 
     /** A snapshot that is whole and durable, as far as is known. */
     public record Kept(long number, SnapshotHeader header, long bytes) {}
@@ -113,26 +113,27 @@ private static final int KEPT = 2;
     }
 
     /**
- * Makes a whole, synced file the only snapshot, and empties the log. After a crash, {@link #finishReplacing} leaves
- * either the old files or the new.
- */
-public void replaceAll(String partialPath, Folder log) {
-folder.disk().rename(partialPath, folder.file(REPLACEMENT));
-folder.sync();
-finishReplacing(log);
-}
+     * Makes a whole, synced file the only snapshot, and empties the log. After a crash, {@link #finishReplacing} leaves
+     * either the old files or the new.
+     */
+    public void replaceAll(String partialPath, Folder log) {
+        folder.disk().rename(partialPath, folder.file(REPLACEMENT));
+        folder.sync();
+        finishReplacing(log);
+    }
 
-/** Call it before anything is loaded. */
-public void finishReplacing(Folder log) {
-if (folder.disk().exists(folder.file(REPLACEMENT))) {
-// The old log goes before the new snapshot counts, since a funds log may end in entries that never committed.
-deleteAll();
-log.deleteAll();
-add(folder.file(REPLACEMENT));
-}
-}
+    /** Call it before anything is loaded. */
+    public void finishReplacing(Folder log) {
+        if (folder.disk().exists(folder.file(REPLACEMENT))) {
+            // The old log goes before the new snapshot counts, since a funds log may end in entries that never
+            // committed.
+            deleteAll();
+            log.deleteAll();
+            add(folder.file(REPLACEMENT));
+        }
+    }
 
-public void deleteAll() {
+    public void deleteAll() {
         List<Kept> old = kept;
         kept = List.of();
         old.forEach(snapshot -> folder.disk().delete(path(snapshot.number())));

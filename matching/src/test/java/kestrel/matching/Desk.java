@@ -2,13 +2,20 @@ package kestrel.matching;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
 import kestrel.protocol.Words;
@@ -21,6 +28,8 @@ final class Desk {
     private final MatchingMachine machine = new MatchingMachine(new Memory());
     private final Pair pair;
     private long lastId;
+    private RequestOptions nextOptions = RequestOptions.NONE;
+    private long micros;
 
     /** A lot and a tick are one unit each, there are no fees, and the band is 10%. */
     Desk() {
@@ -36,6 +45,17 @@ final class Desk {
         Encoder slice = new Encoder();
         new SliceWriter(slice).pair(listed);
         machine.apply(0, 0, new Decoder().wrap(slice), new Encoder());
+    }
+
+    /** For the next request only. */
+    Desk with(RequestOptions options) {
+        nextOptions = options;
+        return this;
+    }
+
+    Desk at(long newMicros) {
+        micros = newMicros;
+        return this;
     }
 
     List<String> limit(long account, Side side, long lots, long price) {
@@ -61,16 +81,26 @@ final class Desk {
     }
 
     List<String> send(Request request, long locked) {
-        request.locked = locked;
+        request.with(nextOptions).locked = locked;
+        nextOptions = RequestOptions.NONE;
         Encoder slice = new Encoder();
         new SliceWriter(slice).request(request);
         Encoder out = new Encoder();
-        machine.apply(0, 0, new Decoder().wrap(slice), out);
+        machine.apply(0, Stamp.next(0, micros, 0), new Decoder().wrap(slice), out);
 
         List<String> events = new ArrayList<>();
         ResultReader in = new ResultReader().wrap(new Decoder().wrap(out));
         while (in.hasNext()) {
-            switch (in.next()) {
+            LaneRecord kind = in.next();
+            Stream.of(in.states.requester, in.states.maker)
+                    .filter(Objects::nonNull)
+                    .forEach(state -> events.add(describe(state)));
+            switch (kind) {
+                case REQUEST -> {
+                    if (in.request.action == Action.REMOVE) {
+                        events.add(Words.of(in.request.removal) + " takes " + in.pairSeq);
+                    }
+                }
                 case TRADE -> events.add(describe(in.trade));
                 case RESTING -> events.add("#" + in.clientOrderId + " rests " + in.quantity + frees(in.released));
                 case DONE -> events.add("#" + in.clientOrderId + " " + Words.of(in.outcome) + frees(in.released));
@@ -83,6 +113,11 @@ final class Desk {
     private static String describe(Trade trade) {
         String fees = trade.makerFee + trade.takerFee == 0 ? "" : " fees " + trade.makerFee + "/" + trade.takerFee;
         return trade.quantity + "@" + trade.price + " with #" + trade.makerOrder + fees + frees(trade.takerReleased);
+    }
+
+    private static String describe(OrderState state) {
+        return "[%s %d/%d@%d for %d]"
+                .formatted(state.label(), state.filled(), state.total(), state.price(), state.filledValue());
     }
 
     private static String frees(long units) {

@@ -351,7 +351,7 @@ public final class Store<M extends StateMachine> {
 
     private Opened<M> recover() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
-files.finishReplacing(logFolder);
+        files.finishReplacing(logFolder);
         Restored<M> state = loadState(files);
         rehearseSnapshot(state, files);
         Segments segments = new Segments(logFolder);
@@ -411,14 +411,12 @@ files.finishReplacing(logFolder);
         shut();
         snapshots = null;
         needsSnapshot = false;
-        
-        host.snapshotWorker.submit(
-                () -> old.replaceAll(snapshotFolder.file(FETCHING), logFolder),
-                () -> {
-                    if (!closed) {
-                        loader.submit(this::recover, this::onRecovered);
-                    }
-                });
+
+        host.snapshotWorker.submit(() -> old.replaceAll(snapshotFolder.file(FETCHING), logFolder), () -> {
+            if (!closed) {
+                loader.submit(this::recover, this::onRecovered);
+            }
+        });
     }
 
     private void shut() {

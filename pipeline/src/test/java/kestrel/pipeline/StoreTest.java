@@ -67,15 +67,14 @@ class StoreTest {
         stream.pin(Tape.CONSUMER, 2000);
         rig.runMillis(500);
         rig.await(() -> {
-a.store().replaceWith(_ -> true);
-return rig.world.rarePaths().containsKey(RarePath.COPIED_FROM_PEER);
-});
-disk.haltAfter(operations, true);
+            a.store().replaceWith(_ -> true);
+            return rig.world.rarePaths().containsKey(RarePath.COPIED_FROM_PEER);
+        });
+        disk.haltAfter(operations, true);
         rig.runMillis(500);
         rig.world.host("b").kill();
         rig.world.host("a").cutPower();
         disk.disarm();
-
 
         Tape restarted = rig.tape("a", "tape");
         assertThat(restarted.store().needsSnapshot()).isFalse();

@@ -139,6 +139,32 @@ class InputFilesTest {
                 .hasMessageContaining("cut off");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ",expiry\n0,1,new,1,BTC-USD,buy,limit,gtc,100,1,,5\n",
+                ",expires_us\n0,1,new,1,BTC-USD,buy,limit,gtc,100,1,,-5\n",
+                ",self_trade\n0,1,new,1,BTC-USD,buy,limit,gtc,100,1,,allow\n",
+                ",text_id\n0,1,new,1,BTC-USD,buy,limit,gtc,100,1,,é\n",
+                ",cancel_on_disconnect_ms\n0,1,new,1,BTC-USD,buy,limit,gtc,100,1,,5\n",
+                "\n0,1,mass_cancel,1,BTC-USD,buy,,,,,\n"
+            })
+    void aControlThatCannotBeUnderstoodRefusesTheFile(String rest) {
+        assertThatThrownBy(() -> OrderFile.read(file(OrderFile.COLUMNS + rest), LISTING, _ -> {}))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining(", column ");
+    }
+
+    @Test
+    void otherColumnsAreNotTakenForControls() throws IOException {
+        List<Boolean> plain = new ArrayList<>();
+        OrderFile.read(
+                file(OrderFile.COLUMNS + ",value,expected,seller\n0,1,new,1,BTC-USD,buy,limit,gtc,100,1,,a,b,c\n"),
+                LISTING,
+                row -> plain.add(row.request.isPlain()));
+        assertThat(plain).containsExactly(true);
+    }
+
     private List<String> orders(String rows) throws IOException {
         List<String> read = new ArrayList<>();
         OrderFile.read(

@@ -1,0 +1,181 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.ETH_USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.protocol.Action;
+import kestrel.protocol.Key;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.Fill;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
+import kestrel.state.Memory;
+import org.junit.jupiter.api.Test;
+
+/** Requests marked once, and the calls that tell what became of things. Funds has room for 256 such requests. */
+class OnceTest extends Story {
+    private static final RequestOptions ONCE = RequestOptions.NONE.withOnce();
+
+    OnceTest() {
+        super(new Limits(1000, 10, 100, 10, 512, 10, 1000, 1000, Limits.DEFAULT.waitNanos()));
+    }
+
+    @Test
+    void aRepeatHasNoEffectOnAnySessionOrLeaderEvenOnceTheFirstHasFinished() {
+        assertThat(answers(
+                        buy(1, BTC_USD, 10, 5).with(ONCE),
+                        buy(1, BTC_USD, 10, 5).with(ONCE)))
+                .containsExactly("locked 50", "repeated");
+        assertThat(fate(1).state()).isEqualTo(Fate.State.OPEN);
+        answers(sell(2, BTC_USD, 9, 5));
+        failOver();
+
+        FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
+        long number = other.send(buy(1, BTC_USD, 10, 5).with(ONCE));
+        venue.run();
+        assertThat(other.answer(number)).isEqualTo("repeated");
+        assertThat(fate(1))
+                .isEqualTo(new Fate(
+                        Fate.State.DONE,
+                        null,
+                        Outcome.FILLED,
+                        Action.NEW,
+                        BTC_USD,
+                        Side.BUY,
+                        0,
+                        new OrderState("", 10, 5, 5, 50)));
+        assertThat(answers(
+                        buy(1, BTC_USD, 10, 6).with(ONCE),
+                        buy(1, BTC_USD, 10, 5).with(ONCE.withLabel("x"))))
+                .containsOnly("duplicate_id");
+    }
+
+    @Test
+    void aRejectionStandsThoughItsCauseHasGoneAndARefusalDoesNot() {
+        assertThat(answers(buy(1, BTC_USD, 2000, 1).with(ONCE))).containsExactly("insufficient_funds");
+        transfer("more", new Row(ANN, FakeVenue.USD, 5000));
+        group.pressure = Reason.DISK_FULL;
+        assertThat(answers(
+                        buy(1, BTC_USD, 2000, 1).with(ONCE),
+                        buy(2, BTC_USD, 1, 1).with(ONCE)))
+                .containsExactly("repeated", "disk_full");
+        assertThat(fate(1).reason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        assertThat(fate(2)).isEqualTo(Fate.UNKNOWN);
+        group.pressure = null;
+        assertThat(answers(buy(2, BTC_USD, 1, 1).with(ONCE))).containsExactly("locked 1");
+    }
+
+    @Test
+    void anotherKeyCanNeitherSpoilNorReadAnId() {
+        FakeClient bob = FakeClient.attached(venue, 0, new Key("bob", "", Key.Access.TRADE, BOB, BOB), 5);
+        bob.send(buy(1, BTC_USD, 1, 1).with(ONCE));
+        venue.run();
+        assertThat(answers(buy(1, BTC_USD, 1, 1).with(ONCE))).containsExactly("locked 1");
+        for (Call call : List.of(
+                new AccountCall.ReadFate(1, ANN, 1),
+                new AccountCall.ReadOrders(1, ANN, BTC_USD),
+                new AccountCall.ReadFills(1, ANN, 1),
+                new AccountCall.CancelAfter(1, ANN, 0, 100))) {
+            assertThat(bob.ask(call)).isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
+        }
+    }
+
+    @Test
+    void cancelsAndReplacesHaveFatesToo() {
+        answers(
+                sell(9, BTC_USD, 12, 7),
+                buy(1, BTC_USD, 10, 5).with(ONCE),
+                replace(2, BTC_USD, 1, 12, 7).with(ONCE),
+                cancel(3, BTC_USD, 1).with(ONCE));
+
+        assertThat(List.of(fate(1).outcome(), fate(2).outcome(), fate(3).outcome()))
+                .containsExactly(Outcome.FILLED, Outcome.APPLIED, Outcome.TOO_LATE);
+        assertThat(fate(1).order()).isEqualTo(new OrderState("", 12, 7, 7, 84));
+        assertThat(answers(
+                        replace(2, BTC_USD, 1, 12, 7).with(ONCE),
+                        cancel(3, BTC_USD, 1).with(ONCE)))
+                .containsOnly("repeated");
+    }
+
+    @Test
+    void aFullTableRefusesUntilTheWindowHasPassedWhateverTheWallClockDoes() {
+        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
+        for (long id = 2; id <= 256; id++) {
+            client.answeredUpTo = client.nextNumber - 1;
+            answers(cancel(id, BTC_USD, 999).with(ONCE));
+        }
+        group.micros = Long.MAX_VALUE / 2;
+        venue.run();
+        passMillis(Fate.MIN_WINDOW_SECONDS * 1000 - 100);
+        assertThat(answers(
+                        buy(300, BTC_USD, 1, 1).with(ONCE),
+                        cancel(2, BTC_USD, 999).with(ONCE),
+                        buy(301, BTC_USD, 1, 1)))
+                .containsExactly("at_capacity", "repeated", "locked 1");
+
+        passMillis(2200);
+        assertThat(answers(buy(300, BTC_USD, 1, 1).with(ONCE))).containsExactly("locked 1");
+        assertThat(List.of(fate(1).state(), fate(2).state(), fate(256).state()))
+                .containsExactly(Fate.State.OPEN, Fate.State.UNKNOWN, Fate.State.DONE);
+
+        passMillis(Fate.MAX_WINDOW_SECONDS * 1000);
+        assertThat(List.of(fate(1).state(), fate(256).state())).containsExactly(Fate.State.OPEN, Fate.State.UNKNOWN);
+    }
+
+    @Test
+    void openOrdersComeWithTheirLabelsFillsAndCursor() {
+        answers(
+                buy(1, BTC_USD, 10, 5).with(ONCE.withLabel("first").withExpiry(777)),
+                buy(2, ETH_USD, 3, 1),
+                sell(3, BTC_USD, 10, 2),
+                replace(4, BTC_USD, 1, 11, 6).with(ONCE.withLabel("second")));
+        failOver();
+
+        AccountReply.OrdersPart all =
+                (AccountReply.OrdersPart) client.ask(new AccountCall.ReadOrders(1, ANN, Request.ALL_PAIRS));
+        OpenOrder first = new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("second", 11, 6, 2, 20), 777);
+        assertThat(all.rows())
+                .containsExactlyInAnyOrder(
+                        first, new OpenOrder(ANN, 2, ETH_USD, Side.BUY, new OrderState("", 3, 1, 0, 0), 0));
+        assertThat(all.cursor().position(0))
+                .isEqualTo(venue.shardLogs.getFirst().size());
+        assertThat(((AccountReply.OrdersPart) client.ask(new AccountCall.ReadOrders(1, ANN, BTC_USD))).rows())
+                .containsExactly(first);
+    }
+
+    @Test
+    void fillsOfTrackedOrdersAreListedNewestFirst() {
+        answers(buy(1, BTC_USD, 10, 5).with(ONCE), sell(2, BTC_USD, 10, 2), sell(3, BTC_USD, 10, 1));
+
+        assertThat(((AccountReply.Fills) client.ask(new AccountCall.ReadFills(1, ANN, 9))).rows())
+                .map(fill -> List.of(fill.clientOrderId(), fill.tradeSeq(), fill.quantity(), fill.maker()))
+                .containsExactly(List.of(1L, 2L, 1L, true), List.of(1L, 1L, 2L, true));
+        assertThat(client.ask(new AccountCall.ReadFills(1, BOB, 9))).isEqualTo(new AccountReply.Fills(1, List.of()));
+    }
+
+    @Test
+    void theRingOfFillsForgetsTheOldest() {
+        RecentFills fills = new RecentFills(new Memory());
+        for (long seq = 1; seq <= RecentFills.CAPACITY + 2; seq++) {
+            fills.add(seq == 1 ? 3 : seq <= 3 ? ANN : BOB, new Fill(0, 1, 0, seq, Side.BUY, true, 1, 1, 0));
+        }
+        assertThat(fills.of(3, 9)).isEmpty();
+        assertThat(fills.of(ANN, 9)).map(Fill::tradeSeq).containsExactly(3L);
+    }
+
+    private Fate fate(long id) {
+        return ((AccountReply.FateOf) client.ask(new AccountCall.ReadFate(1, ANN, id))).fate();
+    }
+}

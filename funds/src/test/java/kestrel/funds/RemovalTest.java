@@ -1,0 +1,223 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.ETH_USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
+import org.junit.jupiter.api.Test;
+
+/** Mass cancels, deadlines and the timers that cancel on disconnect. */
+class RemovalTest extends Story {
+    private static final RequestOptions NO_OPTIONS = RequestOptions.NONE;
+
+    RemovalTest() {
+        super(Limits.DEFAULT);
+    }
+
+    @Test
+    void aMassCancelTakesTheAccountsEarlierOrdersAndFreesTheirMoneyForTheNext() {
+        answers(sell(9, BTC_USD, 500, 1), buy(1, BTC_USD, 100, 4));
+
+        assertThat(answers(buy(2, ETH_USD, 100, 6), massCancel(3, Request.ALL_PAIRS), buy(4, BTC_USD, 100, 10)))
+                .containsExactly("locked 600", "locked 2", "locked 1000");
+        assertThat(openIds()).containsExactlyInAnyOrder(9L, 4L);
+        assertThat(answers(massCancel(5, ETH_USD), massCancel(6, 77), massCancel(7, BTC_USD)))
+                .containsExactly("locked 0", "unknown_pair", "locked 1");
+        assertThat(openIds()).containsExactly(9L);
+    }
+
+    @Test
+    void aMassCancelDoesNotOvertakeAnOrderThatWaitsForMoney() {
+        answers(buy(1, BTC_USD, 100, 10));
+
+        assertThat(answers(cancel(2, BTC_USD, 1), buy(3, ETH_USD, 100, 10), massCancel(4, ETH_USD)))
+                .containsExactly("locked 0", "locked 1000", "locked 1");
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void underPressureAMassCancelGetsInOnlyWhileItHasWorkToDo() {
+        answers(buy(1, BTC_USD, 1, 1), buy(2, BTC_USD, 1, 1), buy(3, BTC_USD, 1, 1));
+        group.deadShards.set(0);
+        assertThat(answers(massCancel(4, BTC_USD), massCancel(5, BTC_USD)))
+                .as("the second sends one removal, to learn when the first is done")
+                .containsExactly("locked 3", "locked 1");
+
+        answers(buy(6, ETH_USD, 1, 1));
+        group.pressure = Reason.DISK_FULL;
+        assertThat(answers(massCancel(7, BTC_USD), massCancel(8, ETH_USD))).containsExactly("disk_full", "locked 1");
+    }
+
+    @Test
+    void aSearchFindsEveryOrderWhileOthersComeAndGo() {
+        transfer("more", new Row(ANN, FakeVenue.USD, 1_000_000));
+        for (long id = 1; id <= 20_000; id++) {
+            client.send(buy(id, BTC_USD, 1, 1));
+        }
+        venue.run();
+        FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
+        other.call(new AccountCall.ReadOrders(1, ANN, Request.ALL_PAIRS));
+        assertThat(group.leadership.work(0)).isTrue();
+        assertThat(group.leadership.work(0)).as("the sweep takes several turns").isTrue();
+        client.send(cancel(30_000, BTC_USD, 1));
+        client.send(cancel(30_001, BTC_USD, 20_000));
+        client.send(buy(30_002, ETH_USD, 1, 1));
+        venue.seal(0);
+        venue.match(0);
+        venue.feedResults(0, 0, Integer.MAX_VALUE);
+
+        assertThat(answers(massCancel(30_003, Request.ALL_PAIRS))).containsExactly("locked 19999");
+        assertThat(openIds()).isEmpty();
+        assertThat(other.replies)
+                .filteredOn(AccountReply.OrdersPart.class::isInstance)
+                .hasSize(5);
+    }
+
+    @Test
+    void anAccountTooLargeForOneMassCancelIsStillClearedByATimer() {
+        transfer("more", new Row(ANN, FakeVenue.USD, 1_000_000));
+        for (long id = 1; id <= Removals.MAX_AT_ONCE + 1; id++) {
+            client.send(buy(id, BTC_USD, 1, 1));
+        }
+        assertThat(answers(massCancel(999_999, BTC_USD))).containsExactly("too_many_orders");
+        assertThat(client.ask(new AccountCall.ReadOrders(1, ANN, BTC_USD)))
+                .isEqualTo(new Reply.Failed(1, Reason.TOO_MANY_ORDERS));
+
+        setTimer(0, 100);
+        passMillis(150);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void anOrderExpiresOnAQuietShardAndAcrossAFailover() {
+        answers(buy(1, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(500_000)), buy(2, BTC_USD, 1, 1));
+        passMillis(450);
+        failOver();
+        assertThat(openIds()).containsExactly(1L, 2L);
+        passMillis(50);
+        assertThat(openIds()).containsExactly(2L);
+    }
+
+    @Test
+    void aClockThatWasOnceAheadDoesNotEndOrdersEarly() {
+        passMillis(5000);
+        venue.advanceMillis(-4000);
+
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1)
+                                .with(NO_OPTIONS.withExpiry(1_200_000).withValidUntil(1_100_000)),
+                        buy(2, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(900_000))))
+                .containsOnly("locked 1");
+        assertThat(openIds()).containsExactly(1L);
+        passMillis(200);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aRequestThatAFailoverDelaysIsRejectedButACancelIsNot() {
+        answers(buy(1, BTC_USD, 1, 1));
+        RequestOptions brief = NO_OPTIONS.withValidUntil(100_000);
+        long order = client.send(buy(2, BTC_USD, 1, 1).with(brief));
+        long cancel = client.send(cancel(3, BTC_USD, 1).with(brief));
+        venue.advanceMillis(101);
+        failOver();
+
+        assertThat(List.of(client.answer(order), client.answer(cancel))).containsExactly("stale", "locked 0");
+    }
+
+    @Test
+    void optionsThatCannotApplyAreRejected() {
+        Request ioc = new Request().limit(ANN, 2, BTC_USD, Side.BUY, TimeInForce.IOC, 1, 1);
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(-1)),
+                        ioc.with(NO_OPTIONS.withExpiry(5)),
+                        replace(3, BTC_USD, 1, 1, 1).with(NO_OPTIONS.withExpiry(5)),
+                        replace(4, BTC_USD, 1, 1, 1).with(NO_OPTIONS.withSelfTrade(SelfTrade.CANCEL_BOTH))))
+                .containsExactly("bad_time", "bad_time", "bad_time", "bad_tif");
+        assertThat(setTimer(0, 99)).isEqualTo(new Reply.Failed(1, Reason.BAD_TIME));
+    }
+
+    @Test
+    void aTimerFiresOnlyOnceItsRenewalsStop() {
+        answers(buy(1, BTC_USD, 1, 1), sell(2, BTC_USD, 9, 1));
+        assertThat(setTimer(0, 300)).isEqualTo(new AccountReply.TimerSet(1, false));
+        for (int renewal = 0; renewal < 5; renewal++) {
+            passMillis(250);
+            assertThat(setTimer(0, 300)).isEqualTo(new AccountReply.TimerSet(1, true));
+        }
+        passMillis(250);
+        setTimer(1, 5000);
+        assertThat(openIds()).containsExactly(1L, 2L);
+
+        passMillis(50);
+        assertThat(openIds()).as("another name renews nothing").containsExactly(2L);
+        assertThat(setTimer(0, 0)).isEqualTo(new AccountReply.TimerSet(1, false));
+        assertThat(setTimer(1, 0)).isEqualTo(new AccountReply.TimerSet(1, true));
+        answers(buy(3, BTC_USD, 1, 1));
+        passMillis(6000);
+        assertThat(openIds()).containsExactlyInAnyOrder(2L, 3L);
+    }
+
+    @Test
+    void aNewLeaderGivesATimerItsWholeTimeAndThenFiresIt() {
+        answers(buy(1, BTC_USD, 1, 1));
+        setTimer(0, 300);
+        passMillis(250);
+        group.failOver();
+        venue.run();
+
+        passMillis(750);
+        assertThat(openIds()).containsExactly(1L);
+        passMillis(100);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void anOrderThatWaitsAsATimerFiresNeverReachesTheBook() {
+        answers(buy(1, BTC_USD, 100, 10));
+        setTimer(0, 100);
+        group.deadShards.set(0);
+        Request waiting = buy(3, ETH_USD, 100, 10);
+        answers(cancel(2, BTC_USD, 1), waiting);
+        passMillis(150);
+        group.deadShards.clear();
+        venue.run();
+
+        assertThat(client.answer(waiting.number)).isEqualTo("results_pending");
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aKeysTimersAreBoundedAndAReaderHasNone() {
+        for (int name = 0; name < TimerDesk.MAX_TIMERS_OF_KEY; name++) {
+            client.call(new AccountCall.CancelAfter(1, ANN, name, 1000));
+        }
+        venue.run();
+        failOver();
+        assertThat(setTimer(-1, 1000)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
+        assertThat(setTimer(0, 2000)).isEqualTo(new AccountReply.TimerSet(1, true));
+        FakeClient reader = FakeClient.attached(venue, 0, new Key("reader", "", Key.Access.READ, ANN, ANN), 5);
+        assertThat(reader.ask(new AccountCall.CancelAfter(1, ANN, 0, 100)))
+                .isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
+    }
+
+    private static Request massCancel(long id, int pair) {
+        return new Request().massCancel(ANN, id, pair);
+    }
+
+    private Reply setTimer(long name, long millis) {
+        return client.ask(new AccountCall.CancelAfter(1, ANN, name, millis));
+    }
+}

@@ -68,6 +68,8 @@ public final class Settings {
             return threads;
         }
         int wanted = rate <= 50_000 ? 1 : rate <= 600_000 ? 2 : rate <= 2_500_000 ? 5 : 10;
+        // Nearly every message to or from a crowd costs a system call.
+        wanted = workload == Workload.MANY_CONNECTIONS && wanted == 2 ? 5 : wanted;
         return Math.min(Math.min(wanted, Math.max(1, cores() / 2)), connections > 0 ? connections : wanted);
     }
 

@@ -221,19 +221,24 @@ final class Dialer {
                 impatientNanos = nowNanos >= impatientDue ? nowNanos : impatientNanos;
                 quietNanos = waiting ? Math.min(idleNanos, quietNanos * 2) : silenceNanos / 4;
             }
-            if (!silent && nowNanos >= pingNanos + patienceNanos - silenceNanos / 4) {
+            if (!silent && nowNanos >= pingNanos + answerNanos()) {
                 // Each silence doubles the next wait, so that an overloaded venue is not also stormed with logons.
                 patienceNanos = Math.max(silenceNanos, Math.min(MAX_PATIENCE_NANOS, patienceNanos * 2));
                 silent = true;
                 silenceSeenNanos = nowNanos;
                 dialNanos = nowNanos;
             }
-            long deadline = pingNanos + (silent ? hopelessNanos() : patienceNanos - silenceNanos / 4);
+            long deadline = pingNanos + (silent ? hopelessNanos() : answerNanos());
             if (nowNanos < deadline) {
                 return deadline;
             }
             onClose("no answer");
             return NEVER;
+        }
+
+        /** A crowd takes long to move and burdens the next gateway, so a crowded gateway is given longer. */
+        private long answerNanos() {
+            return patienceNanos - silenceNanos / 4 + paceNanos / 2;
         }
 
         void hangUp() {

@@ -48,7 +48,7 @@ final class BinaryDoor implements Agent {
     BinaryDoor(Platform platform, Network network, Address address, Limits limits) {
         this.platform = platform;
         this.limits = limits;
-        network.listen(address, () -> new BinaryConnection(this));
+        network.listenToCrowd(address, () -> new BinaryConnection(this));
     }
 
     void open(Services live) {

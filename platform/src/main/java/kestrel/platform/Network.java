@@ -7,6 +7,14 @@ public interface Network {
     /** Accepts connections until the process ends. Throws {@code UncheckedIOException} if the port is taken. */
     void listen(Address address, Supplier<Connection.Listener> listeners);
 
+    /**
+     * As {@link #listen}, for a port that thousands may connect to. Other threads may then do the reading, so a raised
+     * frame limit is sure to hold only for what the peer sends after it has had a later frame.
+     */
+    default void listenToCrowd(Address address, Supplier<Connection.Listener> listeners) {
+        listen(address, listeners);
+    }
+
     /** Starts to connect. The listener gets {@code onOpen}, or {@code onClose} alone if that fails. */
     Connection connect(Address address, Connection.Listener listener);
 

@@ -8,9 +8,9 @@ import kestrel.protocol.Stamp;
  */
 final class Backlog {
     static final int SMALL_BYTES = 1024;
-    private static final int REQUEST_BYTES = 3 * 1024;
+    private static final int REQUEST_BYTES = 4 * 1024;
     private static final int LARGE_BYTES = 32 * 1024;
-    private static final long FEEDBACK_PATIENCE_MICROS = 8000;
+    private static final long FEEDBACK_PATIENCE_MICROS = 4000;
     private static final long LONG_REPLAY_BYTES = 2 << 20;
 
     private Backlog() {}
@@ -20,7 +20,7 @@ final class Backlog {
      * the first requests while the rest are being decided. A long queue needs larger batches to get shorter.
      */
     static long requestBytes(long queuedBytes) {
-        return Math.clamp(queuedBytes / 8, REQUEST_BYTES, LARGE_BYTES);
+        return Math.clamp(queuedBytes / 3, REQUEST_BYTES, LARGE_BYTES);
     }
 
     /** A leader's requests would otherwise outrun its feedback under a flood. */

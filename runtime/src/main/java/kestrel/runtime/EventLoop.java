@@ -79,7 +79,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         this.options = options;
         netty = new ManualIoEventLoop(
                 Thread.currentThread(), options.transport().handlers());
-        network = new SocketNetwork(this, netty, options.transport());
+        network = new SocketNetwork(this, netty, options);
         sharpenTimers();
     }
 
@@ -184,6 +184,10 @@ public final class EventLoop implements Platform, AutoCloseable {
         if (failure.compareAndSet(null, thrown)) {
             wake();
         }
+    }
+
+    SocketNetwork sockets() {
+        return network;
     }
 
     boolean isDelivering() {

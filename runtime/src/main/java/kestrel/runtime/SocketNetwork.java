@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,10 @@ final class SocketNetwork implements Network {
     /** One read is some 5,000 requests. With more, a leader that meets a backlog is silent long enough to be replaced. */
     private static final int READS_PER_TURN = 1;
 
+    /** A crowd's connections stay on the loop's own thread, which is quicker, while it has fewer sockets than this. */
+    static final int FEW_SOCKETS = 96;
+
+    private static final int SOCKET_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 4);
     private static final int ACCEPTS_PER_TURN = 256;
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
@@ -56,7 +61,9 @@ final class SocketNetwork implements Network {
 
     private final EventLoop loop;
     private final EventLoopGroup netty;
+    private final EventLoop.Options options;
     private final Transport transport;
+    private final List<SocketThread> socketThreads = new ArrayList<>();
     private final PooledByteBufAllocator buffers =
             new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, MAX_ORDER, 0, 0, false);
     private final RecvByteBufAllocator reads =
@@ -69,15 +76,21 @@ final class SocketNetwork implements Network {
     private @Nullable Worker resolver;
     private long noteAtNanos;
 
-    SocketNetwork(EventLoop loop, EventLoopGroup netty, Transport transport) {
+    SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
         this.loop = loop;
         this.netty = netty;
-        this.transport = transport;
+        this.options = options;
+        transport = options.transport();
     }
 
     @Override
     public void listen(Address address, Supplier<Connection.Listener> listeners) {
-        listen(address, listeners, null);
+        listen(address, new Acceptor(listeners, null, false));
+    }
+
+    @Override
+    public void listenToCrowd(Address address, Supplier<Connection.Listener> listeners) {
+        listen(address, new Acceptor(listeners, null, true));
     }
 
     @Override
@@ -98,7 +111,26 @@ final class SocketNetwork implements Network {
         }
     }
 
-    private void listen(Address address, Supplier<Connection.Listener> listeners, @Nullable TlsContext tls) {
+    /** Takes a socket that this loop or another has accepted. */
+    void accept(Channel channel, Connection.Listener listener, @Nullable TlsContext tls) {
+        adopt(
+                channel,
+                new SocketConnection(
+                        loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.accept(buffers)));
+    }
+
+    private SocketThread nextSocketThread() {
+        if (socketThreads.size() < SOCKET_THREADS) {
+            socketThreads.add(new SocketThread(loop, "sockets-" + socketThreads.size(), options));
+        }
+        Collections.rotate(socketThreads, 1);
+        return socketThreads.getFirst();
+    }
+
+    private void listen(Address address, Acceptor acceptor) {
+        if (acceptor.tls != null && !acceptor.tls.canListen()) {
+            throw cannotListen(address, new IOException("TLS needs a certificate and its key"));
+        }
         InetSocketAddress local = resolve(address);
         if (local.isUnresolved()) {
             throw cannotListen(address, new IOException("unknown host"));
@@ -111,7 +143,7 @@ final class SocketNetwork implements Network {
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
                         .respectMaybeMoreData(false)
                         .maxMessagesPerRead(ACCEPTS_PER_TURN));
-        server.pipeline().addLast(new Acceptor(listeners, tls));
+        server.pipeline().addLast(acceptor);
         register(server);
         // On the loop's own thread, registering and binding finish at once.
         ChannelFuture bound = server.bind(local);
@@ -148,6 +180,9 @@ final class SocketNetwork implements Network {
      * sender may have been waiting for room.
      */
     long flush() {
+        for (int i = 0; i < socketThreads.size(); i++) {
+            socketThreads.get(i).flush();
+        }
         long dueNanos = Agent.IDLE;
         int kept = 0;
         for (int i = 0; i < unflushed.size(); i++) {
@@ -167,6 +202,7 @@ final class SocketNetwork implements Network {
 
     void close() {
         List.copyOf(channels).forEach(SocketNetwork::shut);
+        socketThreads.forEach(SocketThread::close);
     }
 
     /** Closes at once. Left to itself, TLS would wait for a slow peer to take its farewell. */
@@ -247,10 +283,12 @@ final class SocketNetwork implements Network {
 
         @Override
         public void listen(Address address, Supplier<Connection.Listener> listeners) {
-            if (!context.canListen()) {
-                throw cannotListen(address, new IOException("TLS needs a certificate and its key"));
-            }
-            SocketNetwork.this.listen(address, listeners, context);
+            SocketNetwork.this.listen(address, new Acceptor(listeners, context, false));
+        }
+
+        @Override
+        public void listenToCrowd(Address address, Supplier<Connection.Listener> listeners) {
+            SocketNetwork.this.listen(address, new Acceptor(listeners, context, true));
         }
 
         @Override
@@ -266,11 +304,13 @@ final class SocketNetwork implements Network {
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
         private final Supplier<Connection.Listener> listeners;
-        private final @Nullable Supplier<SslHandler> encryption;
+        private final @Nullable TlsContext tls;
+        private final boolean crowd;
 
-        Acceptor(Supplier<Connection.Listener> listeners, @Nullable TlsContext tls) {
+        Acceptor(Supplier<Connection.Listener> listeners, @Nullable TlsContext tls, boolean crowd) {
             this.listeners = listeners;
-            encryption = tls == null ? null : () -> tls.accept(buffers);
+            this.tls = tls;
+            this.crowd = crowd;
         }
 
         @Override
@@ -281,10 +321,11 @@ final class SocketNetwork implements Network {
                 return;
             }
             try {
-                adopt(
-                        channel,
-                        new SocketConnection(
-                                loop, SocketNetwork.this, listeners.get(), new FrameReader(space), encryption));
+                if (crowd && channels.size() >= FEW_SOCKETS) {
+                    nextSocketThread().adopt(channel, listeners.get(), tls);
+                } else {
+                    accept(channel, listeners.get(), tls);
+                }
             } catch (RuntimeException | Error e) {
                 channel.unsafe().closeForcibly();
                 loop.fail(e);

@@ -84,6 +84,50 @@ class NetworkTest {
     }
 
     @Test
+    void aCrowdBeyondTheLoopsOwnShareIsServedAlike() {
+        List<End> accepted = new ArrayList<>();
+        loop.network().listenToCrowd(address, () -> {
+            End end = new End();
+            end.afterFrame = () -> end.connection().send(end.frames.getLast(), 0, end.frames.getLast().length);
+            accepted.add(end);
+            return end;
+        });
+        List<End> clients =
+                Stream.generate(End::new).limit(SocketNetwork.FEW_SOCKETS).toList();
+        clients.forEach(end -> loop.network().connect(address, end));
+        runUntil(() -> clients.stream().allMatch(end -> end.opened != null));
+        for (int i = 0; i < clients.size(); i++) {
+            clients.get(i).connection().send(new byte[] {(byte) i}, 0, 1);
+            clients.get(i).connection().send(new byte[] {1, (byte) i}, 0, 2);
+        }
+        runUntil(() -> clients.stream().allMatch(end -> end.frames.size() == 2));
+        for (int i = 0; i < clients.size(); i++) {
+            assertThat(clients.get(i).frames).containsExactly(new byte[] {(byte) i}, new byte[] {1, (byte) i});
+        }
+
+        End last = accepted.getLast();
+        End peer = clients.get(last.frames.getFirst()[0]);
+        assertThat(last.connection()).isNotInstanceOf(SocketConnection.class);
+        peer.connection().limitFrames(1 << 20);
+        peer.connection().pauseReading(true);
+        for (int i = 0; i < 32; i++) {
+            last.connection().send(new byte[1 << 20], 0, 1 << 20);
+        }
+        assertThat(last.connection().unsentBytes()).isGreaterThanOrEqualTo(32 << 20);
+        peer.connection().pauseReading(false);
+        loop.run(now -> {
+            if (last.connection().unsentBytes() == 0 && peer.frames.size() == 34) {
+                loop.stop();
+            }
+            return now + 1_000_000;
+        });
+
+        peer.connection().send(new byte[4097], 0, 4097);
+        runUntil(() -> !last.closes.isEmpty());
+        assertThat(last.closes).containsExactly("a frame is larger than the limit");
+    }
+
+    @Test
     void anOversizedFrameClosesTheConnection() {
         connect();
         client.connection().send(new byte[4096], 0, 4096);

@@ -1,0 +1,188 @@
+package kestrel.runtime;
+
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import kestrel.platform.Agent;
+import kestrel.platform.Connection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads, writes and encrypts sockets for another loop, the <em>home</em>, whose listeners see ordinary connections.
+ * With thousands of connections nearly every frame costs a system call, which one thread cannot afford.
+ */
+final class SocketThread {
+    /** With this much waiting for the home loop, nothing more is read. */
+    private static final long MAX_WAITING_BYTES = 4 << 20;
+
+    private static final long RECHECK_NANOS = 1_000_000;
+
+    private final EventLoop home;
+    private final LoopThread thread;
+    private final EventLoop away;
+    private final Courier outward;
+    private final Courier homeward;
+    /** Sockets that have been sent to in this turn, or that have not yet taken it all. */
+    private final List<Far> watched = new ArrayList<>();
+
+    SocketThread(EventLoop home, String name, EventLoop.Options options) {
+        this.home = home;
+        homeward = new Courier(home);
+        CompletableFuture<EventLoop> started = new CompletableFuture<>();
+        thread = LoopThread.start(name, options.withSpin(false), loop -> {
+            started.complete(loop);
+            return this::step;
+        });
+        away = started.join();
+        outward = new Courier(away);
+        var _ = thread.ended().exceptionally(failure -> {
+            home.fail(Objects.requireNonNullElse(failure.getCause(), failure));
+            return null;
+        });
+    }
+
+    void adopt(Channel accepted, Connection.Listener listener, @Nullable TlsContext tls) {
+        Near near = new Near(listener);
+        outward.task(() -> away.sockets().accept(accepted, near.far, tls));
+    }
+
+    /** For the end of each turn at home. */
+    void flush() {
+        outward.dispatch();
+    }
+
+    void close() {
+        away.stop();
+        thread.ended().toCompletableFuture().exceptionally(_ -> null).join();
+    }
+
+    private long step(long nowNanos) {
+        while (homeward.dispatch() > MAX_WAITING_BYTES && home.isDelivering()) {
+            LockSupport.parkNanos(RECHECK_NANOS);
+        }
+        watched.removeIf(Far::flushAndReport);
+        return watched.isEmpty() ? Agent.IDLE : nowNanos + RECHECK_NANOS;
+    }
+
+    /** A connection as the home loop sees it. As an addressee it takes what the peer has sent. */
+    private final class Near implements Connection, Courier.Addressee {
+        final Far far = new Far(this);
+        final Connection.Listener listener;
+        boolean closed;
+        long bytesWithCourier;
+        volatile long bytesAtSocket;
+
+        Near(Connection.Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void send(byte[] bytes, int offset, int length) {
+            if (!closed) {
+                bytesWithCourier += length;
+                outward.frame(far, bytes, offset, length);
+            }
+        }
+
+        @Override
+        public void flush() {
+            outward.dispatch();
+        }
+
+        @Override
+        public long unsentBytes() {
+            return closed ? 0 : bytesWithCourier + bytesAtSocket;
+        }
+
+        @Override
+        public void limitFrames(int maxBytes) {
+            outward.task(() -> far.socket().limitFrames(maxBytes));
+        }
+
+        @Override
+        public void pauseReading(boolean paused) {
+            outward.task(() -> far.socket().pauseReading(paused));
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            outward.task(() -> far.socket().close());
+        }
+
+        @Override
+        public void take(byte[] bytes, int offset, int length) {
+            if (!closed) {
+                listener.onFrame(bytes, offset, length);
+            }
+        }
+
+        void lost(String cause) {
+            if (!closed) {
+                closed = true;
+                listener.onClose(cause);
+            }
+        }
+    }
+
+    /** The socket's listener on this thread. As an addressee it takes what the home loop has sent. */
+    private final class Far implements Connection.Listener, Courier.Addressee {
+        private final Near near;
+        private @Nullable Connection socket;
+        private boolean isWatched;
+        private long reportedBytes;
+
+        Far(Near near) {
+            this.near = near;
+        }
+
+        Connection socket() {
+            return Objects.requireNonNull(socket);
+        }
+
+        @Override
+        public void onOpen(Connection opened) {
+            socket = opened;
+            homeward.task(() -> near.listener.onOpen(near));
+        }
+
+        @Override
+        public void onFrame(byte[] bytes, int offset, int length) {
+            homeward.frame(near, bytes, offset, length);
+        }
+
+        @Override
+        public void onClose(String cause) {
+            homeward.task(() -> near.lost(cause));
+        }
+
+        @Override
+        public void take(byte[] bytes, int offset, int length) {
+            socket().send(bytes, offset, length);
+            if (!isWatched) {
+                isWatched = true;
+                watched.add(this);
+            }
+        }
+
+        @Override
+        public void onTaken(int length) {
+            near.bytesWithCourier -= length;
+        }
+
+        /** Returns true once nothing is left to send. */
+        boolean flushAndReport() {
+            socket().flush();
+            long unsent = socket().unsentBytes();
+            if (unsent != reportedBytes) {
+                reportedBytes = unsent;
+                near.bytesAtSocket = unsent;
+            }
+            isWatched = unsent > 0;
+            return !isWatched;
+        }
+    }
+}

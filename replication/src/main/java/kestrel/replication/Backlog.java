@@ -11,7 +11,6 @@ final class Backlog {
     private static final int REQUEST_BYTES = 4 * 1024;
     private static final int LARGE_BYTES = 32 * 1024;
     private static final long FEEDBACK_PATIENCE_MICROS = 4000;
-    private static final long LONG_REPLAY_BYTES = 2 << 20;
 
     private Backlog() {}
 
@@ -32,8 +31,11 @@ final class Backlog {
         return isFeedbackOverdue(nextStamp, commitStamp) ? LARGE_BYTES / 4 : SMALL_BYTES;
     }
 
-    /** A follower has little else to do, so small pieces keep up. Large ones only make a long replay cheaper. */
+    /**
+     * Pieces grow with the backlog. A follower that feeds many processes has few turns, and with pieces of one small size
+     * would never catch up.
+     */
     static int applyBytes(long behindBytes) {
-        return behindBytes > LONG_REPLAY_BYTES ? LARGE_BYTES : SMALL_BYTES;
+        return Math.clamp(behindBytes / 32, SMALL_BYTES, LARGE_BYTES);
     }
 }

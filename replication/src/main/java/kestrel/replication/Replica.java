@@ -195,7 +195,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     @Override
     public boolean isBusy() {
-        return consensus.leader() != null;
+        // A member that is still replaying has long turns, and feeding shards would slow both them and it.
+        return consensus.leader() != null || !couldServe();
     }
 
     @Override

@@ -86,7 +86,8 @@ final class ArchiveScrubber {
         onWorker(() -> check(from, end), gap -> {
             if (gap.first().position() > from.position()) {
                 cursor = gap.first();
-                resume(host.bookScrub(cursor.position() - from.position(), urgent || suspected || gapNoted));
+                resume(host.bookScrub(
+                        cursor.position() - from.position(), urgent || suspected || gapNoted ? Long.MAX_VALUE : 0));
             } else {
                 noteGap();
                 fetch(gap, from);

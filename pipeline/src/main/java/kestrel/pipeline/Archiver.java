@@ -18,7 +18,9 @@ final class Archiver {
     private final Store<?> store;
     private final Archive archive;
     private final Worker worker;
-    private final Block scratch = new Block(256 * 1024);
+    /** A segment is copied and synced in pieces of this size, and a log's sync can wait behind one. */
+    private final Block scratch = new Block(64 * 1024);
+
     private final ArchiveScrubber scrubber;
     private long archived;
     private boolean busy;
@@ -30,7 +32,7 @@ final class Archiver {
         this.store = store;
         this.archive = archive;
         worker = platform.newWorker("archive");
-        scrubber = new ArchiveScrubber(host, store, archive, worker, scratch);
+        scrubber = new ArchiveScrubber(host, store, archive, worker, new Block(0));
     }
 
     /** Whatever lies beyond this end, the log still has and will store. */

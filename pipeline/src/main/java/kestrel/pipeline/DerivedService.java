@@ -67,6 +67,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 new LogOptions((int) tuning.get(Setting.SEGMENT_BYTES), (int) tuning.get(Setting.CACHE_BYTES), 0);
         long grace = index < wiring.shards() ? tuning.nanos(Setting.RESUME_GRACE_MS) : 0;
         store = new Store<>(host, name, options, grace, archive, this);
+        if (index < wiring.shards()) {
+            store.schedule.useShardLimit();
+        }
         host.add(name, this);
     }
 

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** What the services of one process share: its disk, workers and links, and the serving of their logs. */
 public final class Host {
     private static final int LOADERS = 4;
-    private static final int URGENT_SCRUB_FACTOR = 16;
+    private static final int MOST_SCRUB_HURRY = 16;
+    private static final int URGENT_SCRUB_SECONDS = 5;
 
     private final Mesh mesh;
     private final Disk disk;
@@ -58,7 +59,7 @@ public final class Host {
         Tuning tuning = mesh.spec().tuning();
         snapshotPace = new Throttle(tuning.get(Setting.SNAPSHOT_BYTES_PER_SECOND));
         routineScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND));
-        urgentScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND) * URGENT_SCRUB_FACTOR);
+        urgentScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND));
         writeWorker = mesh.platform().newWorker("log-writer");
         upkeepWorker = mesh.platform().newWorker("log-upkeep");
         readWorker = mesh.platform().newWorker("log-reader");
@@ -210,8 +211,16 @@ public final class Host {
         return scrubBlock;
     }
 
-    /** Books a background read, and returns when the next may start, so that all logs together are checked gently. */
-    long bookScrub(long bytes, boolean urgent) {
-        return (urgent ? urgentScrubPace : routineScrubPace).book(platform().nanos(), bytes);
+    /**
+     * Books a background read, and returns when the next may start, so that all logs together are checked gently.
+     *
+     * @param urgentBytes the length of the whole pass if something waits for it, or else zero
+     */
+    long bookScrub(long bytes, long urgentBytes) {
+        if (urgentBytes == 0) {
+            return routineScrubPace.book(platform().nanos(), bytes);
+        }
+        long hurry = urgentBytes / URGENT_SCRUB_SECONDS / tuning().get(Setting.SCRUB_BYTES_PER_SECOND);
+        return urgentScrubPace.book(platform().nanos(), bytes / Math.clamp(hurry + 1, 1, MOST_SCRUB_HURRY));
     }
 }

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a log from its start in the background, and repairs damage and holes from the other copies. */
 final class Scrubber {
+    private static final long YIELD_NANOS = 5_000_000_000L;
     private static final long RETRY_NANOS = 100_000_000;
 
     private final Host host;
     private final Store<?> store;
     private final Log log;
     private final long intervalNanos;
+
+    /** Until then, a service that is catching up has the disk to itself. */
+    private final long yieldsUntil;
 
     private boolean inPass;
     private boolean busy;
@@ -39,6 +43,7 @@ final class Scrubber {
         this.store = store;
         this.log = log;
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
+        yieldsUntil = host.platform().nanos() + Math.min(YIELD_NANOS, intervalNanos);
     }
 
     /** Whether a pass has finished since the log was opened, and no damage has been found since. */
@@ -62,6 +67,9 @@ final class Scrubber {
         }
         if (nowNanos < dueAt && (inPass || !passAgain)) {
             return dueAt;
+        }
+        if (!inPass && !passAgain && nowNanos < yieldsUntil && store.schedule.awaitsLive()) {
+            return Agent.IDLE;
         }
         if (!inPass) {
             inPass = true;
@@ -113,7 +121,9 @@ final class Scrubber {
         List<String> peers = store.peers();
         if (reached.isPresent()) {
             cursor = reached.get();
-            resume(host.bookScrub(cursor.position() - position, urgent || passAgain || !whole));
+            resume(host.bookScrub(
+                    cursor.position() - position,
+                    urgent || passAgain || !whole ? Math.max(1, passEnd - log.start()) : 0));
         } else if (position < log.start() || isClosed()) {
             resume(0);
         } else {

@@ -25,6 +25,8 @@ public enum Setting {
     CACHE_BYTES(2 << 20, 512),
     /** Input that a restart may have to replay. For a large state it is an eighth of the state's size. */
     SNAPSHOT_REPLAY_BYTES(64 << 20, 1),
+    /** The same for a shard, whose input is denser. For a large state it is a thirty-second of the state's size. */
+    SHARD_REPLAY_BYTES(8 << 20, 1),
     /** Upstream log that may pass between snapshots. For a large state it is the state's size. */
     SNAPSHOT_PINNED_BYTES(192 << 20, 1),
     /** The longest time for which a change goes without a snapshot. */
@@ -39,7 +41,7 @@ public enum Setting {
     SNAPSHOT_BY_TURNS(0, 0),
     /** The most that a process writes of snapshots each second, unless requests change pages faster than that. */
     SNAPSHOT_BYTES_PER_SECOND(32 << 20, 1 << 20),
-    /** What a process reads each second for routine checks. A check that something waits for goes 16 times as fast. */
+    /** What a process reads each second for routine checks. One that something waits for goes up to 16 times as fast. */
     SCRUB_BYTES_PER_SECOND(8 << 20, 1 << 20),
     /** What one process may hold. New orders are refused at three quarters of it. */
     DISK_BUDGET_BYTES(8L << 30, 4096),

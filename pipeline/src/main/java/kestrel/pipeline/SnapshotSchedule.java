@@ -7,10 +7,12 @@ package kestrel.pipeline;
 final class SnapshotSchedule {
     private static final long SHORT_OF_DISK_NANOS = 500_000_000;
 
-    /** Under a flood, snapshots take at most a seventh of the time, until this many times the usual replay is owed. */
+    /** Under a flood, a service rests this many times as long as its snapshot took, until this many times the usual replay is owed. */
     private static final int REST_FACTOR = 6;
 
     private static final double MOST_OWED = 8;
+    /** A slow snapshot must not stretch the replay owed at ordinary rates. */
+    private static final long LONGEST_REST_NANOS = 8_000_000_000L;
     /** A lull, as after a large deposit, is a cheap time to snapshot. */
     private static final long QUIET_NANOS = 1_000_000_000;
 
@@ -33,6 +35,7 @@ final class SnapshotSchedule {
     private long lastReplayBytes;
     private long changedAt;
     private double scale = 1;
+    private boolean ofShard;
 
     SnapshotSchedule(Host host) {
         this.host = host;
@@ -41,6 +44,14 @@ final class SnapshotSchedule {
     /** For a service that has just started, and could not start again without its upstream. */
     void awaitFirst() {
         first = First.AWAITED;
+    }
+
+    void useShardLimit() {
+        ofShard = true;
+    }
+
+    boolean awaitsLive() {
+        return first == First.AWAITED;
     }
 
     void onLive() {
@@ -76,6 +87,9 @@ final class SnapshotSchedule {
         // Upstream's log and the service's own keep two rounds each, which must leave room for the snapshots.
         long affordable = tuning.get(Setting.DISK_BUDGET_BYTES) / 8;
         double replay = Math.min(Math.max(tuning.get(Setting.SNAPSHOT_REPLAY_BYTES), state / 8), affordable);
+        if (ofShard) {
+            replay = Math.min(replay, (double) Math.max(tuning.get(Setting.SHARD_REPLAY_BYTES), state / 32));
+        }
         double pinned = Math.min(Math.max(tuning.get(Setting.SNAPSHOT_PINNED_BYTES), state), affordable);
         return Math.max((progress.replayBytes() - replayBase) / replay, (progress.pinnedBytes() - pinnedBase) / pinned)
                 / scale;
@@ -83,7 +97,7 @@ final class SnapshotSchedule {
 
     /** A snapshot that began at the last {@link #restart} is complete. */
     void finished(long nowNanos) {
-        restUntil = nowNanos + REST_FACTOR * (nowNanos - takenAt);
+        restUntil = nowNanos + Math.min(REST_FACTOR * (nowNanos - takenAt), LONGEST_REST_NANOS);
     }
 
     /** The services of a process share one writer, and take it in the order in which their snapshots fell due. */

@@ -17,12 +17,38 @@ class SnapshotScheduleTest {
     @Test
     void aSmallBudgetBoundsBothTheOwnLogAndUpstreams() {
         Tuning tuning = Tuning.DEFAULT.with(Setting.DISK_BUDGET_BYTES, 8000);
-        ClusterSpec spec = new ClusterSpec(1, "secret", Rig.spec().processes(), tuning);
-        var machine = new World(1).host("a");
-        Idle process = machine.start(platform -> new Idle(new Host(new Mesh(platform, spec, "a"), machine.disk())));
-        SnapshotSchedule schedule = new SnapshotSchedule(process.host());
+        SnapshotSchedule schedule = new SnapshotSchedule(host(tuning));
 
         assertThat(schedule.owed(new Store.Progress(1000, 0, 0))).isEqualTo(1);
         assertThat(schedule.owed(new Store.Progress(0, 1000, 0))).isEqualTo(1);
+    }
+
+    @Test
+    void aShardOwesLessReplayThanOtherServicesAndMoreAsItsStateGrows() {
+        SnapshotSchedule schedule = new SnapshotSchedule(host(Tuning.DEFAULT));
+        Store.Progress small = new Store.Progress(8 << 20, 0, 0);
+        assertThat(schedule.owed(small)).isEqualTo(0.125);
+
+        schedule.useShardLimit();
+
+        assertThat(schedule.owed(small)).isEqualTo(1);
+        assertThat(schedule.owed(new Store.Progress(8 << 20, 0, 1 << 30))).isEqualTo(0.25);
+    }
+
+    @Test
+    void routineScrubsShareOnePaceAndNeverHoldUpAnUrgentOne() {
+        Host host = host(Tuning.DEFAULT);
+        long nowNanos = host.platform().nanos();
+
+        assertThat(host.bookScrub(8 << 20, 0) - nowNanos).isEqualTo(1_000_000_000);
+        assertThat(host.bookScrub(8 << 20, 0) - nowNanos).isEqualTo(2_000_000_000);
+        assertThat(host.bookScrub(8 << 20, 8L << 30) - nowNanos).isEqualTo(1_000_000_000 / 16);
+    }
+
+    private static Host host(Tuning tuning) {
+        ClusterSpec spec = new ClusterSpec(1, "secret", Rig.spec().processes(), tuning);
+        var machine = new World(1).host("a");
+        return machine.start(platform -> new Idle(new Host(new Mesh(platform, spec, "a"), machine.disk())))
+                .host();
     }
 }

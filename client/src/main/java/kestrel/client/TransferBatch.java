@@ -18,6 +18,8 @@ public final class TransferBatch {
      */
     public record Result(long repeated, List<Reply.Transferred.Failure> failures) {}
 
+    private static final int HASHED_AT_ONCE_BYTES = 16 * 1024;
+
     final String id;
     final List<Call.Transfers.Row> rows;
     final String contentHash;
@@ -37,9 +39,16 @@ public final class TransferBatch {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             Encoder bytes = new Encoder();
             for (Call.Transfers.Row row : rows) {
-                bytes.clear().varint(row.account()).varint(row.asset()).signed(row.units());
-                digest.update(bytes.array(), 0, bytes.size());
+                if (bytes.varint(row.account())
+                                .varint(row.asset())
+                                .signed(row.units())
+                                .size()
+                        >= HASHED_AT_ONCE_BYTES) {
+                    digest.update(bytes.array(), 0, bytes.size());
+                    bytes.clear();
+                }
             }
+            digest.update(bytes.array(), 0, bytes.size());
             return HexFormat.of().formatHex(digest.digest());
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);

@@ -29,6 +29,7 @@ public final class RecordTable {
     private static final int MAX_BUCKETS = 1 << 28;
     private static final long NEXT_MASK = 0xFFFF_FFFFL;
     private static final int FIRST_BUCKETS = 16;
+    private static final int SPLITS_FETCHED = FIRST_BUCKETS;
     private static final int RECORDS_PER_BUCKET = 2;
 
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
@@ -44,6 +45,8 @@ public final class RecordTable {
     private int bucketCount = FIRST_BUCKETS;
     private long saltA = ODD_A;
     private long saltB = ODD_B;
+    /** Keeps the compiler from dropping the loads. */
+    long fetched;
 
     RecordTable(Memory memory, int fields) {
         records = memory.newArray(FIELDS + fields, IN_USE);
@@ -263,6 +266,9 @@ public final class RecordTable {
     private void splitBucket() {
         Invariant.check(bucketCount < MAX_BUCKETS, "a table has room");
         int low = bucketCount - Integer.highestOneBit(bucketCount);
+        if (low % SPLITS_FETCHED == 0) {
+            fetchForSplits(low);
+        }
         int waiting = buckets.slot(low, Buckets.CHAIN);
         for (int entry = 0; entry < Buckets.CHAIN; entry++) {
             int slot = buckets.slot(low, entry);
@@ -278,6 +284,17 @@ public final class RecordTable {
             waiting = next(slot);
             index(slot);
         }
+    }
+
+    /** Buckets split in order, so the cache misses of the next few splits can overlap. */
+    private void fetchForSplits(int first) {
+        long loaded = 0;
+        for (int bucket = first; bucket < first + SPLITS_FETCHED; bucket++) {
+            for (int entry = 0; entry <= Buckets.CHAIN; entry++) {
+                loaded += touchRecord(buckets.slot(bucket, entry));
+            }
+        }
+        fetched += loaded;
     }
 
     private int next(int slot) {

@@ -152,14 +152,15 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
     }
 
-    void onVenueChanged() {
+    /** Most changes leave the listing alone, and sending it to thousands at once would stall the gateway. */
+    void onVenueChanged(boolean listingChanged) {
         if (loggedOn == null) {
             return;
         }
-        if (loggedOn.services.isCurrent(loggedOn.key)) {
-            welcome(loggedOn.services.venue(), -1);
-        } else {
+        if (!loggedOn.services.isCurrent(loggedOn.key)) {
             close(Closure.KEY_CHANGED, "the key was changed or revoked");
+        } else if (listingChanged) {
+            welcome(loggedOn.services.venue(), -1);
         }
     }
 

@@ -11,6 +11,7 @@ import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for the binary protocol, and does what concerns all its connections. */
@@ -42,6 +43,7 @@ final class BinaryDoor implements Agent {
     long sweeps;
 
     private long venueVersion;
+    private @Nullable Listing listing;
     private long sweepNanos;
     private long pausedStatusNanos;
 
@@ -55,6 +57,7 @@ final class BinaryDoor implements Agent {
         services = live;
         impairment = live.impairment();
         venueVersion = live.venue().version();
+        listing = live.venue().listing();
     }
 
     /** Spaces clients' pings so that they cost the same however many clients there are. */
@@ -70,7 +73,9 @@ final class BinaryDoor implements Agent {
     public long step(long nowNanos) {
         if (services != null && services.venue().version() != venueVersion) {
             venueVersion = services.venue().version();
-            List.copyOf(connections).forEach(BinaryConnection::onVenueChanged);
+            boolean listingChanged = !services.venue().listing().equals(listing);
+            listing = services.venue().listing();
+            List.copyOf(connections).forEach(connection -> connection.onVenueChanged(listingChanged));
         }
         if (services != null) {
             impairment = services.impairment();

@@ -11,9 +11,14 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.PostingSink;
+import kestrel.protocol.operate.Operation;
 
 /** Adds up the whole ledger, and holds it against what funds lists and what the operator was told. */
 final class Reckoning {
+    final List<Operation> operations = new ArrayList<>();
+
+    private final List<Long> stamps = new ArrayList<>();
+    private List<Balance> listed = List.of();
     private final LedgerReader reader = new LedgerReader();
     private final Consumer<LedgerTrade> trades;
 
@@ -24,17 +29,41 @@ final class Reckoning {
         this.trades = trades;
     }
 
-    void take(Decoder ledgerEntry) {
+    void take(long stamp, Decoder ledgerEntry) {
+        stamps.add(stamp);
         reader.wrap(ledgerEntry);
         while (reader.hasNext()) {
-            if (reader.next() == LedgerRecord.TRADE) {
+            LedgerRecord kind = reader.next();
+            if (kind == LedgerRecord.TRADE) {
                 trades.accept(reader.trade);
+            } else if (kind == LedgerRecord.OPERATION) {
+                operations.add(reader.operated().operation());
             }
             reader.postings(this::post);
         }
     }
 
+    long middleStamp() {
+        return stamps.get(stamps.size() / 2);
+    }
+
+    long lastStamp() {
+        return stamps.getLast();
+    }
+
+    /** Follows {@link #require}. */
+    void requireTotals(long account, Map<Integer, Long> stated) {
+        Map<Integer, Long> differences = new TreeMap<>(stated);
+        listed.stream()
+                .filter(row -> row.account() == account)
+                .forEach(row -> differences.merge(row.asset(), -row.total(), Math::addExact));
+        if (differences.values().stream().anyMatch(units -> units != 0)) {
+            throw new Failure("the statement of account " + account + " is off by " + differences);
+        }
+    }
+
     void require(List<Balance> balances, Map<Integer, Long> netDeposits) {
+        listed = balances;
         List<String> problems = new ArrayList<>();
         for (Balance balance : balances) {
             if (balance.locked() != 0 || balance.unsettled() != 0) {

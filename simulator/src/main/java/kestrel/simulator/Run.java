@@ -55,6 +55,8 @@ public final class Run {
     private final List<Trader> traders;
     private final Storm storm;
     private final Operator operator;
+    private final Clerk clerk;
+    private final boolean usesControls;
     private boolean funded;
 
     private Run(long seed, int machines, Controls controls, @Nullable Trace trace) {
@@ -86,6 +88,8 @@ public final class Run {
                 .toList();
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         operator = new Operator(seed, world, scenario, cluster, treasurer);
+        clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence);
+        usesControls = controls.used();
     }
 
     /** With zero machines, the seed picks a small number. */
@@ -124,6 +128,9 @@ public final class Run {
     private void weatherStorm() {
         treasurer.openAccounts(() -> {
             funded = true;
+            if (usesControls) {
+                clerk.start();
+            }
             traders.forEach(trader -> trader.trade(true));
         });
         world.runFor(Dice.millis(random, 50, 1000));
@@ -132,6 +139,7 @@ public final class Run {
         world.runFor(scenario.storm());
         storm.stop();
         operator.stop();
+        clerk.stop();
     }
 
     private void recover() {
@@ -177,7 +185,9 @@ public final class Run {
             open.forEach(order -> traders.forEach(trader -> trader.cancel(order)));
             await(
                     "every request to have a result",
-                    () -> treasurer.isIdle() && traders.stream().allMatch(Trader::isIdle));
+                    () -> treasurer.isIdle()
+                            && clerk.isIdle()
+                            && traders.stream().allMatch(Trader::isIdle));
             answer(
                     "the open orders",
                     () -> treasurer.ask(client -> {
@@ -212,7 +222,7 @@ public final class Run {
                 Cursor.START);
         await("the whole ledger", () -> {
             for (; ledger.hasNext(); ledger.advance()) {
-                reckoning.take(ledger.entry());
+                reckoning.take(ledger.stamp(), ledger.entry());
             }
             return ledger.position() >= cluster.logs.end(ServiceNames.SETTLEMENT);
         });
@@ -221,6 +231,20 @@ public final class Run {
             traders.forEach(Trader::requireTrueStatements);
         }
         reckoning.require(balances, treasurer.netDeposits());
+        clerk.requireLogged(reckoning.operations);
+        if (usesControls) {
+            checkStatements(reckoning);
+        }
+    }
+
+    /** Each twin's index, made through the storm, must lead to every posting of an account. */
+    private void checkStatements(Reckoning reckoning) {
+        for (String twin : cluster.wiring().venue().placement().settlement()) {
+            long account = random.nextLong(scenario.accounts() + 1);
+            Statement statement = new Statement(cluster, twin, account, reckoning.middleStamp(), reckoning.lastStamp());
+            await("a statement from " + twin, statement::isComplete);
+            reckoning.requireTotals(account, statement.closing());
+        }
     }
 
     private <T> T answer(String goal, Supplier<CompletableFuture<T>> question) {

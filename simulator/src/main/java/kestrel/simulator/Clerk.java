@@ -1,0 +1,198 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import kestrel.client.ClientException;
+import kestrel.client.TransferBatch;
+import kestrel.history.Historian;
+import kestrel.history.Page;
+import kestrel.history.Search;
+import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ServiceNames;
+import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.ListAsset;
+import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetFees;
+import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.simworld.World;
+
+/**
+ * Halts pairs, freezes accounts, reverses trades, lists, and issues and revokes keys, while the storm goes on. The
+ * checker knows one set of terms for each pair, so fees change only on pairs that nobody trades.
+ */
+final class Clerk {
+    private static final int RECENT_TRADES = 20;
+
+    private final World world;
+    private final Scenario scenario;
+    private final Cluster cluster;
+    private final Treasurer treasurer;
+    private final Evidence evidence;
+    private final RandomGenerator random;
+    /** What it was told took effect, in order. It does one thing at a time. */
+    private final List<Operation> done = new ArrayList<>();
+
+    private int named;
+    private boolean busy;
+    private boolean over;
+
+    /** It draws from a stream of its own, so that a seed has the same shape and storm with and without it. */
+    Clerk(long seed, World world, Scenario scenario, Cluster cluster, Treasurer treasurer, Evidence evidence) {
+        this.world = world;
+        this.scenario = scenario;
+        this.cluster = cluster;
+        this.treasurer = treasurer;
+        this.evidence = evidence;
+        random = new SplittableRandom(Long.rotateLeft(seed, Integer.SIZE));
+    }
+
+    /** It works in half of the runs that ask for it. */
+    void start() {
+        if (random.nextBoolean()) {
+            rest();
+        }
+    }
+
+    void stop() {
+        over = true;
+    }
+
+    boolean isIdle() {
+        return !busy;
+    }
+
+    /** The ledger must hold each of its actions once, however often it was sent, and none that was declined. */
+    void requireLogged(List<Operation> inLedger) {
+        Set<Operation.Kind> kinds = EnumSet.range(Operation.Kind.ISSUE_KEY, Operation.Kind.REVERSE_TRADE);
+        List<Operation> logged = inLedger.stream()
+                .filter(operation -> kinds.contains(operation.kind()))
+                .toList();
+        if (!logged.equals(done)) {
+            throw new Failure("the clerk was told of " + done + ", but the ledger has " + logged);
+        }
+    }
+
+    private void rest() {
+        busy = false;
+        later(() -> {
+            if (!over) {
+                busy = true;
+                act();
+            }
+        });
+    }
+
+    private void later(Runnable task) {
+        world.after(Dice.gapNanos(random, Duration.ofMillis(150)), task);
+    }
+
+    private void act() {
+        int pair = random.nextInt(scenario.pairs());
+        long account = 1 + random.nextLong(scenario.accounts());
+        String name = "N" + ++named;
+        switch (random.nextInt(6)) {
+            case 0 ->
+                forAWhile(
+                        new SetPairState(pair, Dice.pick(random, List.of(PairState.values()))),
+                        new SetPairState(pair, PairState.OPEN));
+            case 1 -> {
+                // To the checker, a freeze is a timer that may cancel the account's orders.
+                evidence.timerStarted(account);
+                forAWhile(new SetFrozen(account, true), new SetFrozen(account, false));
+            }
+            case 2 ->
+                forAWhile(
+                        new IssueKey(new Key(name, Key.hash(name), Key.Access.TRADE, 1, account)), new RevokeKey(name));
+            case 3 -> list(name);
+            default -> findTrade(pair);
+        }
+    }
+
+    private void forAWhile(Operation begin, Operation end) {
+        require(begin, _ -> later(() -> require(end, _ -> rest())));
+    }
+
+    private void list(String name) {
+        require(new ListAsset(name, 2), withAsset -> {
+            Pair terms = new Pair(0, name, withAsset.listing().assets().size() - 1, 0, 1, 1, 0, 0, 0, 0);
+            require(
+                    new ListPair(terms),
+                    withPair -> require(new SetFees(withPair.listing().pairs().size() - 1, 5, 9), _ -> rest()));
+        });
+    }
+
+    private void findTrade(int pair) {
+        Search search = Search.of(Search.Topic.TRADE, pair, random.nextInt(1, RECENT_TRADES));
+        String twin = Dice.pick(random, cluster.wiring().venue().placement().settlement());
+        cluster.inspector.call(
+                twin, MessageType.SEARCH, Historian.question(ServiceNames.SETTLEMENT, 0, search), answer -> {
+                    List<ReverseTrade> found = new ArrayList<>();
+                    if (answer != null && answer.code(Historian.Answer.values()) == Historian.Answer.FOUND) {
+                        Page.read(answer).forEachRecord((_, _, record) -> found.add(ReverseTrade.of(record.trade)));
+                    }
+                    world.after(0, found.isEmpty() ? this::rest : () -> reverse(found.getFirst()));
+                });
+        cluster.watcher.post(() -> {});
+    }
+
+    /** To the checker, a reversal is a batch of transfers. */
+    private void reverse(ReverseTrade trade) {
+        long token = evidence.transferring();
+        boolean again = done.contains(trade);
+        send(random.nextLong(), trade, venue -> {
+            List<Call.Transfers.Row> rows = new ArrayList<>();
+            if (venue.isPresent()) {
+                if (again) {
+                    throw new Failure(trade + " took effect twice");
+                }
+                world.note("clerk", "reversed it");
+                trade.postings((account, asset, units) -> rows.add(new Call.Transfers.Row(account, asset, units)));
+            }
+            evidence.transferred(token, rows, new TransferBatch.Result(0, List.of()));
+            rest();
+        });
+    }
+
+    private void require(Operation operation, Consumer<Venue> then) {
+        send(
+                random.nextLong(),
+                operation,
+                venue -> then.accept(venue.orElseThrow(() -> new Failure(operation + " was declined"))));
+    }
+
+    /** Sends it until it is decided. Leaves the future's own stack before going on, since a future would swallow a {@link Failure}. */
+    private void send(long id, Operation operation, Consumer<Optional<Venue>> then) {
+        world.note("clerk", "* " + operation);
+        var _ = treasurer
+                .ask(client -> client.operate(id, operation))
+                .whenComplete((venue, failure) -> world.after(0, () -> {
+                    if (failure == null) {
+                        done.add(operation.withoutSecrets());
+                        then.accept(Optional.of(venue));
+                    } else if (Treasurer.timedOut(failure)) {
+                        send(id, operation, then);
+                    } else if (failure.getCause() instanceof ClientException cause
+                            && cause.code().equals("declined")) {
+                        then.accept(Optional.empty());
+                    } else {
+                        throw new Failure(operation + " failed", failure);
+                    }
+                }));
+    }
+}

@@ -10,9 +10,10 @@ import kestrel.metrics.MetricsPort;
 import kestrel.metrics.Monitor;
 import kestrel.node.Node;
 import kestrel.pipeline.Role;
+import kestrel.pipeline.Setting;
 import kestrel.platform.Address;
 import kestrel.runtime.EventLoop;
-import kestrel.runtime.HeapWarmer;
+import kestrel.runtime.HostTuner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -40,8 +41,9 @@ final class NodeCommand implements Runnable {
         Role role = folder.member(name).role();
         HELD.add(folder.lock(name));
         // Nothing that a client waits for passes through the other roles.
-        boolean spin = folder.file().spin() && role != Role.SETTLEMENT && role != Role.SPARE;
-        EventLoop loop = new EventLoop(EventLoop.Options.defaults().withSpin(spin));
+        boolean awaited = role != Role.SETTLEMENT && role != Role.SPARE;
+        EventLoop loop = new EventLoop(
+                EventLoop.Options.defaults().withSpin(awaited && folder.file().spin()));
         loop.note(name + " starts as pid " + ProcessHandle.current().pid());
         Node node = folder.newNode(name, loop);
         if (role == Role.GATEWAY) {
@@ -52,7 +54,10 @@ final class NodeCommand implements Runnable {
             Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE);
             MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
         }
-        HeapWarmer.start();
+        HostTuner tuner = HostTuner.start(true, folder.file().tuning().get(Setting.OWN_CORES) != 0);
+        if (awaited) {
+            tuner.favourThisThread();
+        }
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             loop.post(() -> node.leave(() -> left.complete(true)));

@@ -18,6 +18,8 @@ public enum Setting {
     SETTLEMENT_PACE_US(5000, 0),
     /** How many of the spares carry the matching processes' links to the rest. See {@link Relays}. */
     RELAYS(0, 0),
+    /** Unless it is 0, a busy process on a host with 16 cores or more takes one for itself. */
+    OWN_CORES(1, 0),
     FUNDS_SEGMENT_BYTES(64 << 20, 512),
     FUNDS_CACHE_BYTES(256 << 20, 512),
     /** For the logs of shards and settlement. */

@@ -204,8 +204,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     /** Linux lets a thread's timers fire 50 microseconds late, unless the thread asks for less. */
     private static void sharpenTimers() {
         try {
-            Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
-            Files.writeString(Path.of("/proc/" + thread + "/timerslack_ns"), "1000");
+            Files.writeString(Path.of("/proc/" + Linux.threadId() + "/timerslack_ns"), "1000");
         } catch (IOException _) {
             // Other systems keep their own precision.
         }

@@ -18,6 +18,8 @@ final class ThreadWorker implements Worker {
         this.loop = loop;
         executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name(name).daemon().factory());
+        // Started later, the thread would inherit a core that the loop has to itself.
+        executor.execute(() -> {});
     }
 
     @Override

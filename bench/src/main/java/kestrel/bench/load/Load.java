@@ -21,6 +21,7 @@ import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.EventLoop;
+import kestrel.runtime.HostTuner;
 import kestrel.runtime.LoopThread;
 import kestrel.witness.Witness;
 
@@ -30,6 +31,9 @@ public final class Load implements Generators {
     public static final Duration PATIENCE = Duration.ofSeconds(90);
     /** Above every id that traffic uses. */
     private static final long FIRST_CHORE_ID = 1L << 62;
+
+    /** A sender that waited for a core would count as the cluster's latency. */
+    private static final HostTuner TUNER = HostTuner.start(false, true);
 
     private record Lane(LoopThread thread, Sender sender) {}
 
@@ -58,6 +62,7 @@ public final class Load implements Generators {
             CompletableFuture<Sender> sender = new CompletableFuture<>();
             LoopThread thread =
                     LoopThread.start("sender-" + i, EventLoop.Options.defaults().withSpin(plan.spin()), loop -> {
+                        TUNER.favourThisThread();
                         sender.complete(new Sender(loop, connections, entrance, traffic, origin, pairs));
                         return sender.join();
                     });

@@ -1,0 +1,71 @@
+package kestrel.runtime;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/** A background thread that keeps page faults and other threads out of the way of a process's loops, where Linux lets it. */
+public final class HostTuner {
+    /** A process that is starting has better uses for the cores. */
+    private static final long START_NANOS = 1_500_000_000;
+
+    private static final long STEP_NANOS = 400_000_000;
+
+    private final Queue<Integer> newLoops = new ConcurrentLinkedQueue<>();
+    private final boolean warmsHeap;
+    private final boolean keepsCores;
+
+    private HostTuner(boolean warmsHeap, boolean keepsCores) {
+        this.warmsHeap = warmsHeap;
+        this.keepsCores = keepsCores;
+    }
+
+    /** At most once in a process. Warming the heap is for the serial collector only. */
+    public static HostTuner start(boolean warmsHeap, boolean keepsCores) {
+        HostTuner tuner = new HostTuner(warmsHeap, keepsCores);
+        Thread.ofPlatform().name("host-tuner").daemon().start(tuner::run);
+        return tuner;
+    }
+
+    /** Lets the calling thread have a core of its own while it is busy. */
+    public void favourThisThread() {
+        try {
+            newLoops.add(Linux.threadId());
+        } catch (IOException _) {
+            // Not Linux.
+        }
+    }
+
+    private void run() {
+        LockSupport.parkNanos(START_NANOS);
+        try {
+            Linux linux = new Linux();
+            HeapWarmer heap = warmsHeap ? new HeapWarmer(linux) : null;
+            BitSet allowed = linux.allowedCores();
+            CoreKeeper cores = keepsCores && allowed.cardinality() >= CoreKeeper.LEAST_CORES
+                    ? new CoreKeeper(linux, allowed, new CoreLocks(lockFile()))
+                    : null;
+            while (heap != null || cores != null) {
+                if (heap != null) {
+                    heap.step();
+                }
+                if (cores != null) {
+                    for (Integer loop = newLoops.poll(); loop != null; loop = newLoops.poll()) {
+                        cores.watch(loop);
+                    }
+                    cores.step(System.nanoTime());
+                }
+                LockSupport.parkNanos(STEP_NANOS);
+            }
+        } catch (IOException | RuntimeException _) {
+            // Elsewhere the system's own choices stand, which costs only speed.
+        }
+    }
+
+    private static Path lockFile() {
+        return Path.of("/tmp", "kestrel-cores-" + System.getProperty("user.name"));
+    }
+}

@@ -86,6 +86,8 @@ class BenchAndChaosTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "random, faults",
+        "kill-gateway --door all, reconnects",
+        "kill-funds-leader --door all, faults",
         "torn-tail-funds-leader, faults",
         "old-disk-matching, faults",
         "snapshot-stall, stall_us",

@@ -41,7 +41,6 @@ final class OpenRequests {
     private final ReportListener listener;
     private final Consumer<Open> onAnswered;
     private @Nullable Open lastMatched;
-    private long lastPairSeq;
 
     OpenRequests(ReportListener listener, Consumer<Open> onAnswered) {
         this.listener = listener;
@@ -89,12 +88,9 @@ final class OpenRequests {
             open.remove(new Id(report.account, report.clientOrderId));
             report.firstResult = true;
             lastMatched = request;
-            lastPairSeq = report.pairSeq;
         }
-        report.own = lastMatched != null
-                && !report.maker
-                && report.pairSeq == lastPairSeq
-                && report.pair == lastMatched.request.pair;
+        // A replace's fills come before the event that names it. They are only counted, so the nearest tag will do.
+        report.own = lastMatched != null && (report.firstResult || (report.event == Event.FILL && !report.maker));
         report.tag = report.own && lastMatched != null ? lastMatched.tag : 0;
         listener.onReport(report);
     }

@@ -20,11 +20,7 @@ final class GatewayDoors {
                     throw new IllegalStateException("a door has failed: " + failure, failure);
                 }));
         Endpoints endpoints = folder.member(name).endpoints();
-        doors.listen(
-                "http",
-                endpoints.http(),
-                Doors.THREADS,
-                () -> new WebDoor(doors.marketData(), WebConsole.routes(doors)));
+        doors.listen("http", endpoints.http(), Doors.THREADS, () -> new WebDoor(doors, WebConsole.routes(doors)));
         return doors;
     }
 }

@@ -64,6 +64,7 @@ final class Calls {
                         .cancelOnDisconnect(account, name(fields.text(Field.TIMER, defaultTimer)), timeout(fields))
                         .thenApply(Calls::timer);
             case SYNC -> client.get().sync().thenApply(_ -> (_, _) -> {});
+            case HISTORY -> shift.ledger.page(login.key(), account, fields);
             case LISTING -> completedFuture(Calls::writeListing);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH ->
@@ -126,7 +127,7 @@ final class Calls {
         };
     }
 
-    private static Body fills(long account, List<Fill> rows) {
+    static Body fills(long account, List<Fill> rows) {
         return (markets, out) -> {
             out.number("account", account).name("fills").array();
             for (Fill fill : rows) {

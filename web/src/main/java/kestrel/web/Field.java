@@ -31,6 +31,8 @@ enum Field {
     TIMEOUT_MS,
     TIMER,
     LIMIT,
+    SINCE,
+    PAGE,
     ACCOUNTS,
     CURSOR,
     SESSION,

@@ -30,6 +30,9 @@ final class Limits {
     /** Beyond this many unanswered calls, a WebSocket is not read. */
     static final int OPEN_CALLS = 256;
 
+    /** At once, in one gateway. */
+    static final int LEDGER_SEARCHES = 8;
+
     static final int DEPTH_LEVELS = 10_000;
     static final int MARKET_PAIRS = 1000;
 

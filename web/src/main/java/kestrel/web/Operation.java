@@ -6,11 +6,13 @@ import static kestrel.web.Field.EXPIRES_AT;
 import static kestrel.web.Field.LABEL;
 import static kestrel.web.Field.LIMIT;
 import static kestrel.web.Field.MAX_SPEND;
+import static kestrel.web.Field.PAGE;
 import static kestrel.web.Field.PAIR;
 import static kestrel.web.Field.PRICE;
 import static kestrel.web.Field.QUANTITY;
 import static kestrel.web.Field.SELF_TRADE;
 import static kestrel.web.Field.SIDE;
+import static kestrel.web.Field.SINCE;
 import static kestrel.web.Field.TARGET_CLIENT_ORDER_ID;
 import static kestrel.web.Field.TIF;
 import static kestrel.web.Field.TIMEOUT_MS;
@@ -43,6 +45,7 @@ enum Operation {
     ORDERS("GET", "/v1/orders", mask(ACCOUNT), mask(PAIR)),
     BALANCES("GET", "/v1/balances", mask(ACCOUNT), mask()),
     FILLS("GET", "/v1/fills", mask(ACCOUNT), mask(LIMIT)),
+    HISTORY("GET", "/v1/history", mask(ACCOUNT), mask(SINCE, PAGE)),
     LISTING("GET", "/v1/listing", mask(), mask()),
     KEY("GET", "/v1/key", mask(), mask()),
     DEPTH("GET", "/v1/depth", mask(PAIR), mask(LIMIT)),

@@ -31,6 +31,7 @@ final class Shift {
     final DoorLoop loop;
     final List<Route> routes;
     final Prices prices;
+    final LedgerFills ledger;
     /** Room for one message, and for one cursor, while it is being handled. */
     final byte[] scratch = new byte[Limits.BODY_BYTES];
 
@@ -43,10 +44,11 @@ final class Shift {
     private Json json = new Json();
     private long nextNoteNanos;
 
-    Shift(DoorLoop loop, List<Route> routes, Prices prices, ScheduledExecutorService timer) {
+    Shift(DoorLoop loop, List<Route> routes, Prices prices, LedgerFills ledger, ScheduledExecutorService timer) {
         this.loop = loop;
         this.routes = routes;
         this.prices = prices;
+        this.ledger = ledger;
         // Posted, since a timer that throws is dropped in silence.
         var _ = timer.scheduleWithFixedDelay(
                 () -> loop.post(this::check), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);

@@ -7,23 +7,25 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import kestrel.doors.Door;
 import kestrel.doors.DoorLoop;
-import kestrel.marketdata.MarketData;
+import kestrel.doors.Doors;
 
 /** A gateway's HTTP and WebSocket door. */
 public final class WebDoor implements Door {
     private final List<Route> routes;
     private final Prices prices;
+    private final LedgerFills ledger;
     private final Map<DoorLoop, Shift> shifts = new ConcurrentHashMap<>();
 
     /** {@code more} are served beside the trading API, which has {@code /openapi.json} and {@code /v1/}. */
-    public WebDoor(MarketData marketData, List<Route> more) {
-        prices = new Prices(marketData);
+    public WebDoor(Doors doors, List<Route> more) {
+        prices = new Prices(doors.marketData());
+        ledger = new LedgerFills(doors.folder().spec());
         routes = Stream.concat(Api.routes().stream(), more.stream()).toList();
     }
 
     @Override
     public void accept(Channel channel, DoorLoop loop) {
-        Shift shift = shifts.computeIfAbsent(loop, _ -> new Shift(loop, routes, prices, channel.eventLoop()));
+        Shift shift = shifts.computeIfAbsent(loop, _ -> new Shift(loop, routes, prices, ledger, channel.eventLoop()));
         new HttpConnection(shift, channel).start();
     }
 }

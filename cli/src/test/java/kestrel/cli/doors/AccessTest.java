@@ -59,6 +59,7 @@ class AccessTest {
         ORDERS(Need.READ, "GET /v1/orders", "account=@"),
         BALANCES(Need.READ, "GET /v1/balances", "account=@"),
         FILLS(Need.READ, "GET /v1/fills", "account=@"),
+        HISTORY(Need.READ, "GET /v1/history", "account=@"),
         STREAM(Need.READ, "GET /v1/stream", "accounts=@"),
         LISTING(Need.ANY_KEY, "GET /v1/listing", ""),
         KEY(Need.ANY_KEY, "GET /v1/key", ""),
@@ -275,7 +276,7 @@ class AccessTest {
     private final class Binary implements Way {
         @Override
         public boolean has(Op op) {
-            return !List.of(Op.KEY, Op.DEPTH, Op.TRADES, Op.MARKET).contains(op);
+            return !List.of(Op.KEY, Op.HISTORY, Op.DEPTH, Op.TRADES, Op.MARKET).contains(op);
         }
 
         @Override

@@ -120,6 +120,7 @@ class BadInputTest {
                 arguments("GET /v1/depth?pair=%zz" + last, 400),
                 arguments("GET /v1/balances?account=2&account=3" + last, 400),
                 arguments("GET /v1/fills?account=2&limit=1001" + last, 400),
+                arguments("GET /v1/history?account=2&page=17-0" + last, 400),
                 arguments("GET /v1/depth?pair=NO" + last, 422),
                 arguments("GET /v1/stream" + last, 426),
                 arguments("GET /v1/stream?accounts=9-3" + last, 400),

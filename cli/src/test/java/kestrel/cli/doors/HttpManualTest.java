@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,11 @@ class HttpManualTest {
     @Test
     void theExamplesPrintWhatTheManualShows(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws IOException, InterruptedException {
-        Files.createSymbolicLink(folder.resolve("examples"), ROOT.resolve("examples"));
+        Files.createDirectory(folder.resolve("examples"));
+        Files.copy(
+                ROOT.resolve("examples/market_maker.py"),
+                folder.resolve("examples/market_maker.py"),
+                StandardCopyOption.COPY_ATTRIBUTES);
         Files.writeString(
                 folder.resolve("kestrel"),
                 "#!/bin/sh\nexec '%s/bin/java' --enable-native-access=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -cp '%s' kestrel.cli.Main \"$@\"\n"

@@ -4,13 +4,18 @@ import static kestrel.cli.doors.Jsons.assertAll;
 import static kestrel.cli.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.cli.doors.WebClient.Socket;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Key;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +139,34 @@ class WebTradingTest {
                 other.stream("accounts=" + maker + "&cursor=" + first.cursor).sync(), "{'event':'fill','trade_seq':3}");
         assertThat(web.handshake("/v1/stream?cursor=" + cursor.substring(0, cursor.length() - 2)))
                 .isEqualTo(400);
+    }
+
+    @Test
+    void historyPagesThroughEveryFillOnceWhateverItsDoor() {
+        int fills = 20_000;
+        post(maker, 1, "sell", "1", "100", pair, "").is(200, "{}");
+        int pairId = venue.operator().markets().pair(pair).id();
+        for (int id = 1; id <= fills; id++) {
+            venue.operator().send(new Request().limit(taker, id, pairId, Side.BUY, TimeInForce.IOC, 100, 1), 0);
+        }
+        venue.operator().drain();
+
+        List<Long> seen = new ArrayList<>();
+        int pages = 0;
+        for (String page = ""; page != null; pages++) {
+            JsonNode answer = web.get("/v1/history?account=" + taker + page).is(200, "{}");
+            answer.required("fills")
+                    .forEach(fill -> seen.add(fill.required("trade_seq").asLong()));
+            page = answer.has("next_page")
+                    ? "&page=" + answer.required("next_page").asString()
+                    : null;
+        }
+        assertThat(pages).isGreaterThan(1);
+        assertThat(seen).isEqualTo(LongStream.rangeClosed(1, fills).boxed().toList());
+        assertHas(
+                web.get("/v1/history?account=" + maker).body().at("/fills/0"),
+                "{'client_order_id':1,'side':'sell','liquidity':'maker','price':'1','quantity':'0.001','fee':'0'}");
+        web.get("/v1/history?since=2999-01-01T00:00:00Z&account=" + maker).is(200, "{'fills':[]}");
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * On a large host, gives each busy loop a core of its own and keeps the process's other threads off all such cores.
  * Linux tends to wake a thread on its waker's core, where the two then take turns for milliseconds beside idle cores.
- * A loop gives its core back when it falls quiet, or when the host has none to spare.
+ * A loop gives its core back when it falls quiet, and one that yields also when the host has none to spare.
  */
 final class CoreKeeper {
     static final int LEAST_CORES = 16;
@@ -31,16 +31,18 @@ final class CoreKeeper {
     /** The unit of the times in {@code /proc/stat}. */
     private static final long TICK_NANOS = 10_000_000;
 
-    private static final class Loop {
+    static final class Loop {
         final int threadId;
+        final boolean yields;
         long ranNanos;
         long waitedNanos;
 
         @Nullable
         FileLock core;
 
-        Loop(int threadId) {
+        Loop(int threadId, boolean yields) {
             this.threadId = threadId;
+            this.yields = yields;
         }
     }
 
@@ -59,8 +61,8 @@ final class CoreKeeper {
         idleTicks = new long[allowed.length()];
     }
 
-    void watch(int threadId) {
-        loops.add(new Loop(threadId));
+    void watch(Loop loop) {
+        loops.add(loop);
     }
 
     void step(long nowNanos) throws IOException {
@@ -69,7 +71,7 @@ final class CoreKeeper {
         BitSet free = locks.unclaimed(allowed);
         double idleCores = idleNanos(free) / passedNanos;
         for (Loop loop : List.copyOf(loops)) {
-            review(loop, free, idleCores, passedNanos);
+            review(loop, free, loop.yields ? idleCores : Double.MAX_VALUE, passedNanos);
         }
         confineThreads(free.isEmpty() ? allowed : free);
     }

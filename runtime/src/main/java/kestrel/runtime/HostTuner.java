@@ -14,7 +14,7 @@ public final class HostTuner {
 
     private static final long STEP_NANOS = 400_000_000;
 
-    private final Queue<Integer> newLoops = new ConcurrentLinkedQueue<>();
+    private final Queue<CoreKeeper.Loop> newLoops = new ConcurrentLinkedQueue<>();
     private final boolean warmsHeap;
     private final boolean keepsCores;
 
@@ -30,10 +30,14 @@ public final class HostTuner {
         return tuner;
     }
 
-    /** Lets the calling thread have a core of its own while it is busy. */
-    public void favourThisThread() {
+    /**
+     * Lets the calling thread have a core of its own while it is busy.
+     *
+     * @param yields whether it is one of many alike, which must share the cores evenly when all are busy
+     */
+    public void favourThisThread(boolean yields) {
         try {
-            newLoops.add(Linux.threadId());
+            newLoops.add(new CoreKeeper.Loop(Linux.threadId(), yields));
         } catch (IOException _) {
             // Not Linux.
         }
@@ -53,7 +57,7 @@ public final class HostTuner {
                     heap.step();
                 }
                 if (cores != null) {
-                    for (Integer loop = newLoops.poll(); loop != null; loop = newLoops.poll()) {
+                    for (CoreKeeper.Loop loop = newLoops.poll(); loop != null; loop = newLoops.poll()) {
                         cores.watch(loop);
                     }
                     cores.step(System.nanoTime());

@@ -356,7 +356,10 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         private void tendInputs() {
             List<Cursor> covered = store.covered().inputs();
+            long paceNanos =
+                    host.isAwaited(DerivedService.this) ? 0 : host.tuning().nanos(Setting.STANDBY_PACE_US);
             for (int i = 0; i < inputCount; i++) {
+                inputs.get(i).slowTo(paceNanos);
                 inputs.get(i).requireOneHistory();
                 inputs.get(i).pin(consumerName, covered.get(i).position());
             }

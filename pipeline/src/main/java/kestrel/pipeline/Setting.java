@@ -14,6 +14,8 @@ public enum Setting {
     BATCH_GAP_US(400, 0),
     /** The least time between two sends of results to funds. */
     FEEDBACK_PACE_US(500, 0),
+    /** The least time between two sends to a twin that no gateway follows. */
+    STANDBY_PACE_US(2000, 0),
     /** The least time between two sends to settlement, or of the ledger to funds. */
     SETTLEMENT_PACE_US(5000, 0),
     /** How many of the spares carry the matching processes' links to the rest. See {@link Relays}. */

@@ -36,6 +36,10 @@ public record StreamSpec(String service, int lane, long paceNanos, long progress
         return new StreamSpec(service, lane, paceNanos, progressNanos, wantedPartitions);
     }
 
+    StreamSpec slowedTo(long leastPaceNanos) {
+        return new StreamSpec(service, lane, Math.max(paceNanos, leastPaceNanos), progressNanos, partitions);
+    }
+
     boolean wantsAllOf(long stamp) {
         return (partitions >>> Stamp.partition(stamp) & 1) != 0;
     }

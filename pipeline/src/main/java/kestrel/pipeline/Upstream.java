@@ -32,6 +32,7 @@ public final class Upstream {
     private long grantedBytes;
     private long servedAt;
     private long reviewAt;
+    private long slowedNanos;
 
     // A standby's tip that the active copy has yet to reach, and since when.
     private long overtakenAt = NONE;
@@ -171,6 +172,14 @@ public final class Upstream {
         activate(active);
     }
 
+    /** Has entries sent at most this often, on top of the stream's own pace. Zero lifts that. */
+    public void slowTo(long paceNanos) {
+        if (paceNanos != slowedNanos) {
+            slowedNanos = paceNanos;
+            activate(active);
+        }
+    }
+
     public void close() {
         useCopies(List.of());
         all.closed(this);
@@ -308,7 +317,7 @@ public final class Upstream {
         overtakenAt = NONE;
         receivedBytes = 0;
         grantedBytes = Math.max(1, WINDOW_BYTES - buffer.size());
-        copy.subscribe(all.nextSerial(), spec, buffer.received(), grantedBytes);
+        copy.subscribe(all.nextSerial(), spec.slowedTo(slowedNanos), buffer.received(), grantedBytes);
     }
 
     private boolean isEnded(StreamEnd why) {

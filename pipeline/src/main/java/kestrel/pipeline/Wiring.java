@@ -9,6 +9,9 @@ import kestrel.protocol.Venue;
 public record Wiring(ClusterSpec spec, Venue venue) {
     private static final long MARK_NANOS = 200_000;
 
+    /** On one host, packets from this many processes cost a consumer little. */
+    private static final int FEW_SUPPLIERS = 8;
+
     /** The placement may name processes that the cluster file does not. */
     public Wiring {
         spec = spec.with(venue.placement().enrolled());
@@ -54,7 +57,11 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     /** Each lane's twins, with the one first that the {@code turn}th consumer prefers. */
     public List<List<String>> laneCopies(int turn) {
         List<List<String>> lanes = venue.placement().twins().subList(0, shards() + 1);
-        return spec.isSpread() ? Suppliers.few(lanes, turn) : lanes;
+        if (spec.isSpread()) {
+            return Suppliers.few(lanes, turn);
+        }
+        // On one host all prefer the same twins, so that the others can work at leisure.
+        return supplierCount(lanes) > FEW_SUPPLIERS ? Suppliers.few(lanes, 0) : lanes;
     }
 
     /** The input that comes first within a stamp: deposits go before the orders that spend them. */
@@ -65,9 +72,8 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     /** What a funds leader follows: each shard's log, and last the ledger. */
     public List<Input> feedback(int partition) {
         List<List<String>> copies = laneCopies(partition);
-        long suppliers =
-                spec.isSpread() ? copies.stream().map(List::getFirst).distinct().count() : 0;
-        long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US) * Math.max(1, suppliers / 2);
+        long perPace = spec.isSpread() ? 2 : FEW_SUPPLIERS;
+        long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US) * Math.max(1, supplierCount(copies) / perPace);
         long slow = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
         long progress = spec.partitions() > 1 ? pace : StreamSpec.TIP_NANOS;
         List<Input> inputs = new ArrayList<>();
@@ -104,6 +110,10 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     private List<String> members(int partition, int turn) {
         List<String> members = spec.members(partition);
         return Upstreams.preferring(turn / members.size() % 2 == 0 ? members : members.reversed(), turn);
+    }
+
+    private static long supplierCount(List<List<String>> copies) {
+        return copies.stream().map(List::getFirst).distinct().count();
     }
 
     private Input derivedInput(int index, long paceNanos, long progressNanos, List<String> copies) {

@@ -10,48 +10,49 @@ import java.util.OptionalLong;
 import java.util.TreeSet;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A bucket, as a disk for files that are written once. A new file is on a local disk until it is renamed, which stores
- * it for good. Stored files can be read and replaced, but not changed or deleted. Safe from any thread.
+ * it for good. Stored files can be read and replaced, but not changed or deleted. Safe from any thread; a file belongs to
+ * the thread that opened it.
  */
 public final class BucketDisk implements Disk {
-    /** A round trip costs as much as megabytes do, and logs are read in order. */
-    private static final int WINDOW_BYTES = 4 << 20;
-
-    private static final long WINDOW_NANOS = 5_000_000_000L;
     private static final long LEAST_RELIST_NANOS = 10_000_000_000L;
     private static final int REST_PER_RELIST = 50;
 
     /** New files sort last, so between full listings only the end of a folder is asked for. */
     private record Listing(NavigableSet<String> names, long relistAtNanos) {}
 
+    /** What one thread has. An upload or a long scan on another neither holds it up nor evicts what it read. */
+    private record Lane(Bucket bucket, ReadAhead reads, Map<String, Listing> listings) {}
+
     private final BucketSpec spec;
     private final Disk staging;
-    private final Map<String, Listing> listings = new HashMap<>();
-    private @Nullable Bucket bucket;
-    private @Nullable Stored latest;
-    private byte[] window = {};
+    private final ThreadLocal<Lane> lanes;
 
     /** Loads no library and sends nothing until it is used. */
     public BucketDisk(BucketSpec spec, Disk staging) {
         this.spec = spec;
         this.staging = staging;
+        lanes = ThreadLocal.withInitial(() -> {
+            Bucket bucket = new Bucket(spec);
+            return new Lane(bucket, new ReadAhead(bucket), new HashMap<>());
+        });
     }
 
     @Override
-    public synchronized DiskFile open(String path) {
+    public DiskFile open(String path) {
         if (staging.exists(path)) {
             return staging.open(path);
         }
-        if (latest == null || !latest.path.equals(path) || System.nanoTime() - latest.foundNanos > WINDOW_NANOS) {
-            long size = find(path)
-                    .orElseThrow(() -> new UncheckedIOException(
-                            "cannot open " + spec + "/" + path + ": no such object", new FileNotFoundException(path)));
-            latest = new Stored(path, size);
-        }
-        return latest;
+        return lanes.get()
+                .reads
+                .open(
+                        path,
+                        () -> find(path)
+                                .orElseThrow(() -> new UncheckedIOException(
+                                        "cannot open " + spec + "/" + path + ": no such object",
+                                        new FileNotFoundException(path))));
     }
 
     @Override
@@ -60,20 +61,20 @@ public final class BucketDisk implements Disk {
     }
 
     @Override
-    public synchronized boolean exists(String path) {
+    public boolean exists(String path) {
         return staging.exists(path) || find(path).isPresent();
     }
 
     /** Only stored files. One that another process stores among older ones may be missing for a while. */
     @Override
-    public synchronized List<String> list(String folder) {
-        Listing listing = listings.get(folder);
+    public List<String> list(String folder) {
+        Listing listing = lanes.get().listings.get(folder);
         long startNanos = System.nanoTime();
         if (listing == null || listing.names.isEmpty() || startNanos - listing.relistAtNanos > 0) {
             NavigableSet<String> names = new TreeSet<>(bucket().list(folder, ""));
             long restNanos = Math.max(LEAST_RELIST_NANOS, REST_PER_RELIST * (System.nanoTime() - startNanos));
             listing = new Listing(names, startNanos + restNanos);
-            listings.put(folder, listing);
+            lanes.get().listings.put(folder, listing);
         } else {
             listing.names.addAll(bucket().list(folder, listing.names.last()));
         }
@@ -84,12 +85,12 @@ public final class BucketDisk implements Disk {
     }
 
     @Override
-    public synchronized void rename(String from, String to) {
+    public void rename(String from, String to) {
         store(from, to, false);
     }
 
     @Override
-    public synchronized boolean renameIfAbsent(String from, String to) {
+    public boolean renameIfAbsent(String from, String to) {
         // Asking first saves an upload, when the other twin has been quicker.
         return find(to).isEmpty() && store(from, to, true);
     }
@@ -110,7 +111,7 @@ public final class BucketDisk implements Disk {
     }
 
     /** Stores a file of another disk, unless the bucket has one of that name. The server decides, in one step. */
-    public synchronized boolean putIfAbsent(String path, DiskFile file) {
+    public boolean putIfAbsent(String path, DiskFile file) {
         return put(path, file, true);
     }
 
@@ -126,7 +127,7 @@ public final class BucketDisk implements Disk {
 
     private boolean put(String path, DiskFile file, boolean onlyIfAbsent) {
         // What is read back must come from the server.
-        latest = null;
+        lanes.get().reads.forget();
         boolean stored = bucket().put(path, file, onlyIfAbsent);
         learn(path, true);
         return stored;
@@ -140,7 +141,7 @@ public final class BucketDisk implements Disk {
 
     private void learn(String path, boolean present) {
         int slash = path.lastIndexOf('/');
-        Listing listing = listings.get(path.substring(0, Math.max(0, slash)));
+        Listing listing = lanes.get().listings.get(path.substring(0, Math.max(0, slash)));
         if (listing == null) {
             return;
         }
@@ -154,68 +155,6 @@ public final class BucketDisk implements Disk {
     }
 
     private Bucket bucket() {
-        if (bucket == null) {
-            bucket = new Bucket(spec);
-        }
-        return bucket;
-    }
-
-    /** An object. The window holds a part of the one that is {@link #latest}. */
-    private final class Stored implements DiskFile {
-        final String path;
-        final long size;
-        final long foundNanos = System.nanoTime();
-        private long windowStart;
-        private long windowEnd;
-
-        Stored(String path, long size) {
-            this.path = path;
-            this.size = size;
-        }
-
-        @Override
-        public long size() {
-            return size;
-        }
-
-        @Override
-        public int read(long position, byte[] into, int offset, int length) {
-            long end = Math.min(size, position + length);
-            synchronized (BucketDisk.this) {
-                for (long at = position; at < end; ) {
-                    if (!equals(latest) || at < windowStart || at >= windowEnd) {
-                        fill(at);
-                    }
-                    int count = (int) (Math.min(end, windowEnd) - at);
-                    System.arraycopy(window, (int) (at - windowStart), into, offset + (int) (at - position), count);
-                    at += count;
-                }
-            }
-            return (int) Math.max(0, end - position);
-        }
-
-        /** Windows overlap a little, since a log's reader goes back to the start of an entry that it got half of. */
-        private void fill(long position) {
-            if (window.length == 0) {
-                window = new byte[WINDOW_BYTES];
-            }
-            latest = this;
-            windowStart = Math.max(0, position - WINDOW_BYTES / 16);
-            windowEnd = windowStart;
-            int length = (int) Math.min(WINDOW_BYTES, size - windowStart);
-            bucket().read(path, windowStart, window, length);
-            windowEnd += length;
-        }
-
-        @Override
-        public void write(long position, byte[] bytes, int offset, int length) {
-            throw new UnsupportedOperationException(path + " is stored, and cannot be changed");
-        }
-
-        @Override
-        public void sync() {}
-
-        @Override
-        public void close() {}
+        return lanes.get().bucket;
     }
 }

@@ -66,7 +66,7 @@ class BucketArchiveTest {
     void ofTwinsThatRaceOnlyOneStoresAndAllSeeIt() {
         List<BucketDisk> twins =
                 IntStream.range(0, 4).mapToObj(i -> disk("race", "twin" + i)).toList();
-        for (int round = 0; round < 2; round++) {
+        for (int round = 0; round < 10; round++) {
             String path = "log/" + round;
             List<Integer> winners = IntStream.range(0, twins.size())
                     .parallel()
@@ -106,7 +106,7 @@ class BucketArchiveTest {
     }
 
     @Test
-    void theLedgerAndTheFundsLogMoveFromAFolderAndOutliveEveryLocalCopy() throws IOException {
+    void theLedgerAndTheFundsLogMoveFromAFolderAndAreReadFromTheBucket() throws IOException {
         try (TestCluster cluster = new TestCluster(
                 scratch.resolve("venue"),
                 "--set=archive_funds_log=1",
@@ -133,6 +133,8 @@ class BucketArchiveTest {
             String trades = cluster.succeed("trades");
             assertThat(trades.lines()).hasSizeGreaterThan(1000);
             cluster.succeed("audit");
+            TestCluster.await(() -> disk("venue", "reader").list("ledger-index").size() > 2);
+            assertThat(cluster.succeed("statement", "--account=7")).contains("BTC-USD");
             assertThat(folder.list("")).containsExactly("staging");
 
             long trimmed = cluster.logOf("funds-0", "funds-0").start();

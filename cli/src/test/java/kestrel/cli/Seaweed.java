@@ -51,7 +51,13 @@ final class Seaweed implements AutoCloseable {
         // The server would take further keys and settings from the environment.
         builder.environment().clear();
         server = builder.start();
-        while (!createBucket()) {
+        // It makes buckets some seconds before its volumes take objects, and meanwhile answers 500.
+        await(request(BUCKET), output);
+        await(request(BUCKET + "/ready").requestBody("ready"), output);
+    }
+
+    private void await(Request put, Path output) throws IOException {
+        while (!succeeds(put)) {
             if (!server.isAlive()) {
                 throw new IOException("weed stopped: " + Files.readString(output));
             }
@@ -72,9 +78,9 @@ final class Seaweed implements AutoCloseable {
         server.destroyForcibly().onExit().join();
     }
 
-    private boolean createBucket() {
+    private static boolean succeeds(Request put) {
         try {
-            request(BUCKET).method(HttpMethod.PUT).execute();
+            put.method(HttpMethod.PUT).execute();
             return true;
         } catch (RuntimeException _) {
             return false;

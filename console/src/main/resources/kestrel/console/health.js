@@ -26,12 +26,13 @@ export function verdict(state) {
 }
 
 export function changesBetween(before, now) {
-  return now.processes.flatMap(process => {
+  const changes = [];
+  const elections = [];
+  for (const process of now.processes) {
     const old = before.processes.find(other => other.name === process.name);
-    const changes = [];
     if (old?.state !== process.state) changes.push([process.state, `${process.name} is ${STATE_WORDS[process.state]}`]);
     else if (process.uptime_ms < old.uptime_ms) changes.push(['warn', `${process.name} has restarted`]);
-    if (process.leader && !old?.leader) changes.push(['blue', `${process.name} leads`]);
-    return changes;
-  });
+    if (process.leader && !old?.leader) elections.push(['blue', `${process.name} leads`]);
+  }
+  return [...changes, ...elections];
 }

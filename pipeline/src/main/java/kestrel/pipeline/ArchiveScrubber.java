@@ -133,7 +133,7 @@ final class ArchiveScrubber {
             gapNoted = true;
             host.platform()
                     .note("the archive is damaged or missing at position " + cursor.position() + "; copying it from "
-                            + store.peers());
+                            + store.peers() + ". If that does not end, put the segment back from a backup");
         }
     }
 

@@ -211,7 +211,8 @@ public final class Mesh implements Agent {
     void refused(@Nullable String cause) {
         if (platform.nanos() >= noteAt) {
             noteAt = platform.nanos() + NOTE_GAP_NANOS;
-            platform.note("refused a connection: " + cause);
+            platform.note("refused a connection: " + cause
+                    + ". If it is one of this cluster's, give its host the same cluster file and credentials");
         }
     }
 }

@@ -132,7 +132,8 @@ final class Scrubber {
                 damageNoted = true;
                 host.platform()
                         .note("the " + store.service() + " log is damaged or missing at position " + position
-                                + "; repairing it from " + peers);
+                                + "; repairing it from " + peers
+                                + ". Keep them running until it is whole, and check this disk");
             }
             if (peers.isEmpty()) {
                 retryLater();

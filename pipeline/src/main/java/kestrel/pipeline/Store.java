@@ -384,7 +384,9 @@ public final class Store<M extends StateMachine> {
         log = opened.log();
         needsSnapshot = log == null;
         if (log == null) {
-            host.platform().note(service + " has no usable snapshot and a trimmed log; waiting for " + peers());
+            host.platform()
+                    .note(service + " has no usable snapshot and a trimmed log; waiting for " + peers()
+                            + " to give it one. Start them if they are down");
             return;
         }
         loadedFrom = opened.state().header();

@@ -99,7 +99,10 @@ final class Census {
                 seenAt.put(link.peer(), nowNanos);
                 health.liveServices().forEach(live::set);
                 if (health.shortOfDisk() && !wasShort.contains(link.peer())) {
-                    host.platform().note(link.peer() + " is short of disk; new orders are refused until it has room");
+                    host.platform()
+                            .note(
+                                    link.peer()
+                                            + " is short of disk; new orders are refused until it has room. Look for a consumer that is down or lagging, or a failing archive; never delete log files");
                 }
                 shortOfDisk |= health.shortOfDisk();
             }

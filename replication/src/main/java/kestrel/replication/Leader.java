@@ -108,7 +108,9 @@ final class Leader {
             case LEAVING -> {
                 change(new Membership(Membership.Phase.OUT, member));
                 group.reached(RarePath.MEMBER_MARKED_OUT);
-                group.note(group.name(member) + " is marked out; until it is back, trading needs both other members");
+                group.note(
+                        group.name(member)
+                                + " is marked out; until it is back, trading needs both other members. Start it or replace its machine, and restart no other member meanwhile");
             }
             case OUT -> {
                 if (isKeepingUp(feeds[feeds[0].member == member ? 0 : 1], nowNanos)) {

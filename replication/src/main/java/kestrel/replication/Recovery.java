@@ -160,11 +160,14 @@ final class Recovery {
             }
             if (standing == null) {
                 return "waiting to hear from " + group.name(peer.index())
-                        + ", which may hold commits that this disk lacks";
+                        + ", which may hold commits that this disk lacks. Start it, or see the runbooks if its disk is lost";
             }
             emptyLogs += standing.refilling() ? 1 : 0;
         }
-        return emptyLogs > 1 ? emptyLogs + " members have lost their logs, so acknowledged requests may be gone" : null;
+        return emptyLogs > 1
+                ? emptyLogs
+                        + " members have lost their logs, so acknowledged requests may be gone. Put their disks back, or see the runbooks for a forced recovery"
+                : null;
     }
 
     private void adopt(Tail best) {

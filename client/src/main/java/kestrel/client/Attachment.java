@@ -53,6 +53,10 @@ final class Attachment {
         return attachDue || attaching || window.open() > 0;
     }
 
+    int shortSession() {
+        return shortSession;
+    }
+
     boolean isOwn(Request accepted) {
         return accepted.session == shortSession;
     }

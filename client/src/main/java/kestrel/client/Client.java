@@ -29,6 +29,7 @@ import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.TapeReply;
 import kestrel.protocol.operate.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -244,6 +245,17 @@ public final class Client implements Agent {
         return session;
     }
 
+    /** What a ready client's requests carry as their {@link Request#session} in the shard logs, for each partition. */
+    public List<Integer> shortSessions() {
+        return attachments.stream().map(Attachment::shortSession).toList();
+    }
+
+    /** Takes over one of the key's tapes, or starts it. */
+    public CompletableFuture<RemoteTape> openTape(long name) {
+        long writer = platform.random().nextLong();
+        return whenReady.thenCompose(first -> RemoteTape.open(calls, first.listing().partitions(), name, writer));
+    }
+
     public long reconnects() {
         return gateway.reconnects();
     }
@@ -407,6 +419,7 @@ public final class Client implements Agent {
                 case Reply.Configured configured -> calls.onReply(configured.callId(), reply);
                 case Reply.Progress progress -> calls.onReply(progress.callId(), reply);
                 case AccountReply.OrdersPart part -> calls.onPart(part);
+                case TapeReply tape -> calls.onReply(tape.callId(), reply);
                 case AccountReply other -> calls.onReply(other.callId(), reply);
             }
         }

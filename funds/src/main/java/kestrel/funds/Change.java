@@ -70,7 +70,15 @@ enum Change {
     /** Key tag, name, account, milliseconds. */
     TIMER_STARTED(4),
     /** Timer. */
-    TIMER_STOPPED(1);
+    TIMER_STOPPED(1),
+    /** Key tag, name, writer. */
+    TAPE_OPENED(3),
+    /** Tape, bytes. */
+    TAPE_APPENDED(0),
+    /** Tape, its start. */
+    TAPE_SEALED(2),
+    /** Tape. */
+    TAPE_REMOVED(1);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -11,6 +11,7 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.state.Invariant;
+import kestrel.protocol.funds.TapeCall;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
 
@@ -30,6 +31,7 @@ final class FundsLeader implements Leadership {
     private final Removals removals;
     private final ReceiptDesk receipts;
     private final TimerDesk timers;
+    private final TapeDesk tapes;
     private final AccountDesk accounts;
     private final Throttles throttles;
     private final Freezer freezer;
@@ -54,6 +56,7 @@ final class FundsLeader implements Leadership {
         freezer.follow(state.venue());
         reads = new ReadDesk(state, outbox, barriers, waiters);
         timers = new TimerDesk(state, recorder, removals, queues, waiters);
+        tapes = new TapeDesk(state, context, recorder, limits);
         accounts = new AccountDesk(state, context, outbox, barriers, waiters, reads, finder, timers);
         transfers = new TransferDesk(state, context, recorder, outbox, barriers, waiters, limits);
     }
@@ -82,6 +85,7 @@ final class FundsLeader implements Leadership {
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
                 case Call.Operate call -> operators.operate(caller, envelope, call);
                 case Call.ReadVenue call -> operators.readVenue(caller, envelope, call);
+                case TapeCall call -> outbox.reply(caller, tapes.answer(envelope.keyTag(), call));
                 case Call.Transfers chunk -> transfers.submit(caller, envelope, chunk);
             }
             outbox.flush();

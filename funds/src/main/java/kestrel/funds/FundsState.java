@@ -39,6 +39,7 @@ final class FundsState {
     final Receipts receipts;
     final RecentFills fills;
     final CancelTimers timers;
+    final Tapes tapes;
 
     /** Of the orders for which no removal has been sent, by account and client order id. */
     final Deadlines expiries;
@@ -60,6 +61,7 @@ final class FundsState {
         receipts = new Receipts(memory);
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
+        tapes = new Tapes(memory);
         expiries = new Deadlines(memory);
     }
 

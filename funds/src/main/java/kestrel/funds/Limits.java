@@ -58,6 +58,11 @@ public record Limits(
         return (int) Math.min(Integer.MAX_VALUE, rememberedAnswers / 2);
     }
 
+    /** The room for all tapes, which comes out of the heap's spare part. */
+    long tapeBytes() {
+        return rememberedAnswers * 64;
+    }
+
     /** With every table full. Each order may have a stake of its own, and may yet open a balance by trading. */
     long tableBytes() {
         return (long) openOrders * (Orders.BYTES + Balances.BALANCE_BYTES)

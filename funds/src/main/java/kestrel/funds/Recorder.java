@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -161,6 +162,27 @@ final class Recorder {
                 .varint(account)
                 .varint(timeoutMillis);
         return state.timers.start(keyTag, name, account, timeoutMillis);
+    }
+
+    int openTape(long keyTag, long name, long writer) {
+        body.code(Change.TAPE_OPENED).varint(keyTag).varint(name).varint(writer);
+        return state.tapes.open(keyTag, name, writer);
+    }
+
+    void appendToTape(int tape, Decoder bytes) {
+        body.code(Change.TAPE_APPENDED).varint(tape).varint(bytes.remaining());
+        body.raw(bytes.array(), bytes.offset(), bytes.remaining());
+        state.tapes.append(tape, bytes);
+    }
+
+    void sealTape(int tape, long start) {
+        body.code(Change.TAPE_SEALED).varint(tape).varint(start);
+        state.tapes.seal(tape, start);
+    }
+
+    void removeTape(int tape) {
+        body.code(Change.TAPE_REMOVED).varint(tape);
+        state.tapes.remove(tape);
     }
 
     void stopTimer(int timer) {

@@ -90,6 +90,10 @@ final class Replayer {
                 Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
                 state.operate(slice.operated().operation());
             }
+            case TAPE_APPENDED -> {
+                flush();
+                state.tapes.append(in.count(), in.blob(new Decoder()));
+            }
             case RENAMED -> {
                 flush();
                 state.rename(in.count(), RequestOptions.readLabel(in));
@@ -191,7 +195,10 @@ final class Replayer {
             case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
             case TIMER_STOPPED -> state.timers.stop(count());
-            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED ->
+            case TAPE_OPENED -> state.tapes.open(number(), number(), number());
+            case TAPE_SEALED -> state.tapes.seal(count(), number());
+            case TAPE_REMOVED -> state.tapes.remove(count());
+            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED ->
                 throw Invariant.broken(change + " is made as it is read");
         }
     }

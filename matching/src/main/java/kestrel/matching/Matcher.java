@@ -40,6 +40,9 @@ final class Matcher {
     /** The latest state of the request's order, if that is tracked, until the request ends. */
     private @Nullable OrderState reported;
 
+    /** Whether a tracked cancel or replace is being processed, which gets its target's state even if that is plain. */
+    private boolean stateWanted;
+
     private long nowMicros;
 
     Matcher(PairRegistry pairs, Books books, Extras extras, ResultWriter results) {
@@ -64,6 +67,7 @@ final class Matcher {
     void process(Request request) {
         Pair pair = pairs.get(request.pair);
         int target = request.action == Action.NEW ? NONE : target(request);
+        stateWanted = !request.isPlain() && request.options.isTracked();
         boolean inVain = request.action == Action.REMOVE && target == NONE;
         results.request(request, inVain ? 0 : pairs.nextPairSeq(request.pair));
         switch (request.action) {
@@ -103,7 +107,7 @@ final class Matcher {
         if (order == NONE) {
             return Outcome.TOO_LATE;
         }
-        if (Traits.has(books.traits(order), Traits.TRACKED)) {
+        if (stateWanted || Traits.has(books.traits(order), Traits.TRACKED)) {
             reported = describe(order);
             results.orderState(reported);
         }
@@ -122,7 +126,7 @@ final class Matcher {
         traits = books.traits(order);
         openLots = request.quantity - (total - books.open(order));
         lockedUnits = Math.addExact(lockOf(pair, order), request.locked);
-        if (Traits.has(traits, Traits.TRACKED)) {
+        if (stateWanted || Traits.has(traits, Traits.TRACKED)) {
             reported = describe(order);
         }
         if (openLots <= 0) {
@@ -207,8 +211,8 @@ final class Matcher {
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
         if (Traits.has(traits, Traits.TRACKED)) {
             extras.addFill(request.account, request.order(), price, lots);
-            reportState(request);
         }
+        reportState(request);
         long makerLeft = books.open(maker) - lots;
         OrderState makerState = null;
         if (Traits.has(makerTraits, Traits.TRACKED)) {
@@ -237,8 +241,8 @@ final class Matcher {
 
     /** Ends the order being matched, which is not on the book. */
     private void endOrder(Request request, Outcome outcome) {
+        reportState(request);
         if (Traits.has(traits, Extras.ANY)) {
-            reportState(request);
             extras.remove(request.account, request.order(), traits);
         }
         results.done(
@@ -254,7 +258,7 @@ final class Matcher {
     }
 
     private void reportState(Request request) {
-        if (Traits.has(traits, Traits.TRACKED)) {
+        if (stateWanted || Traits.has(traits, Traits.TRACKED)) {
             reported = extras.describe(request.account, request.order(), request.price, request.quantity, openLots);
             results.orderState(reported);
         }

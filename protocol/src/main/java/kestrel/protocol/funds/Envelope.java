@@ -56,6 +56,12 @@ public final class Envelope {
         return new String(keyId.array(), keyId.offset(), keyId.remaining(), StandardCharsets.UTF_8);
     }
 
+    public static long keyTagOf(Key key) {
+        Envelope envelope = new Envelope();
+        envelope.read(new Decoder().wrap(write(0, key, new Encoder())));
+        return envelope.keyTag();
+    }
+
     /** The key's id as 64 bits (FNV-1a), which scope session ids. Operators choose key ids, and clients do not. */
     public long keyTag() {
         return keyTag;

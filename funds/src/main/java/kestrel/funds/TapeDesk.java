@@ -1,0 +1,162 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.Set;
+import java.util.stream.Collectors;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.funds.TapeReply;
+import kestrel.state.LeaderContext;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Lets each key write its own tapes, within its share of the room. A tape lasts as long as its key. */
+final class TapeDesk {
+    static final int MAX_TAPES_OF_KEY = 4096;
+    private static final int MAX_TAPES = 1 << 16;
+    /** One key may have one part in this many of the room. */
+    private static final int KEY_PART = 4;
+    /** While orders are refused, enough for sessions to log on and hear of their cancels. */
+    private static final long RESERVE_BYTES = 64 << 20;
+    /** What a call counts for beyond its bytes, so that empty ones too use up the reserve. */
+    private static final int CALL_BYTES = 64;
+
+    private final FundsState state;
+    private final Tapes tapes;
+    private final LeaderContext context;
+    private final Recorder recorder;
+    private final long roomBytes;
+    private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
+    private final Long2LongHashMap bytesByKey = new Long2LongHashMap(0);
+    private long reserveUsedBytes;
+    private long tidiedVersion = -1;
+
+    TapeDesk(FundsState state, LeaderContext context, Recorder recorder, Limits limits) {
+        this.state = state;
+        this.tapes = state.tapes;
+        this.context = context;
+        this.recorder = recorder;
+        roomBytes = limits.tapeBytes();
+        tapes.forEach(tape -> {
+            add(countsByKey, tapes.keyTag(tape), 1);
+            add(bytesByKey, tapes.keyTag(tape), tapes.length(tape));
+        });
+    }
+
+    Reply answer(long keyTag, TapeCall call) {
+        removeThoseOfRevokedKeys();
+        int tape = tapes.find(keyTag, call.name());
+        long before = tapes.length(tape);
+        Reply reply = switch (call) {
+            case TapeCall.Open open -> open(keyTag, tape, open);
+            case TapeCall.Read read -> read(tape, read);
+            case TapeCall.Append append -> append(tape, append);
+        };
+        add(bytesByKey, keyTag, tapes.length(tape) - before);
+        return reply;
+    }
+
+    private Reply open(long keyTag, int found, TapeCall.Open call) {
+        int tape = found;
+        if (tape == NONE
+                && (tapes.size() >= MAX_TAPES
+                        || countsByKey.get(keyTag) >= MAX_TAPES_OF_KEY
+                        || tapes.bytes() >= roomBytes)) {
+            return new TapeReply.Opened(call.callId(), 0, 0, 0);
+        }
+        if (tape == NONE || tapes.writer(tape) != call.writer()) {
+            Reason pressure = pressure(0);
+            if (pressure != null) {
+                return new Reply.Failed(call.callId(), pressure);
+            }
+            add(countsByKey, keyTag, tape == NONE ? 1 : 0);
+            tape = recorder.openTape(keyTag, call.name(), call.writer());
+        }
+        return new TapeReply.Opened(call.callId(), tapes.generation(tape), tapes.start(tape), tapes.end(tape));
+    }
+
+    private Reply read(int tape, TapeCall.Read call) {
+        long from = call.position();
+        if (isFenced(tape, call.generation())
+                || from < tapes.start(tape)
+                || from > tapes.end(tape)
+                || from % TapeCall.ALIGNMENT != 0) {
+            return new Reply.Failed(call.callId(), Reason.STALE);
+        }
+        Encoder bytes = new Encoder();
+        tapes.read(tape, from, Math.min(tapes.end(tape), from + TapeCall.MAX_PIECE_BYTES), bytes);
+        return new TapeReply.Piece(call.callId(), new Decoder().wrap(bytes));
+    }
+
+    private Reply append(int tape, TapeCall.Append call) {
+        if (isFenced(tape, call.generation())) {
+            return new Reply.Failed(call.callId(), Reason.STALE);
+        }
+        if (call.end() > tapes.end(tape)) {
+            Reason obstacle = obstacle(tape, call);
+            if (obstacle != null) {
+                return new Reply.Failed(call.callId(), obstacle);
+            }
+            recorder.appendToTape(tape, call.bytes());
+            if (call.seal()) {
+                recorder.sealTape(tape, call.start());
+            }
+        }
+        return new TapeReply.Appended(call.callId());
+    }
+
+    private @Nullable Reason obstacle(int tape, TapeCall.Append call) {
+        if (call.position() != tapes.end(tape)) {
+            return Reason.STALE;
+        }
+        long length = call.end() - Math.max(tapes.start(tape), call.seal() ? call.start() : 0);
+        long growth = length - tapes.length(tape);
+        boolean full = length > TapeCall.MAX_TAPE_BYTES
+                || bytesByKey.get(tapes.keyTag(tape)) + growth > roomBytes / KEY_PART
+                || tapes.bytes() + growth > roomBytes;
+        return growth > 0 && full ? Reason.AT_CAPACITY : pressure(call.bytes().remaining());
+    }
+
+    private @Nullable Reason pressure(int bytes) {
+        Reason pressure = context.pressure();
+        reserveUsedBytes = pressure == null ? 0 : reserveUsedBytes + CALL_BYTES + bytes;
+        return reserveUsedBytes > RESERVE_BYTES ? pressure : null;
+    }
+
+    private boolean isFenced(int tape, long generation) {
+        return tape == NONE || tapes.generation(tape) != generation;
+    }
+
+    private void removeThoseOfRevokedKeys() {
+        Venue venue = state.venue();
+        if (venue == null || venue.version() == tidiedVersion) {
+            return;
+        }
+        tidiedVersion = venue.version();
+        Set<Long> revoked = venue.keys().stream()
+                .filter(Key::revoked)
+                .map(Envelope::keyTagOf)
+                .collect(Collectors.toSet());
+        tapes.forEach(tape -> {
+            if (revoked.contains(tapes.keyTag(tape))) {
+                countsByKey.remove(tapes.keyTag(tape));
+                bytesByKey.remove(tapes.keyTag(tape));
+                recorder.removeTape(tape);
+            }
+        });
+    }
+
+    private static void add(Long2LongHashMap sums, long keyTag, long more) {
+        long sum = sums.remove(keyTag) + more;
+        if (sum != 0) {
+            sums.put(keyTag, sum);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.function.IntConsumer;
+import kestrel.protocol.Bytes;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/** The tapes, by key and name. Their bytes lie in blocks, found by the tape's slot and the block's number. */
+final class Tapes {
+    private static final int BLOCK_WORDS = 64;
+    private static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
+
+    private static final int WRITER = 0;
+    private static final int GENERATION = 1;
+    private static final int START = 2;
+    private static final int SEALED = 3;
+    private static final int END = 4;
+
+    private final RecordTable tapes;
+    private final RecordTable blocks;
+
+    Tapes(Memory memory) {
+        tapes = memory.newTable(END + 1);
+        blocks = memory.newTable(BLOCK_WORDS);
+    }
+
+    int size() {
+        return tapes.size();
+    }
+
+    long bytes() {
+        return (long) blocks.size() * BLOCK_BYTES;
+    }
+
+    int find(long keyTag, long name) {
+        return tapes.find(keyTag, name);
+    }
+
+    void forEach(IntConsumer action) {
+        for (int tape = 1; tape < tapes.slotLimit(); tape++) {
+            if (tapes.inUse(tape)) {
+                action.accept(tape);
+            }
+        }
+    }
+
+    long keyTag(int tape) {
+        return tapes.keyA(tape);
+    }
+
+    long writer(int tape) {
+        return tapes.get(tape, WRITER);
+    }
+
+    long generation(int tape) {
+        return tapes.get(tape, GENERATION);
+    }
+
+    long start(int tape) {
+        return tapes.get(tape, START);
+    }
+
+    long end(int tape) {
+        return tapes.get(tape, END);
+    }
+
+    long length(int tape) {
+        return end(tape) - start(tape);
+    }
+
+    int open(long keyTag, long name, long writer) {
+        int tape = tapes.findOrInsert(keyTag, name);
+        tapes.set(tape, WRITER, writer);
+        tapes.add(tape, GENERATION, 1);
+        long sealed = tapes.get(tape, SEALED);
+        removeBlocks(tape, Math.ceilDiv(sealed, BLOCK_BYTES), Math.ceilDiv(end(tape), BLOCK_BYTES));
+        tapes.set(tape, END, sealed);
+        return tape;
+    }
+
+    /** Does not consume {@code bytes}. */
+    void append(int tape, Decoder bytes) {
+        long position = end(tape);
+        for (int from = bytes.offset(), limit = from + bytes.remaining(); from < limit; ) {
+            int block = blocks.findOrInsert(tape, position / BLOCK_BYTES);
+            long[] words = blocks.edit(block);
+            int first = blocks.offset(block);
+            do {
+                words[first + wordOf(position)] = Bytes.getLong(bytes.array(), from);
+                from += Long.BYTES;
+                position += Long.BYTES;
+            } while (from < limit && position % BLOCK_BYTES != 0);
+        }
+        tapes.set(tape, END, position);
+    }
+
+    void seal(int tape, long start) {
+        tapes.set(tape, SEALED, end(tape));
+        if (start > start(tape)) {
+            removeBlocks(tape, start(tape) / BLOCK_BYTES, start / BLOCK_BYTES);
+            tapes.set(tape, START, start);
+        }
+    }
+
+    void read(int tape, long from, long to, Encoder out) {
+        int block = NONE;
+        for (long position = from; position < to; position += Long.BYTES) {
+            if (block == NONE || position % BLOCK_BYTES == 0) {
+                block = blocks.find(tape, position / BLOCK_BYTES);
+            }
+            out.i64(blocks.get(block, wordOf(position)));
+        }
+    }
+
+    void remove(int tape) {
+        removeBlocks(tape, start(tape) / BLOCK_BYTES, Math.ceilDiv(end(tape), BLOCK_BYTES));
+        tapes.remove(tape);
+    }
+
+    private void removeBlocks(int tape, long first, long limit) {
+        for (long number = first; number < limit; number++) {
+            blocks.remove(blocks.find(tape, number));
+        }
+    }
+
+    private static int wordOf(long position) {
+        return (int) (position % BLOCK_BYTES) / Long.BYTES;
+    }
+}

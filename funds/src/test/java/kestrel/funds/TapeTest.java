@@ -1,0 +1,82 @@
+package kestrel.funds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.funds.TapeReply;
+import org.junit.jupiter.api.Test;
+
+class TapeTest extends Story {
+    private static final long NAME = 7;
+    private static final Reply APPENDED = new TapeReply.Appended(1);
+    private static final Reply STALE = new Reply.Failed(1, Reason.STALE);
+    private static final Limits SMALL = Limits.DEFAULT.fitting(16 << 20);
+
+    private final byte[] bytes = new byte[1 << 20];
+
+    TapeTest() {
+        super(SMALL);
+        new Random(1).nextBytes(bytes);
+    }
+
+    @Test
+    void aNewWriterGetsWhatWasSealedAndFencesTheOldOneAcrossAFailover() {
+        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 1, 0, 0));
+        assertThat(append(1, 0, 1000, true, 0)).isEqualTo(APPENDED);
+        assertThat(append(1, 1000, 2008, true, 600)).isEqualTo(APPENDED);
+        assertThat(append(1, 2008, 4000, false, 0)).isEqualTo(APPENDED);
+        group.failOver();
+
+        assertThat(open(12)).isEqualTo(new TapeReply.Opened(1, 2, 600, 2008));
+        assertThat(append(1, 2008, 2016, true, 0)).isEqualTo(STALE);
+        assertThat(append(2, 2008, 3000, true, 0)).isEqualTo(APPENDED);
+        assertThat(read(2, 600)).isEqualTo(Arrays.copyOfRange(bytes, 600, 3000));
+        assertThat(client.ask(new TapeCall.Read(1, NAME, 2, 592))).isEqualTo(STALE);
+    }
+
+    @Test
+    void resentCallsChangeNothingAndAGapIsTurnedDown() {
+        open(11);
+        append(1, 0, 512, false, 0);
+        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 1, 0, 512));
+        assertThat(append(1, 0, 512, false, 0)).isEqualTo(APPENDED);
+        assertThat(append(1, 520, 528, true, 0)).isEqualTo(STALE);
+        assertThat(read(1, 0)).isEqualTo(Arrays.copyOf(bytes, 512));
+    }
+
+    @Test
+    void aKeyThatFillsItsShareLeavesRoomForOthersAndSeesOnlyItsOwnTapes() {
+        int share = (int) SMALL.tapeBytes() / 4 / 8 * 8;
+        open(11);
+        assertThat(append(1, 0, share, true, 0)).isEqualTo(APPENDED);
+        assertThat(append(1, share, share + 8, true, 0)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
+        assertThat(append(1, share, share + 8, true, 8)).isEqualTo(APPENDED);
+
+        FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
+        assertThat(other.ask(new TapeCall.Read(1, NAME, 1, 8))).isEqualTo(STALE);
+        assertThat(other.ask(new TapeCall.Open(1, NAME, 5))).isEqualTo(new TapeReply.Opened(1, 1, 0, 0));
+        assertThat(other.ask(new TapeCall.Append(1, NAME, 1, 0, true, 0, new Decoder().wrap(bytes, 0, 64))))
+                .isEqualTo(APPENDED);
+    }
+
+    private Reply open(long writer) {
+        return client.ask(new TapeCall.Open(1, NAME, writer));
+    }
+
+    private Reply append(long generation, int from, int to, boolean seal, long start) {
+        Decoder piece = new Decoder().wrap(bytes, from, to - from);
+        return client.ask(new TapeCall.Append(1, NAME, generation, from, seal, start, piece));
+    }
+
+    private byte[] read(long generation, long position) {
+        TapeReply.Piece piece = (TapeReply.Piece) client.ask(new TapeCall.Read(1, NAME, generation, position));
+        return new Encoder().raw(piece.bytes()).toArray();
+    }
+}

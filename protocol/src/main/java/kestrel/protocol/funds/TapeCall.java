@@ -1,0 +1,79 @@
+package kestrel.protocol.funds;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+
+/**
+ * Calls on a <em>tape</em>: a bounded run of bytes that funds keeps for a key under a name, and never reads. A tape
+ * grows at its end and is trimmed at its start. Positions and lengths are multiples of {@link #ALIGNMENT}.
+ */
+public sealed interface TapeCall extends Call {
+    int ALIGNMENT = Long.BYTES;
+    int MAX_PIECE_BYTES = 256 << 10;
+    long MAX_TAPE_BYTES = 128 << 20;
+
+    long callId();
+
+    long name();
+
+    /**
+     * Makes the tape if need be, fences its earlier writers, and drops what they left unsealed. Answered by {@link
+     * TapeReply.Opened}.
+     *
+     * @param writer a random number, so that a resend changes nothing
+     */
+    record Open(long callId, long name, long writer) implements TapeCall {
+        static final int TYPE = 48;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).i64(name).i64(writer);
+        }
+    }
+
+    /** Answered by {@link TapeReply.Piece}. */
+    record Read(long callId, long name, long generation, long position) implements TapeCall {
+        static final int TYPE = 49;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).i64(name).varint(generation).varint(position);
+        }
+    }
+
+    /**
+     * Answered by {@link TapeReply.Appended}.
+     *
+     * @param seal whether the tape is whole after these bytes. Only then is it trimmed, to {@code start}
+     * @param bytes a view that is never consumed
+     */
+    record Append(long callId, long name, long generation, long position, boolean seal, long start, Decoder bytes)
+            implements TapeCall {
+        static final int TYPE = 50;
+
+        public long end() {
+            return position + bytes.remaining();
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).i64(name).varint(generation).varint(position);
+            out.flag(seal).varint(start).varint(bytes.remaining());
+            out.raw(bytes.array(), bytes.offset(), bytes.remaining());
+        }
+
+        static Append read(Decoder in) {
+            Append call = new Append(
+                    in.varint(), in.i64(), in.varint(), in.varint(), in.flag(), in.varint(), in.blob(new Decoder()));
+            int length = call.bytes.remaining();
+            if (length > MAX_PIECE_BYTES
+                    || (call.position | call.start | call.end()) < 0
+                    || (call.position | call.start | length) % ALIGNMENT != 0
+                    || call.start > call.end()) {
+                throw new MalformedException("an append's size or positions are out of range");
+            }
+            return call;
+        }
+    }
+}

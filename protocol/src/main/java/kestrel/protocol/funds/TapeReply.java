@@ -1,0 +1,38 @@
+package kestrel.protocol.funds;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/** The answers to a {@link TapeCall}. A writer that has been fenced, or is outside the tape, fails as {@code stale}. */
+public sealed interface TapeReply extends Reply {
+    long callId();
+
+    /** A generation of zero says that there is no room for another tape. */
+    record Opened(long callId, long generation, long start, long end) implements TapeReply {
+        static final int TYPE = 48;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(generation).varint(start).varint(end);
+        }
+    }
+
+    record Piece(long callId, Decoder bytes) implements TapeReply {
+        static final int TYPE = 49;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(bytes.remaining());
+            out.raw(bytes.array(), bytes.offset(), bytes.remaining());
+        }
+    }
+
+    record Appended(long callId) implements TapeReply {
+        static final int TYPE = 50;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId);
+        }
+    }
+}

@@ -143,6 +143,11 @@ public final class Client implements Agent {
         return count;
     }
 
+    /** Visits the requests that {@link #outstanding} counts, other than those that the client is about to refuse. */
+    public void forEachOutstanding(Consumer<Request> action) {
+        attachments.forEach(attachment -> attachment.window.openSlots().forEach(slot -> action.accept(slot.request)));
+    }
+
     /** One account's balances, with every fill that any client has been told about. */
     public CompletableFuture<List<Balance>> balances(long account) {
         return query(queries -> queries.balances(account));
@@ -253,7 +258,8 @@ public final class Client implements Agent {
     /** Takes over one of the key's tapes, or starts it. */
     public CompletableFuture<RemoteTape> openTape(long name) {
         long writer = platform.random().nextLong();
-        return whenReady.thenCompose(first -> RemoteTape.open(calls, first.listing().partitions(), name, writer));
+        return whenReady.thenCompose(
+                first -> RemoteTape.open(calls, first.listing().partitions(), name, writer));
     }
 
     public long reconnects() {

@@ -114,10 +114,16 @@ final class Window {
         }
     }
 
-    void write(Encoder out) {
+    /** In order of number. */
+    List<Slot> openSlots() {
         List<Slot> slots = new ArrayList<>(aside.values());
         Arrays.stream(ring).filter(slot -> slot.state != State.CLOSED).forEach(slots::add);
         slots.sort(Comparator.comparingLong(slot -> slot.request.number));
+        return slots;
+    }
+
+    void write(Encoder out) {
+        List<Slot> slots = openSlots();
         RequestCodec codec = RequestCodec.forSent();
         out.varint(answeredUpTo()).varint(next);
         out.list(

@@ -10,8 +10,8 @@ import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
-import kestrel.state.Invariant;
 import kestrel.protocol.funds.TapeCall;
+import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
 

@@ -40,9 +40,12 @@ public record Key(
     }
 
     public static String hash(String secret) {
+        return HexFormat.of().formatHex(newDigest().digest(secret.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    public static MessageDigest newDigest() {
         try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }

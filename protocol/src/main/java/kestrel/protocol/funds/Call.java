@@ -21,7 +21,7 @@ public sealed interface Call
                 Call.Operate,
                 Call.ReadVenue,
                 AccountCall,
- TapeCall {
+                TapeCall {
     void write(Encoder out);
 
     /** Reads a whole message. */

@@ -19,7 +19,7 @@ public sealed interface Reply
                 Reply.Decided,
                 Reply.Configured,
                 AccountReply,
- TapeReply {
+                TapeReply {
     void write(Encoder out);
 
     static Reply read(Decoder in) {

@@ -31,6 +31,7 @@
     <module>node</module>
     <module>cluster</module>
     <module>doors</module>
+    <module>fix</module>
     <module>web</module>
     <module>marketdata</module>
     <module>metrics</module>

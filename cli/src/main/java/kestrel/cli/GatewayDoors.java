@@ -3,6 +3,7 @@ package kestrel.cli;
 import kestrel.cluster.ClusterFolder;
 import kestrel.console.WebConsole;
 import kestrel.doors.Doors;
+import kestrel.fix.FixDoor;
 import kestrel.pipeline.Endpoints;
 import kestrel.runtime.EventLoop;
 import kestrel.web.WebDoor;
@@ -21,6 +22,12 @@ final class GatewayDoors {
                 }));
         Endpoints endpoints = folder.member(name).endpoints();
         doors.listen("http", endpoints.http(), Doors.THREADS, () -> new WebDoor(doors, WebConsole.routes(doors)));
+        doors.listen(
+                "http",
+                endpoints.http(),
+                Doors.THREADS,
+                () -> new WebDoor(doors.marketData(), WebConsole.routes(doors)));
+        doors.listen("fix", endpoints.fix(), Doors.THREADS, () -> new FixDoor());
         return doors;
     }
 }

@@ -45,6 +45,7 @@ public final class ChangeText {
             }
             case CHUNK_STARTED ->
                 line.append(" batch=%s hash=%s key=%s".formatted(body.text(), body.text(), body.text()));
+            case TAPE_APPENDED -> line.append(" %d bytes=%d".formatted(body.count(), body.blob().length));
             case RENAMED -> line.append(' ').append(body.count()).append(' ').append(RequestOptions.readLabel(body));
             default -> {
                 for (int i = 0; i < change.numbers; i++) {

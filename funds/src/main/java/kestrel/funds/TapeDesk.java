@@ -109,7 +109,8 @@ final class TapeDesk {
                 recorder.sealTape(tape, call.start());
             }
         }
-        return new TapeReply.Appended(call.callId());
+        long used = Math.max(tapes.bytes(), bytesByKey.get(tapes.keyTag(tape)) * KEY_PART);
+        return new TapeReply.Appended(call.callId(), used > roomBytes / 2);
     }
 
     private @Nullable Reason obstacle(int tape, TapeCall.Append call) {

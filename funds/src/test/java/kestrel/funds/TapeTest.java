@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class TapeTest extends Story {
     private static final long NAME = 7;
-    private static final Reply APPENDED = new TapeReply.Appended(1);
+    private static final Reply APPENDED = new TapeReply.Appended(1, false);
     private static final Reply STALE = new Reply.Failed(1, Reason.STALE);
     private static final Limits SMALL = Limits.DEFAULT.fitting(16 << 20);
 
@@ -57,7 +57,7 @@ class TapeTest extends Story {
         open(11);
         assertThat(append(1, 0, share, true, 0)).isEqualTo(APPENDED);
         assertThat(append(1, share, share + 8, true, 0)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
-        assertThat(append(1, share, share + 8, true, 8)).isEqualTo(APPENDED);
+        assertThat(append(1, share, share + 8, true, 8)).isEqualTo(new TapeReply.Appended(1, true));
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
         assertThat(other.ask(new TapeCall.Read(1, NAME, 1, 8))).isEqualTo(STALE);

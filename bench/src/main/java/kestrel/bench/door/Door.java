@@ -8,6 +8,7 @@ public enum Door {
     BINARY(300_000),
     HTTP(20_000),
     WEBSOCKET(100_000),
+    FIX(100_000),
     /** The connections take the other doors in turn. */
     ALL(40_000);
 
@@ -31,6 +32,7 @@ public enum Door {
             case BINARY -> new BinaryClient(seat.binary().get());
             case HTTP -> new HttpClient(entrance, seat);
             case WEBSOCKET -> new WebSocketClient(entrance, seat);
+            case FIX -> new FixClient(entrance, seat);
             case ALL -> each().get(seat.number() % each().size()).connect(entrance, seat);
         };
     }

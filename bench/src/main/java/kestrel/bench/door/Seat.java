@@ -13,6 +13,7 @@ import kestrel.runtime.EventLoop;
  * @param number counts the run's connections; the client starts on that gateway, modulo their number
  * @param accounts whose requests it sends and whose reports it takes
  * @param binary connects through the client library, with these accounts and this listener
+ * @param reader a client that gets no reports, for what a door has no message for
  * @param endOfTurn runs a task once the turn's requests have all been offered
  */
 public record Seat(
@@ -21,6 +22,7 @@ public record Seat(
         Accounts.Slice accounts,
         ReportListener listener,
         Supplier<Client> binary,
+        Supplier<Client> reader,
         Executor endOfTurn) {
     /** Netty swallows what a handler throws, so handlers end the run through this. */
     public void fail(Throwable cause) {

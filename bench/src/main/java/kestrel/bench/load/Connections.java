@@ -48,7 +48,8 @@ final class Connections implements Agent {
                     plan.options.apply(plan.first + i * part.modulus()).window(ClientOptions.MAX_WINDOW);
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
             Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
-            traders.add(entrance.connect(new Seat(loop, plan.first + i, slice, listener, binary, endOfTurn::add)));
+            traders.add(entrance.connect(
+                    new Seat(loop, plan.first + i, slice, listener, binary, () -> readers[0], endOfTurn::add)));
         }
         all.addAll(traders);
         for (int i = 0; i < readers.length; i++) {

@@ -27,12 +27,13 @@ public sealed interface TapeReply extends Reply {
         }
     }
 
-    record Appended(long callId) implements TapeReply {
+    /** {@code tight} says that half of the key's room, or of all the room, is taken. */
+    record Appended(long callId, boolean tight) implements TapeReply {
         static final int TYPE = 50;
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId);
+            out.u8(TYPE).varint(callId).flag(tight);
         }
     }
 }

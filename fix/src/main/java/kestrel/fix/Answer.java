@@ -1,0 +1,17 @@
+package kestrel.fix;
+
+import java.util.concurrent.CompletableFuture;
+import kestrel.client.ClientException;
+import kestrel.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** What a call gave, or the reason for which funds turned it down. */
+record Answer<V>(@Nullable V value, @Nullable Reason denial) {
+    /** It still fails if funds has given no answer at all. */
+    static <V> CompletableFuture<Answer<V>> of(CompletableFuture<V> call) {
+        return call.thenApply(value -> new Answer<V>(value, null))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof ClientException e && e.reason() != null
+                        ? CompletableFuture.completedFuture(new Answer<V>(null, e.reason()))
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

@@ -1,0 +1,234 @@
+package kestrel.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import kestrel.client.Markets;
+import kestrel.client.Step;
+import kestrel.client.TextBuffer;
+import kestrel.fix.wire.Wire;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Side;
+
+/** An ExecutionReport about an order that the venue has accepted, in the short form that the tape holds. Reused. */
+final class Execution {
+    /** The last byte of a report after which its order rests. */
+    static final int WORKING = 1;
+
+    private static final Side[] SIDES = Side.values();
+    private static final int AVERAGE_EXTRA_DIGITS = 8;
+
+    char type;
+    char status;
+    long account;
+    long orderId;
+    int pair;
+    long pairSeq;
+    Side side = Side.BUY;
+    /** Its label is the ClOrdID, or empty for an order known by its number. */
+    OrderState order = new OrderState("", 0, 0, 0, 0);
+
+    String origClOrdId = "";
+    /** Why the order ended. */
+    String reason = "";
+
+    /** For a new order or a replace. */
+    long locked;
+
+    // For a trade.
+    long tradeSeq;
+    long lastPrice;
+    long lastQuantity;
+    long fee;
+    boolean maker;
+
+    // For a status: the request's id, and for a mass status this report's number from 1, and how many there are.
+    String questionId = "";
+    int index;
+    int count;
+
+    private boolean working;
+
+    Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
+        type = execType;
+        account = newAccount;
+        orderId = id;
+        pair = newPair;
+        side = newSide;
+        order = state;
+        status = openStatus(state);
+        pairSeq = 0;
+        origClOrdId = "";
+        reason = "";
+        return this;
+    }
+
+    static char openStatus(OrderState state) {
+        return state.filled() == 0
+                ? OrdStatusValues.New
+                : state.filled() < state.total() ? OrdStatusValues.PartiallyFilled : OrdStatusValues.Filled;
+    }
+
+    static char finalStatus(Outcome outcome) {
+        return switch (outcome) {
+            case FILLED -> OrdStatusValues.Filled;
+            case EXPIRED -> OrdStatusValues.Expired;
+            default -> OrdStatusValues.Canceled;
+        };
+    }
+
+    static char code(Side side) {
+        return side == Side.BUY ? '1' : '2';
+    }
+
+    void write(Encoder out) {
+        out.u8(type)
+                .u8(status)
+                .varint(account)
+                .varint(orderId)
+                .varint(pair)
+                .varint(pairSeq)
+                .code(side);
+        order.write(out);
+        out.text(origClOrdId).text(reason);
+        switch (type) {
+            case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> out.varint(locked);
+            case ExecTypeValues.Trade ->
+                out.varint(tradeSeq)
+                        .varint(lastPrice)
+                        .varint(lastQuantity)
+                        .varint(fee)
+                        .flag(maker);
+            case ExecTypeValues.OrderStatus ->
+                out.text(questionId).varint(index).varint(count);
+            default -> {}
+        }
+        out.flag(false);
+    }
+
+    void read(Decoder in) {
+        type = (char) in.u8();
+        status = (char) in.u8();
+        account = in.varint();
+        orderId = in.varint();
+        pair = in.count();
+        pairSeq = in.varint();
+        side = in.code(SIDES);
+        order = OrderState.read(in);
+        origClOrdId = in.text();
+        reason = in.text();
+        switch (type) {
+            case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
+            case ExecTypeValues.Trade -> {
+                tradeSeq = in.varint();
+                lastPrice = in.varint();
+                lastQuantity = in.varint();
+                fee = in.varint();
+                maker = in.flag();
+            }
+            case ExecTypeValues.OrderStatus -> {
+                questionId = in.text();
+                index = in.count();
+                count = in.count();
+            }
+            default -> {}
+        }
+        working = in.flag();
+    }
+
+    void render(Wire wire, Markets markets, long timeMillis) {
+        Pair market = markets.pair(pair);
+        Step tick = markets.tickSize(pair);
+        Step lot = markets.lotSize(pair);
+        wire.put(FIX44Tags.OrderID, orderId);
+        if (order.label().isEmpty()) {
+            wire.put(FIX44Tags.ClOrdID, orderId);
+        } else {
+            wire.put(FIX44Tags.ClOrdID, order.label());
+        }
+        if (!origClOrdId.isEmpty()) {
+            wire.put(FIX44Tags.OrigClOrdID, origClOrdId);
+        }
+        wire.put(FIX44Tags.ExecID, execId(wire.text()))
+                .put(FIX44Tags.ExecType, type)
+                .put(FIX44Tags.OrdStatus, status);
+        wire.put(FIX44Tags.Account, account)
+                .put(FIX44Tags.Symbol, market.name())
+                .put(FIX44Tags.Side, code(side));
+        wire.put(FIX44Tags.OrderQty, order.total(), lot);
+        if (order.price() == 0) {
+            wire.put(FIX44Tags.OrdType, '1');
+        } else {
+            wire.put(FIX44Tags.OrdType, '2').put(FIX44Tags.Price, order.price(), tick);
+        }
+        boolean ended = status == OrdStatusValues.Canceled || status == OrdStatusValues.Expired;
+        wire.put(FIX44Tags.LeavesQty, ended ? 0 : order.total() - order.filled(), lot)
+                .put(FIX44Tags.CumQty, order.filled(), lot);
+        wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);
+        if (working) {
+            wire.put(FIX44Tags.WorkingIndicator, 'Y');
+        }
+        TextBuffer text = wire.text().ascii(reason);
+        if (type == ExecTypeValues.New
+                || type == ExecTypeValues.Replaced
+                || (type == ExecTypeValues.Canceled && locked != 0)) {
+            text.ascii(reason.isEmpty() ? "locked=" : " locked=")
+                    .multiple(locked, markets.unitSize(market.paidAsset(side)));
+        }
+        if (text.size() > 0) {
+            wire.put(FIX44Tags.Text, text);
+        }
+        switch (type) {
+            case ExecTypeValues.Trade -> {
+                int received = market.receivedAsset(side);
+                wire.put(FIX44Tags.SecondaryExecID, tradeSeq).put(FIX44Tags.LastLiquidityInd, maker ? '1' : '2');
+                wire.put(FIX44Tags.LastPx, lastPrice, tick).put(FIX44Tags.LastQty, lastQuantity, lot);
+                wire.put(FIX44Tags.Commission, fee, markets.unitSize(received)).put(FIX44Tags.CommType, '3');
+                wire.put(FIX44Tags.CommCurrency, markets.asset(received).name());
+            }
+            case ExecTypeValues.OrderStatus -> renderQuestion(wire);
+            default -> {}
+        }
+    }
+
+    private void renderQuestion(Wire wire) {
+        if (count > 0) {
+            wire.put(FIX44Tags.MassStatusReqID, questionId).put(FIX44Tags.TotNumReports, (long) count);
+            wire.put(FIX44Tags.LastRptRequested, index == count ? 'Y' : 'N');
+        } else if (!questionId.isEmpty()) {
+            wire.put(FIX44Tags.OrdStatusReqID, questionId);
+        }
+    }
+
+    /** The same for an event on every session and gateway. The standard gives a status the id 0. */
+    private TextBuffer execId(TextBuffer text) {
+        if (type == ExecTypeValues.OrderStatus) {
+            return text.put('0');
+        }
+        text.number(pair).put('.').number(pairSeq).put('.');
+        return switch (type) {
+            case ExecTypeValues.New, ExecTypeValues.Replaced -> text.put('A');
+            case ExecTypeValues.Trade -> text.put(maker ? 'M' : 'T').number(tradeSeq);
+            default -> text.put('D').number(orderId);
+        };
+    }
+
+    private TextBuffer averagePrice(TextBuffer text, Step tick) {
+        long filled = order.filled();
+        if (filled == 0) {
+            return text.put('0');
+        }
+        if (order.filledValue() % filled == 0) {
+            return text.multiple(order.filledValue() / filled, tick);
+        }
+        return text.decimal(tick.size()
+                .multiply(BigDecimal.valueOf(order.filledValue()))
+                .divide(BigDecimal.valueOf(filled), tick.scale() + AVERAGE_EXTRA_DIGITS, RoundingMode.HALF_EVEN));
+    }
+}

@@ -1,0 +1,218 @@
+package kestrel.fix;
+
+import static java.util.Objects.requireNonNull;
+import static kestrel.state.RecordTable.NONE;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.protocol.Action;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the shards' events into execution reports. Even an order's acknowledgement comes from its first event, so the
+ * reports depend only on the logs and the journal, and not on which gateway sent the request.
+ */
+final class Executions {
+    private static final long NO_REPORT = -1;
+
+    private final Journal journal;
+    private final OrderTable orders;
+    private final Rejects rejects;
+    private final boolean dropCopy;
+    private final Execution execution = new Execution();
+
+    // The request whose events are passing.
+    private int pair = -1;
+    private long pairSeq;
+    private boolean own;
+    private boolean announced;
+    private long lastReport;
+
+    Executions(Journal journal, Rejects rejects, boolean dropCopy) {
+        this.journal = journal;
+        this.orders = journal.orders;
+        this.rejects = rejects;
+        this.dropCopy = dropCopy;
+    }
+
+    /** The venue keeps no prices for a plain order's fills, so they are counted at its limit. */
+    static OrderState valued(OrderState state) {
+        return state.filledValue() != 0 || state.filled() == 0
+                ? state
+                : new OrderState(
+                        state.label(),
+                        state.price(),
+                        state.total(),
+                        state.filled(),
+                        OrderState.addValue(0, state.price(), state.filled()));
+    }
+
+    static OrderState labelled(OrderState state, String label) {
+        return new OrderState(label, state.price(), state.total(), state.filled(), state.filledValue());
+    }
+
+    void onEvent(Report event) {
+        Request request = event.request;
+        if (request != null && (event.pair != pair || event.pairSeq != pairSeq)) {
+            begin(event, request);
+        }
+        Side side = event.side;
+        if (request != null && side == null) {
+            endRequest(event, request);
+            return;
+        }
+        Request cause = request != null && request.order() == event.clientOrderId ? request : null;
+        int row = orders.find(event.account, event.clientOrderId);
+        OrderState state = row != NONE || (cause != null && own) || dropCopy ? stateAfter(event, cause, row) : null;
+        if (state != null && side != null) {
+            report(event, cause, side, state, row != NONE);
+        }
+    }
+
+    private void begin(Report event, Request request) {
+        pair = event.pair;
+        pairSeq = event.pairSeq;
+        own = !dropCopy && journal.isOwn(request);
+        announced = false;
+        lastReport = NO_REPORT;
+        if (request.action != Action.NEW || !(own || dropCopy)) {
+            return;
+        }
+        OrderState state = new OrderState(request.options.label(), request.price, request.quantity, 0, 0);
+        if (own) {
+            orders.putOrder(request.account, request.clientOrderId, request.side);
+        } else if (!request.options.isTracked()) {
+            orders.putOrder(request.account, request.clientOrderId, request.side, state);
+        }
+        execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side, state);
+        execution.locked = request.locked;
+        lastReport = send(event);
+    }
+
+    /** Null for a plain order that ended before a drop copy began. */
+    private @Nullable OrderState stateAfter(Report event, @Nullable Request cause, int row) {
+        if (!dropCopy || row == NONE) {
+            return event.order == null ? null : valued(event.order);
+        }
+        OrderState before = orders.state(row);
+        boolean amended = cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED;
+        long lots = event.event == Event.FILL ? event.quantity : 0;
+        OrderState after = new OrderState(
+                "",
+                cause != null && amended ? cause.price : before.price(),
+                cause != null && amended ? cause.quantity : before.total(),
+                before.filled() + lots,
+                OrderState.addValue(before.filledValue(), event.price, lots));
+        if (event.event != Event.DONE && !after.equals(before)) {
+            orders.putOrder(event.account, event.clientOrderId, orders.side(row), after);
+        }
+        return after;
+    }
+
+    /** {@code cause} is the request if the event is about that request's own order. */
+    private void report(Report event, @Nullable Request cause, Side side, OrderState state, boolean held) {
+        long account = event.account;
+        long id = event.clientOrderId;
+        boolean amends = cause != null && cause.action != Action.NEW;
+        // A cancel from elsewhere comes unasked, under the name by which this session knows the order.
+        boolean renames = cause != null && amends && (own || dropCopy || cause.action == Action.REPLACE);
+        String label =
+                cause != null && renames && !cause.options.label().isEmpty() ? cause.options.label() : state.label();
+        String before = !renames ? "" : state.label().isEmpty() ? Long.toString(id) : state.label();
+        OrderState named = labelled(state, label);
+        boolean cancelled = event.outcome == Outcome.CANCELLED;
+        if (cause != null && amends && !cancelled && !announced) {
+            announceReplace(event, cause, side, named, before);
+            if (held && !dropCopy && !label.equals(state.label())) {
+                removeAlias(account, state.label(), id);
+                orders.putAlias(account, Ids.of(label), id);
+            }
+        }
+        long position = NO_REPORT;
+        if (event.event == Event.FILL) {
+            position = reportFill(event, side, named);
+            if (held && !dropCopy && state.filled() == event.quantity) {
+                orders.putOrder(account, id, side, state);
+            }
+        } else if (event.event == Event.DONE) {
+            execution.locked = cause != null && cancelled ? cause.locked : 0;
+            reportEnd(event, side, named, cancelled ? before : "");
+            orders.remove(account, id, id);
+            if (!dropCopy) {
+                removeAlias(account, state.label(), id);
+                removeAlias(account, label.equals(state.label()) || !announced ? "" : label, id);
+                rejects.noteEnded(account, id, state.label(), execution.status);
+            }
+        } else if (lastReport != NO_REPORT) {
+            journal.markWorking(lastReport);
+        }
+        if (cause != null && position != NO_REPORT) {
+            lastReport = position;
+        }
+    }
+
+    private void announceReplace(Report event, Request replace, Side side, OrderState after, String before) {
+        announced = true;
+        long lots = event.event == Event.FILL ? event.quantity : 0;
+        long value = lots == after.filled() ? 0 : Math.max(0, after.filledValue() - lots * event.price);
+        OrderState state = new OrderState(after.label(), after.price(), after.total(), after.filled() - lots, value);
+        execution.start(ExecTypeValues.Replaced, event.account, event.clientOrderId, pair, side, state);
+        execution.origClOrdId = before;
+        execution.locked = replace.locked;
+        lastReport = send(event);
+    }
+
+    private long reportFill(Report fill, Side side, OrderState state) {
+        execution.start(ExecTypeValues.Trade, fill.account, fill.clientOrderId, fill.pair, side, state);
+        execution.tradeSeq = fill.tradeSeq;
+        execution.lastPrice = fill.price;
+        execution.lastQuantity = fill.quantity;
+        execution.fee = fill.fee;
+        execution.maker = fill.maker;
+        return send(fill);
+    }
+
+    /** The last fill has already said that an order is filled. */
+    private void reportEnd(Report done, Side side, OrderState state, String before) {
+        Outcome outcome = requireNonNull(done.outcome);
+        // The two fields share their codes for cancelled and expired.
+        char status = Execution.finalStatus(outcome);
+        execution.start(status, done.account, done.clientOrderId, done.pair, side, state).status = status;
+        if (outcome != Outcome.FILLED) {
+            execution.origClOrdId = before;
+            execution.reason = Words.of(done.removal != null ? done.removal : outcome);
+            send(done);
+        }
+    }
+
+    private void endRequest(Report done, Request request) {
+        if (!own) {
+            return;
+        }
+        if (done.outcome != Outcome.APPLIED) {
+            rejects.onFailed(done, request);
+        }
+        rejects.forgetTarget(request.clientOrderId);
+        boolean lasts = done.outcome == Outcome.APPLIED && orders.find(request.account, request.target) != NONE;
+        if (request.action == Action.REPLACE && !lasts) {
+            orders.removeAlias(request.account, request.clientOrderId, request.target);
+        }
+    }
+
+    private void removeAlias(long account, String label, long order) {
+        if (!label.isEmpty()) {
+            orders.removeAlias(account, Ids.of(label), order);
+        }
+    }
+
+    private long send(Report event) {
+        execution.pairSeq = event.pairSeq;
+        return journal.send(execution);
+    }
+}

@@ -1,0 +1,120 @@
+package kestrel.fix;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import kestrel.client.Report;
+import kestrel.fix.wire.Kestrel;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.OpenOrder;
+
+/**
+ * Starts a session's reports at the present. Its table is first made to agree with the venue's open orders, while the
+ * events that arrive meanwhile wait. Those that the listing of their account already reflects are then left out.
+ */
+final class FreshStart {
+    private static final int MAX_ACCOUNTS = 50_000;
+    private static final int MAX_WAITING_EVENTS = 1 << 18;
+
+    private final Desk desk;
+    private final Host host;
+    private final Logon logon;
+    private final Journal journal;
+    private final Map<Long, ReportCursor> listedAt = new HashMap<>();
+    private final List<OpenOrder> open = new ArrayList<>();
+    private final List<Report> waiting = new ArrayList<>();
+    private boolean done;
+
+    FreshStart(Desk desk, Host host, Logon logon, Journal journal) {
+        this.desk = desk;
+        this.host = host;
+        this.logon = logon;
+        this.journal = journal;
+    }
+
+    boolean isDone() {
+        return done;
+    }
+
+    /** Whether the event is to be reported now. */
+    boolean passes(Report event) {
+        if (!done) {
+            if (waiting.size() < MAX_WAITING_EVENTS) {
+                waiting.add(event.copy());
+            }
+            return false;
+        }
+        ReportCursor listed = listedAt.isEmpty() ? null : listedAt.get(event.account);
+        return listed == null || !listed.covers(event.shard, event.position);
+    }
+
+    void run(Consumer<Report> events, Runnable sequel) {
+        if (!logon.isDropCopy()) {
+            Set<Long> accounts = journal.orders.accountsWithOrders();
+            accounts.removeIf(account -> !logon.accounts().contains(account));
+            list(accounts, events, sequel);
+            return;
+        }
+        Set<Long> accounts = new HashSet<>();
+        CompletableFuture<Void> found = desk.client().listOrders(order -> {
+            if (isPlain(order) && logon.accounts().contains(order.account()) && accounts.size() <= MAX_ACCOUNTS) {
+                accounts.add(order.account());
+            }
+        });
+        desk.then(found.thenApply(_ -> accounts), _ -> list(accounts, events, sequel));
+    }
+
+    private void list(Set<Long> accounts, Consumer<Report> events, Runnable sequel) {
+        if (accounts.size() > MAX_ACCOUNTS) {
+            giveUp();
+            return;
+        }
+        CompletableFuture<?>[] calls = accounts.stream()
+                .map(account -> desk.client()
+                        .openOrders(account, Request.ALL_PAIRS)
+                        .thenAccept(orders -> {
+                            listedAt.put(account, orders.cursor());
+                            if (open.size() <= OrderTable.MAX_ROWS) {
+                                open.addAll(orders.rows());
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        desk.then(CompletableFuture.allOf(calls).thenApply(_ -> open), _ -> finish(events, sequel));
+    }
+
+    private void finish(Consumer<Report> events, Runnable sequel) {
+        if (waiting.size() == MAX_WAITING_EVENTS || open.size() > OrderTable.MAX_ROWS) {
+            giveUp();
+            return;
+        }
+        journal.orders.retain(logon.isDropCopy() ? List.of() : open);
+        for (OpenOrder order : open) {
+            if (logon.isDropCopy() && isPlain(order)) {
+                journal.orders.putOrder(
+                        order.account(), order.clientOrderId(), order.side(), Executions.valued(order.state()));
+            }
+        }
+        journal.startAfresh(logon.accounts(), desk.client().cursor());
+        done = true;
+        waiting.stream().filter(this::passes).forEach(events);
+        waiting.clear();
+        open.clear();
+        sequel.run();
+    }
+
+    private void giveUp() {
+        host.logOut("at_capacity: these accounts have too many orders for one session; name fewer in tag "
+                + Kestrel.ACCOUNTS);
+    }
+
+    /** An order with a label is tracked by its shard. One without may be too, and then its row is never read. */
+    private static boolean isPlain(OpenOrder order) {
+        return order.state().label().isEmpty();
+    }
+}

@@ -1,0 +1,57 @@
+package kestrel.fix;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import kestrel.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cancel on disconnect. Funds runs a timer for each account that the session has traded, which the session's client
+ * renews while it lasts. The journal lists them, so that the next connection renews or stops every one.
+ */
+final class Guards {
+    private final Desk desk;
+    private final Logon logon;
+    private final OrderTable orders;
+    private final Set<Long> armed = new HashSet<>();
+
+    Guards(Desk desk, Logon logon, OrderTable orders) {
+        this.desk = desk;
+        this.logon = logon;
+        this.orders = orders;
+    }
+
+    /** Call it as soon as the client is ready, since the timers of the last connection are running out. */
+    void start() {
+        armed.clear();
+        Set<Long> accounts = orders.guardedAccounts();
+        if (logon.cancelGrace().isZero()) {
+            accounts.forEach(account -> desk.then(
+                    desk.client().cancelAfter(account, logon.name(), Duration.ZERO),
+                    _ -> orders.setGuarded(account, false)));
+        } else {
+            accounts.addAll(orders.accountsWithOrders());
+            accounts.forEach(account -> arm(account, _ -> {}));
+        }
+    }
+
+    /** Whether an order of this account must wait for {@link #arm}. */
+    boolean isMissing(long account) {
+        return !logon.cancelGrace().isZero() && !armed.contains(account);
+    }
+
+    /** The sequel gets the reason if funds will run no timer. */
+    void arm(long account, Consumer<@Nullable Reason> sequel) {
+        orders.setGuarded(account, true);
+        desk.then(Answer.of(desk.client().cancelOnDisconnect(account, logon.name(), logon.cancelGrace())), answer -> {
+            if (answer.denial() == null) {
+                armed.add(account);
+            } else {
+                orders.setGuarded(account, false);
+            }
+            sequel.accept(answer.denial());
+        });
+    }
+}

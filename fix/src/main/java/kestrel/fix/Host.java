@@ -1,0 +1,27 @@
+package kestrel.fix;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import kestrel.client.Markets;
+import org.jspecify.annotations.Nullable;
+
+/** What a session gives its parts. */
+interface Host {
+    /** Has the session do its work at the end of this turn. */
+    void wake();
+
+    /** Runs the sequel at the end of a turn, unless the session is over. If the future fails, the session ends. */
+    <V extends @Nullable Object> void then(CompletableFuture<V> future, Consumer<V> sequel);
+
+    void after(Duration delay, Runnable task);
+
+    /** Stops trading, and says why in a Logout. */
+    void logOut(String why);
+
+    void onFailure(Throwable cause);
+
+    Markets markets();
+
+    long nowMicros();
+}

@@ -1,0 +1,201 @@
+package kestrel.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import kestrel.fix.wire.Fields;
+import kestrel.fix.wire.InvalidField;
+import kestrel.fix.wire.InvalidField.Fault;
+import org.jspecify.annotations.Nullable;
+
+/** The standard's rules for incoming sequence numbers and session messages. What passes them comes once, in order. */
+final class Inbound {
+    /** Messages beyond a gap wait here. Past this they are dropped, and asked for again. */
+    private static final int MAX_EARLY_BYTES = 1 << 20;
+
+    private static final byte[] HANDLED = {};
+
+    interface Listener {
+        void onRequest(Fields message, long seq);
+
+        void onHeartbeat(Fields message);
+
+        void onTestRequest(String id);
+
+        void onLogout();
+    }
+
+    private final Host host;
+    private final Logon logon;
+    private final Journal journal;
+    private final Outbound outbound;
+    private final Listener listener;
+    private final NavigableMap<Long, byte[]> early = new TreeMap<>();
+    private int earlyBytes;
+    private long expected;
+    private long highestSeen;
+    /** A ResendRequest is out until this number has been passed. */
+    private long askedThrough;
+
+    /** Takes the Logon's own number, which must not be too low. */
+    Inbound(Host host, Logon logon, Journal journal, Outbound outbound, Listener listener) {
+        this.host = host;
+        this.logon = logon;
+        this.journal = journal;
+        this.outbound = outbound;
+        this.listener = listener;
+        expected = journal.decidedSeq() + 1;
+        if (logon.seq() == expected) {
+            expected++;
+        } else {
+            keepEarly(logon.seq(), HANDLED);
+        }
+    }
+
+    static String tooLow(long expected, long seq) {
+        return "MsgSeqNum too low, expecting " + expected + " but received " + seq;
+    }
+
+    long expected() {
+        return expected;
+    }
+
+    /** A message that came early, if its turn has come. */
+    @Nullable
+    ByteBuffer nextInOrder() {
+        while (!early.isEmpty() && early.firstKey() <= expected) {
+            Map.Entry<Long, byte[]> first = early.pollFirstEntry();
+            earlyBytes -= cost(first.getValue());
+            if (first.getKey() == expected && first.getValue().length > 0) {
+                return ByteBuffer.wrap(first.getValue());
+            }
+            expected += first.getKey() == expected ? 1 : 0;
+        }
+        askForGap();
+        return null;
+    }
+
+    void onMessage(Fields message, ByteBuffer frame) {
+        long seq;
+        char type;
+        try {
+            seq = message.number(FIX44Tags.MsgSeqNum, 0, Logon.MAX_SEQ);
+            type = message.type();
+        } catch (InvalidField e) {
+            host.logOut("malformed: " + e.getMessage());
+            return;
+        }
+        try {
+            requireNamed(message, FIX44Tags.SenderCompID, logon.firm());
+            requireNamed(message, FIX44Tags.TargetCompID, logon.venue());
+            if (type == FIX44MsgTypes.SequenceReset && !message.flag(FIX44Tags.GapFillFlag)) {
+                expected = message.number(FIX44Tags.NewSeqNo, expected, Logon.MAX_SEQ);
+            } else if (seq == expected) {
+                expected++;
+                if (!journal.isAnswered(seq)) {
+                    onExpected(message, type, seq);
+                }
+            } else if (seq > expected) {
+                onEarly(message, type, seq, frame);
+            } else if (!message.flag(FIX44Tags.PossDupFlag)) {
+                host.logOut(tooLow(expected, seq));
+            }
+        } catch (InvalidField e) {
+            reject(message, seq, e);
+        }
+    }
+
+    private void onExpected(Fields message, char type, long seq) {
+        long sentMicros = message.micros(FIX44Tags.SendingTime);
+        if (Math.abs(host.nowMicros() - sentMicros) > Logon.MAX_SKEW_MICROS) {
+            throw new InvalidField(FIX44Tags.SendingTime, Fault.TIME);
+        }
+        if (type != FIX44MsgTypes.SequenceReset
+                && message.flag(FIX44Tags.PossDupFlag)
+                && message.micros(FIX44Tags.OrigSendingTime) > sentMicros) {
+            throw new InvalidField(FIX44Tags.OrigSendingTime, Fault.TIME);
+        }
+        switch (type) {
+            case FIX44MsgTypes.Heartbeat -> listener.onHeartbeat(message);
+            case FIX44MsgTypes.TestRequest -> listener.onTestRequest(message.text(FIX44Tags.TestReqID));
+            case FIX44MsgTypes.ResendRequest -> onResendRequest(message);
+            case FIX44MsgTypes.SequenceReset -> expected = message.number(FIX44Tags.NewSeqNo, expected, Logon.MAX_SEQ);
+            case FIX44MsgTypes.Logout -> listener.onLogout();
+            case FIX44MsgTypes.Logon -> host.logOut("the session is logged on already");
+            // Answering these could go on for ever.
+            case FIX44MsgTypes.Reject, FIX44MsgTypes.BusinessMessageReject -> {}
+            default -> listener.onRequest(message, seq);
+        }
+    }
+
+    /** Both sides may have a gap at once, so a ResendRequest cannot wait for its turn. */
+    private void onEarly(Fields message, char type, long seq, ByteBuffer frame) {
+        if (type == FIX44MsgTypes.Logout) {
+            listener.onLogout();
+        } else if (type == FIX44MsgTypes.ResendRequest) {
+            keepEarly(seq, HANDLED);
+            onResendRequest(message);
+        } else {
+            byte[] copy = new byte[frame.remaining()];
+            frame.get(copy);
+            keepEarly(seq, copy);
+        }
+    }
+
+    private void onResendRequest(Fields message) {
+        long first = message.number(FIX44Tags.BeginSeqNo, 1, Long.MAX_VALUE);
+        long end = message.number(FIX44Tags.EndSeqNo, 0, Long.MAX_VALUE);
+        if (end != 0 && end < first) {
+            throw new InvalidField(FIX44Tags.EndSeqNo, Fault.VALUE);
+        }
+        outbound.resend(first, end);
+    }
+
+    private void keepEarly(long seq, byte[] frame) {
+        highestSeen = Math.max(highestSeen, seq);
+        if (earlyBytes < MAX_EARLY_BYTES && early.putIfAbsent(seq, frame) == null) {
+            earlyBytes += cost(frame);
+        }
+        askForGap();
+    }
+
+    private void askForGap() {
+        if (expected <= highestSeen && expected > askedThrough) {
+            askedThrough = highestSeen;
+            journal.send(new Notice(FIX44MsgTypes.ResendRequest)
+                    .put(FIX44Tags.BeginSeqNo, expected)
+                    .put(FIX44Tags.EndSeqNo, 0L));
+        }
+    }
+
+    private void reject(Fields message, long seq, InvalidField invalid) {
+        journal.send(new Notice(FIX44MsgTypes.Reject)
+                .put(FIX44Tags.RefSeqNum, seq)
+                .put(FIX44Tags.RefTagID, (long) invalid.tag)
+                .put(FIX44Tags.RefMsgType, message.text(FIX44Tags.MsgType))
+                .put(FIX44Tags.SessionRejectReason, (long) invalid.fault.code)
+                .put(FIX44Tags.Text, invalid.getMessage()));
+        if (invalid.fault == Fault.COMP_ID && seq == expected) {
+            expected++;
+        }
+        if (seq == expected - 1) {
+            journal.noteAnswered(seq);
+        }
+        if (invalid.fault == Fault.COMP_ID || invalid.fault == Fault.TIME) {
+            host.logOut(invalid.getMessage());
+        }
+    }
+
+    private static void requireNamed(Fields message, int tag, String name) {
+        if (!message.has(tag) || !message.value(tag).contentEquals(name)) {
+            throw new InvalidField(tag, Fault.COMP_ID);
+        }
+    }
+
+    private static int cost(byte[] frame) {
+        return frame.length + Long.SIZE;
+    }
+}

@@ -1,0 +1,301 @@
+package kestrel.fix;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a session must remember, kept on its {@link Tape}: its messages, its place in both sequences and in the
+ * shard logs, and its orders. A block holds messages together with the progress that they stand for, so whichever
+ * gateway loads the tape next neither repeats nor skips a report.
+ */
+final class Journal {
+    /** Messages stay for resending until the client has shown that it has them, and this much has followed them. */
+    private static final int HISTORY_BYTES = 1 << 20;
+
+    private static final int TIGHT_HISTORY_BYTES = 16 << 10;
+
+    private static final int FORMAT_VERSION = 1;
+    /** A session's short numbers change only when funds evicts it, so older ones are long finished with. */
+    private static final int MAX_SENDERS = 4 * Stamp.MAX_PARTITIONS;
+
+    /** Where a restatement starts, and the first message after it. */
+    private record Mark(long position, long seq) {}
+
+    final Tape tape;
+    final OrderTable orders;
+    private final Host host;
+    private final NavigableSet<Long> answered = new TreeSet<>();
+    private final SequencedSet<Long> senders = new LinkedHashSet<>();
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    private Accounts accounts = Accounts.none();
+    private ReportCursor recorded;
+    private @Nullable ReportCursor cursor;
+    private long nextSeq = 1;
+    private long decidedSeq;
+    private long confirmedSeq;
+    private boolean idle;
+    private long restatedBytes;
+    private boolean changed;
+
+    /** Throws {@link MalformedException} if something else wrote the tape. */
+    Journal(Host host, Tape tape, long salt) {
+        this.host = host;
+        this.tape = tape;
+        orders = new OrderTable(tape, salt);
+        recorded = new ReportCursor(host.markets().listing().shards());
+        Decoder in = new Decoder();
+        for (long position = tape.start(); position < tape.end(); ) {
+            long at = position;
+            position = tape.read(at, in);
+            load(tape.kindAt(at), in, at);
+        }
+        cursor = isNew() || !isAnyShardStarted() ? null : recorded.copy();
+    }
+
+    boolean isNew() {
+        return marks.isEmpty();
+    }
+
+    long nextSeq() {
+        return nextSeq;
+    }
+
+    /** Every incoming message up to this one has been accepted by the venue, or has its answer on the tape. */
+    long decidedSeq() {
+        return decidedSeq;
+    }
+
+    /** Whether the session ended with no order open or on its way, so that the logs hold nothing for it since. */
+    boolean isIdle() {
+        return idle;
+    }
+
+    Accounts accounts() {
+        return accounts;
+    }
+
+    /** Null if reports have never started. */
+    @Nullable
+    ReportCursor cursor() {
+        return cursor;
+    }
+
+    /** Whether the last block holds a starting point for the shard's reports. */
+    boolean isStarted(int shard) {
+        return recorded.position(shard) != ReportCursor.UNSET;
+    }
+
+    boolean isOwn(Request accepted) {
+        return senders.contains(sender(host.markets().listing().partitionOf(accepted.account), accepted.session));
+    }
+
+    boolean isAnswered(long seq) {
+        return !answered.isEmpty() && answered.contains(seq);
+    }
+
+    int answeredAhead() {
+        return answered.size();
+    }
+
+    /** Starts both sequences again. Orders and the cursor stay. */
+    void reset() {
+        nextSeq = 1;
+        decidedSeq = 0;
+        answered.clear();
+        marks.clear();
+        restate();
+        tape.trim(marks.element().position);
+    }
+
+    /** Reports go on from somewhere else, for these accounts. */
+    void startAfresh(Accounts wanted, ReportCursor from) {
+        accounts = wanted;
+        cursor = from;
+        restate();
+    }
+
+    /** The journal reads the cursor as it seals a block, which must be between two frames of reports. */
+    void follow(ReportCursor live) {
+        cursor = live;
+    }
+
+    void setIdle(boolean value) {
+        changed |= idle != value;
+        idle = value;
+    }
+
+    void addSenders(List<Integer> shortSessions) {
+        for (int partition = 0; partition < shortSessions.size(); partition++) {
+            long sender = sender(partition, shortSessions.get(partition));
+            if (!senders.contains(sender)) {
+                logNumber(Kind.SENDER, sender);
+            }
+            addSender(sender);
+        }
+    }
+
+    /** Returns the message's MsgSeqNum. */
+    long send(Notice notice) {
+        notice.write(beginMessage(notice.kind()));
+        tape.finish();
+        return nextSeq - 1;
+    }
+
+    /** Returns the position for {@link #markWorking}. */
+    long send(Execution execution) {
+        execution.write(beginMessage(Kind.EXECUTION));
+        tape.finish();
+        return tape.end() - 1;
+    }
+
+    /** Says of a report in the open block that its order now rests. */
+    void markWorking(long position) {
+        tape.set(position, Execution.WORKING);
+    }
+
+    /** Notes that the message just sent answers an incoming one, which must not be acted on if it comes again. */
+    void noteAnswered(long seq) {
+        answered.add(seq);
+        logNumber(Kind.ANSWERED, seq);
+    }
+
+    /** The client has had every message up to this one. */
+    void confirm(long seq) {
+        confirmedSeq = Math.max(confirmedSeq, seq);
+        changed = true;
+    }
+
+    /** Whether a block is due although nothing is to be sent. {@code lazily} leaves out mere movement. */
+    boolean hasNews(long decided, boolean lazily) {
+        boolean news = changed || tape.hasUnsealed() || (!lazily && decided != decidedSeq);
+        for (int shard = 0; !news && cursor != null && shard < cursor.shards(); shard++) {
+            news = cursor.position(shard) != recorded.position(shard) && !(lazily && isStarted(shard));
+        }
+        return news;
+    }
+
+    int historyBytes() {
+        return tape.isTight() ? TIGHT_HISTORY_BYTES : HISTORY_BYTES;
+    }
+
+    /** The size of the last restatement, which the tape holds whatever the client confirms. */
+    long restatedBytes() {
+        return restatedBytes;
+    }
+
+    void seal(long decided) {
+        setDecided(Math.max(decided, decidedSeq));
+        if (tape.end() - marks.getLast().position > historyBytes() + 2 * restatedBytes) {
+            restate();
+        }
+        logProgress();
+        for (Mark mark : marks) {
+            if (mark.seq <= confirmedSeq + 1 && tape.end() - mark.position >= historyBytes()) {
+                tape.trim(mark.position);
+            }
+        }
+        while (marks.element().position < tape.start()) {
+            marks.remove();
+        }
+        changed = false;
+        tape.seal();
+    }
+
+    private Encoder beginMessage(Kind kind) {
+        host.wake();
+        return tape.begin(kind).varint(nextSeq++).varint(TimeUnit.MICROSECONDS.toMillis(host.nowMicros()));
+    }
+
+    /** The block's own record of progress completes it. */
+    private void restate() {
+        long position = tape.align();
+        marks.add(new Mark(position, nextSeq));
+        accounts.write(tape.begin(Kind.RESTATEMENT).u8(FORMAT_VERSION).varint(nextSeq));
+        tape.finish();
+        senders.forEach(sender -> logNumber(Kind.SENDER, sender));
+        answered.forEach(seq -> logNumber(Kind.ANSWERED, seq));
+        orders.restate();
+        recorded = new ReportCursor(recorded.shards());
+        restatedBytes = tape.end() - position;
+    }
+
+    private void logProgress() {
+        Encoder out =
+                tape.begin(Kind.PROGRESS).varint(nextSeq).varint(decidedSeq).flag(idle);
+        for (int shard = 0; cursor != null && shard < cursor.shards(); shard++) {
+            if (cursor.position(shard) > recorded.position(shard)) {
+                recorded.advance(shard, cursor.position(shard), cursor.chain(shard));
+                out.varint(shard).varint(cursor.position(shard)).i32(cursor.chain(shard));
+            }
+        }
+        tape.finish();
+    }
+
+    private void logNumber(Kind kind, long number) {
+        tape.begin(kind).varint(number);
+        tape.finish();
+    }
+
+    private void load(Kind kind, Decoder in, long position) {
+        switch (kind) {
+            case RESTATEMENT -> {
+                if (in.u8() != FORMAT_VERSION) {
+                    throw new MalformedException("the tape has another format");
+                }
+                marks.add(new Mark(position, in.varint()));
+                accounts = Accounts.read(in);
+                senders.clear();
+                answered.clear();
+                recorded = new ReportCursor(recorded.shards());
+            }
+            case PROGRESS -> {
+                nextSeq = in.varint();
+                setDecided(in.varint());
+                idle = in.flag();
+                while (in.hasRemaining()) {
+                    recorded.advance(in.count(), in.varint(), in.i32());
+                }
+            }
+            case SENDER -> addSender(in.varint());
+            case ANSWERED -> answered.add(in.varint());
+            default -> {}
+        }
+        orders.load(kind, in);
+    }
+
+    private void setDecided(long seq) {
+        decidedSeq = seq;
+        while (!answered.isEmpty() && answered.first() <= seq) {
+            answered.removeFirst();
+        }
+    }
+
+    private void addSender(long sender) {
+        senders.addLast(sender);
+        if (senders.size() > MAX_SENDERS) {
+            senders.removeFirst();
+        }
+    }
+
+    private boolean isAnyShardStarted() {
+        return IntStream.range(0, recorded.shards()).anyMatch(this::isStarted);
+    }
+
+    private static long sender(int partition, int shortSession) {
+        return (long) partition << Integer.SIZE | shortSession;
+    }
+}

@@ -1,0 +1,126 @@
+package kestrel.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import kestrel.doors.Directory;
+import kestrel.doors.Login;
+import kestrel.fix.wire.Fields;
+import kestrel.fix.wire.InvalidField;
+import kestrel.fix.wire.Kestrel;
+import kestrel.protocol.Key;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.AccountCall;
+
+/**
+ * What a client asked for as it logged on. A session is named by its key and its two CompIDs.
+ *
+ * @param nextExpected the client's NextExpectedMsgSeqNum, or zero
+ * @param cancelGrace zero unless orders are to be cancelled on disconnect
+ * @param skewMicros how far the gateway's clock is ahead of the client's
+ */
+record Logon(
+        Login login,
+        String firm,
+        String venue,
+        long seq,
+        boolean reset,
+        long nextExpected,
+        int heartbeatSeconds,
+        Accounts accounts,
+        Duration cancelGrace,
+        long skewMicros) {
+    static final long MAX_SEQ = Long.MAX_VALUE / 2;
+    static final long MAX_SKEW_MICROS = 120_000_000;
+
+    private static final int MAX_HEARTBEAT_SECONDS = 3600;
+    private static final Pattern RANGE = Pattern.compile("(\\d{1,19})(?:-(\\d{1,19})(?:%(\\d{1,9})=(\\d{1,9}))?)?");
+
+    /** Its message is the Logout's text. */
+    static final class Refused extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Refused(String why) {
+            super(why, null, false, false);
+        }
+    }
+
+    static Logon read(Fields message, Directory directory, long nowMicros) {
+        String firm = message.text(FIX44Tags.SenderCompID);
+        String venue = message.text(FIX44Tags.TargetCompID);
+        Login login = directory.logIn(message.text(FIX44Tags.Username, firm), message.text(FIX44Tags.Password, ""));
+        if (login == null) {
+            throw new Refused("bad_key: Username (553) must be a key's id, and Password (554) its secret");
+        }
+        if (!venue.equals(Kestrel.TRADING_COMP_ID) && !venue.equals(Kestrel.DROP_COPY_COMP_ID)) {
+            throw new Refused("TargetCompID must be " + Kestrel.TRADING_COMP_ID + " or " + Kestrel.DROP_COPY_COMP_ID);
+        }
+        message.choice(FIX44Tags.EncryptMethod, "0");
+        boolean reset = message.flag(FIX44Tags.ResetSeqNumFlag);
+        long graceMillis = message.has(Kestrel.CANCEL_ON_DISCONNECT)
+                ? message.number(
+                        Kestrel.CANCEL_ON_DISCONNECT,
+                        AccountCall.CancelAfter.MIN_MILLIS,
+                        AccountCall.CancelAfter.MAX_MILLIS)
+                : 0;
+        Logon logon = new Logon(
+                login,
+                firm,
+                venue,
+                message.number(FIX44Tags.MsgSeqNum, 1, reset ? 1 : MAX_SEQ),
+                reset,
+                message.has(FIX44Tags.NextExpectedMsgSeqNum)
+                        ? message.number(FIX44Tags.NextExpectedMsgSeqNum, 1, MAX_SEQ)
+                        : 0,
+                (int) message.number(FIX44Tags.HeartBtInt, 1, MAX_HEARTBEAT_SECONDS),
+                accounts(message, login.key()),
+                Duration.ofMillis(graceMillis),
+                nowMicros - message.micros(FIX44Tags.SendingTime));
+        if (Math.abs(logon.skewMicros) > MAX_SKEW_MICROS) {
+            throw new InvalidField(FIX44Tags.SendingTime, InvalidField.Fault.TIME);
+        }
+        if (graceMillis != 0 && logon.isDropCopy()) {
+            throw new Refused("forbidden: a read-only session cannot cancel on disconnect");
+        }
+        return logon;
+    }
+
+    /** A key that cannot trade has no orders of its own to hear about, so it always gets the copy. */
+    boolean isDropCopy() {
+        return venue.equals(Kestrel.DROP_COPY_COMP_ID) || login.key().access() == Key.Access.READ;
+    }
+
+    /** Names the session's tape, its session in funds and its timers. */
+    long name() {
+        return Ids.hash(firm + '\u0001' + venue);
+    }
+
+    /** The account meant where a message names none, or zero if there are several. */
+    long onlyAccount() {
+        Accounts.Slice first = accounts.slices().getFirst();
+        return accounts.slices().size() == 1 && first.first() == first.last() ? first.first() : 0;
+    }
+
+    private static Accounts accounts(Fields message, Key key) {
+        if (!message.has(Kestrel.ACCOUNTS)) {
+            return Accounts.range(key.firstAccount(), key.lastAccount());
+        }
+        Accounts accounts = Accounts.none();
+        for (String part : message.text(Kestrel.ACCOUNTS).split(",", -1)) {
+            var range = RANGE.matcher(part);
+            long first = range.matches() ? Fields.parse(range.group(1)) : -1;
+            long last = first < 0 || range.group(2) == null ? first : Fields.parse(range.group(2));
+            int modulus = first < 0 || range.group(3) == null ? 1 : Integer.parseInt(range.group(3));
+            int residue = first < 0 || range.group(4) == null ? 0 : Integer.parseInt(range.group(4));
+            if (first < 0 || last < first || residue >= modulus) {
+                throw new InvalidField(Kestrel.ACCOUNTS, InvalidField.Fault.FORMAT);
+            }
+            if (first < key.firstAccount() || last > key.lastAccount()) {
+                throw new Refused("forbidden: the key does not cover accounts " + part);
+            }
+            accounts = accounts.plus(new Accounts(List.of(new Accounts.Slice(first, last, modulus, residue))));
+        }
+        return accounts;
+    }
+}

@@ -1,0 +1,326 @@
+package kestrel.fix;
+
+import static java.util.Objects.requireNonNull;
+import static kestrel.state.RecordTable.NONE;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import kestrel.client.ClientException;
+import kestrel.client.Markets;
+import kestrel.client.Report;
+import kestrel.fix.wire.Fields;
+import kestrel.fix.wire.InvalidField;
+import kestrel.protocol.Action;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
+import kestrel.protocol.funds.Fate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a session's requests to funds, and answers those that it turns down.
+ *
+ * <p>After a failover the client resends all that the journal does not show as decided. Every request is marked
+ * {@code once}, so funds takes no second copy, and one that is resent is valid only while funds is sure to remember the
+ * first.
+ */
+final class OrderEntry {
+    /** Beyond this the connection is not read. */
+    private static final int MAX_UNDECIDED = 1 << 16;
+
+    private static final int MAX_MASS_ACCOUNTS = 1 << 14;
+    /** Leaves a margin for the drift of the client's clock, and for the Logon's time on its way. */
+    private static final long RESEND_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(Fate.MIN_WINDOW.toSeconds() - 10);
+
+    final Guards guards;
+    private final Desk desk;
+    private final Host host;
+    private final Logon logon;
+    private final Journal journal;
+    private final Rejects rejects;
+    private final Questions questions;
+    private final SequencedMap<Long, Ticket> undecided = new LinkedHashMap<>();
+    private final Request request = new Request();
+    /** The shards for which a durable block holds a cursor. Events of any other could be missed after a failover. */
+    private final BitSet startedShards = new BitSet();
+
+    private boolean arming;
+
+    OrderEntry(Desk desk, Host host, Logon logon, Journal journal, Rejects rejects, Questions questions) {
+        this.desk = desk;
+        this.host = host;
+        this.logon = logon;
+        this.journal = journal;
+        this.rejects = rejects;
+        this.questions = questions;
+        guards = new Guards(desk, logon, journal.orders);
+    }
+
+    boolean hasRoom() {
+        return !arming
+                && undecided.size() + journal.answeredAhead() < MAX_UNDECIDED
+                && desk.client().outstanding() < MAX_UNDECIDED
+                && questions.hasRoom();
+    }
+
+    boolean isIdle() {
+        return undecided.isEmpty();
+    }
+
+    long decidedSeq(long expected) {
+        return (undecided.isEmpty() ? expected : undecided.firstEntry().getKey()) - 1;
+    }
+
+    /** Call it while no block is being written. */
+    void onDurable() {
+        int shards = host.markets().listing().shards();
+        for (int shard = startedShards.nextClearBit(0); shard < shards; shard = startedShards.nextClearBit(shard + 1)) {
+            startedShards.set(shard, journal.isStarted(shard));
+        }
+    }
+
+    void onRequest(Fields message, long seq) {
+        Ticket ticket = new Ticket(seq, message.text(FIX44Tags.MsgType), message.flag(FIX44Tags.PossDupFlag));
+        try {
+            if (ticket.is(FIX44MsgTypes.OrderStatusRequest)
+                    || ticket.type.equals(FIX44MsgTypes.OrderMassStatusRequest)) {
+                questions.ask(message, ticket, () -> finish(ticket, true));
+                undecided.put(seq, ticket);
+            } else if (ticket.type.length() == 1 && "DFGq".contains(ticket.type)) {
+                onOrder(message, ticket);
+            } else {
+                rejects.business(ticket, BusinessRejectReasonValues.UnsupportedMessageType, "unsupported");
+                finish(ticket, true);
+            }
+        } catch (ClientException e) {
+            deny(ticket, requireNonNull(e.reason()));
+        } catch (Denied e) {
+            deny(ticket, e.reason);
+        }
+    }
+
+    /** Takes funds' answer to a request. */
+    void onAnswer(Report answer) {
+        Ticket ticket = answer.own ? undecided.get(answer.tag) : null;
+        if (ticket == null) {
+            return;
+        }
+        host.wake();
+        switch (answer.event) {
+            case ACCEPTED -> onDecided(ticket, null);
+            case REFUSED, REJECTED -> {
+                if (answer.fate != null && ticket.possDup) {
+                    onResentDenied(ticket, Reason.REPEATED, answer.fate);
+                } else {
+                    onDenied(ticket, answer.account, requireNonNull(answer.reason));
+                }
+            }
+            // The client has failed, or soon will. The request stays undecided, for the next connection.
+            default -> {}
+        }
+    }
+
+    private void onOrder(Fields message, Ticket ticket) {
+        boolean mass = ticket.is(FIX44MsgTypes.OrderMassCancelRequest);
+        ticket.clOrdId = message.text(FIX44Tags.ClOrdID);
+        ticket.id = Ids.of(ticket.clOrdId);
+        ticket.possResend = message.flag(FIX44Tags.PossResend);
+        if (mass) {
+            ticket.massType = message.choice(FIX44Tags.MassCancelRequestType, "17");
+            if (message.has(FIX44Tags.Side)) {
+                throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
+            }
+        }
+        ticket.symbol = mass && ticket.massType == '7' ? "" : message.text(FIX44Tags.Symbol);
+        if (ticket.is(FIX44MsgTypes.NewOrderSingle)
+                || (ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest) && message.has(FIX44Tags.Side))) {
+            ticket.side = message.choice(FIX44Tags.Side, "12");
+        }
+        ticket.account = mass && !message.has(FIX44Tags.Account) ? logon.onlyAccount() : questions.account(message);
+        if (!mass && !ticket.is(FIX44MsgTypes.NewOrderSingle)) {
+            readTarget(message, ticket);
+        }
+        if (logon.isDropCopy() || (ticket.account != 0 && !logon.accounts().contains(ticket.account))) {
+            throw new Denied(Reason.FORBIDDEN);
+        }
+        if (!RequestOptions.isLabel(ticket.clOrdId)) {
+            throw new Denied(Reason.BAD_ID);
+        }
+        RequestOptions options =
+                new RequestOptions(true, ticket.clOrdId, validUntil(message, ticket), 0, SelfTrade.CANCEL_TAKER);
+        Markets markets = host.markets();
+        switch (ticket.type.charAt(0)) {
+            case FIX44MsgTypes.NewOrderSingle -> {
+                Terms.readOrder(message, ticket, markets, request, options);
+                place(ticket);
+            }
+            case FIX44MsgTypes.OrderCancelRequest -> {
+                request.cancel(
+                        ticket.account, ticket.id, markets.pair(ticket.symbol).id(), ticket.target);
+                offer(ticket, request.with(options));
+            }
+            case FIX44MsgTypes.OrderCancelReplaceRequest -> replace(message, ticket, options);
+            default -> massCancel(ticket, options);
+        }
+    }
+
+    private void readTarget(Fields message, Ticket ticket) {
+        if (!message.has(FIX44Tags.OrigClOrdID) && message.has(FIX44Tags.OrderID)) {
+            ticket.target = message.number(FIX44Tags.OrderID, 1, Long.MAX_VALUE);
+        } else {
+            ticket.origClOrdId = message.text(FIX44Tags.OrigClOrdID);
+            ticket.target = journal.orders.resolve(ticket.account, Ids.of(ticket.origClOrdId));
+        }
+        rejects.noteTarget(ticket);
+    }
+
+    private long validUntil(Fields message, Ticket ticket) {
+        long asked = message.has(FIX44Tags.ValidUntilTime) ? Math.max(1, message.micros(FIX44Tags.ValidUntilTime)) : 0;
+        if (!ticket.possDup) {
+            return asked;
+        }
+        ticket.rememberedUntil =
+                Math.max(1, message.micros(FIX44Tags.OrigSendingTime) + logon.skewMicros() + RESEND_WINDOW_MICROS);
+        return asked == 0 ? ticket.rememberedUntil : Math.min(asked, ticket.rememberedUntil);
+    }
+
+    private void place(Ticket ticket) {
+        if (!ticket.possDup && journal.orders.size() >= OrderTable.MAX_ROWS - MAX_UNDECIDED * 2) {
+            throw new Denied(Reason.TOO_MANY_ORDERS);
+        }
+        if (!guards.isMissing(ticket.account)) {
+            offer(ticket, request);
+            return;
+        }
+        // No other message is read meanwhile, so the request stays as it is, and nothing overtakes it.
+        arming = true;
+        undecided.put(ticket.seq, ticket);
+        guards.arm(ticket.account, denial -> {
+            arming = false;
+            if (denial == null) {
+                offer(ticket, request);
+            } else {
+                onDenied(ticket, ticket.account, denial);
+            }
+        });
+    }
+
+    private void replace(Fields message, Ticket ticket, RequestOptions options) {
+        int row = journal.orders.find(ticket.account, ticket.target);
+        if (row != NONE && message.has(FIX44Tags.Side) && journal.orders.side(row) != Terms.side(ticket)) {
+            throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
+        }
+        Terms.readReplace(message, ticket, host.markets(), request);
+        ticket.madeAlias = journal.orders.putAlias(ticket.account, ticket.id, ticket.target);
+        offer(ticket, request.with(options));
+    }
+
+    private void massCancel(Ticket ticket, RequestOptions options) {
+        int pair = ticket.symbol.isEmpty()
+                ? Request.ALL_PAIRS
+                : host.markets().pair(ticket.symbol).id();
+        Set<Long> accounts = ticket.account != 0 ? Set.of(ticket.account) : accountsInUse();
+        if (accounts.size() > MAX_MASS_ACCOUNTS) {
+            throw new Denied(Reason.TOO_MANY_ORDERS);
+        }
+        ticket.partsLeft += accounts.size();
+        accounts.forEach(account ->
+                offer(ticket, request.massCancel(account, ticket.id, pair).with(options)));
+        onDecided(ticket, null);
+    }
+
+    /** Those with orders of this session that are open, or have not had their first report. */
+    private Set<Long> accountsInUse() {
+        Set<Long> accounts = journal.orders.accountsWithOrders();
+        desk.client().forEachOutstanding(sent -> accounts.add(sent.account));
+        return accounts;
+    }
+
+    private void offer(Ticket ticket, Request next) {
+        undecided.put(ticket.seq, ticket);
+        if (next.action != Action.MASS_CANCEL
+                && !startedShards.get(host.markets().pair(next.pair).shard())) {
+            onDenied(ticket, next.account, Reason.SHARD_RECOVERING);
+        } else if (!desk.client().offer(next, ticket.seq)) {
+            onDenied(ticket, next.account, Reason.OVERLOADED);
+        }
+    }
+
+    /** What is said of a resent request must also be true of its first copy. */
+    private void onDenied(Ticket ticket, long account, Reason reason) {
+        if (ticket.possDup || (ticket.possResend && reason == Reason.REPEATED)) {
+            desk.then(
+                    Answer.of(desk.client().fate(account, ticket.id)),
+                    answer -> onResentDenied(ticket, reason, answer.value() == null ? Fate.UNKNOWN : answer.value()));
+        } else {
+            onDecided(ticket, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
+        }
+    }
+
+    private void onResentDenied(Ticket ticket, Reason reason, Fate first) {
+        Action action = switch (ticket.type.charAt(0)) {
+            case FIX44MsgTypes.NewOrderSingle -> Action.NEW;
+            case FIX44MsgTypes.OrderCancelRequest -> Action.CANCEL;
+            case FIX44MsgTypes.OrderCancelReplaceRequest -> Action.REPLACE;
+            default -> Action.MASS_CANCEL;
+        };
+        // The first copy of a cancel or replace may have had another target, if its alias has gone since.
+        boolean same = first.action() == action && (reason != Reason.DUPLICATE_ID || action != Action.NEW);
+        if (first.state() == Fate.State.UNKNOWN && ticket.possDup && host.nowMicros() > ticket.rememberedUntil) {
+            rejects.business(
+                    ticket,
+                    BusinessRejectReasonValues.Other,
+                    "stale: this copy was not acted on; if an earlier one was, its reports stand");
+            release(ticket);
+            finish(ticket, true);
+        } else if (first.state() == Fate.State.UNKNOWN || !same) {
+            onDecided(ticket, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
+        } else if (first.state() == Fate.State.REJECTED || ticket.possDup || action == Action.MASS_CANCEL) {
+            onDecided(ticket, first.reason());
+        } else {
+            questions.tellStatus(ticket, () -> finish(ticket, true));
+        }
+    }
+
+    private void onDecided(Ticket ticket, @Nullable Reason denial) {
+        ticket.denial = denial == null ? ticket.denial : denial;
+        if (--ticket.partsLeft > 0) {
+            return;
+        }
+        if (ticket.denial != null) {
+            deny(ticket, ticket.denial);
+        } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
+            journal.send(Rejects.massReport(ticket, ticket.massType));
+            finish(ticket, true);
+        } else {
+            finish(ticket, false);
+        }
+    }
+
+    private void deny(Ticket ticket, Reason reason) {
+        rejects.deny(ticket, reason);
+        release(ticket);
+        finish(ticket, true);
+    }
+
+    private void release(Ticket ticket) {
+        rejects.forgetTarget(ticket.id);
+        if (ticket.madeAlias) {
+            journal.orders.removeAlias(ticket.account, ticket.id, ticket.target);
+        }
+    }
+
+    private void finish(Ticket ticket, boolean answered) {
+        undecided.remove(ticket.seq);
+        if (answered) {
+            journal.noteAnswered(ticket.seq);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package kestrel.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import kestrel.fix.wire.Wire;
+import kestrel.protocol.Decoder;
+
+/** Sends what is durable on the tape, as fast as the socket takes it. A resend reads the same tape again. */
+final class Outbound {
+    private static final int BYTES_PER_WRITE = 32 << 10;
+    private static final int RECORDS_PER_TURN = 4096;
+
+    private final Host host;
+    private final Connection connection;
+    private final Logon logon;
+    private final Tape tape;
+    private final Decoder record = new Decoder();
+    private final Execution execution = new Execution();
+    private long position;
+    private long sentSeq;
+
+    // A resend: the next number owed, the last, and how far the search for them has come.
+    private long owedSeq = 1;
+    private long lastOwedSeq;
+    private long resendPosition;
+    private long afterLogonSeq;
+
+    /** Starts with the next message that is written to the tape. */
+    Outbound(Host host, Connection connection, Logon logon, Tape tape) {
+        this.host = host;
+        this.connection = connection;
+        this.logon = logon;
+        this.tape = tape;
+        position = tape.end();
+    }
+
+    long position() {
+        return position;
+    }
+
+    long sentSeq() {
+        return sentSeq;
+    }
+
+    boolean isDone() {
+        return position == tape.end() && !isResending();
+    }
+
+    /** An end of zero means all. A request made during a resend widens it. */
+    void resend(long first, long end) {
+        long last = end == 0 ? sentSeq : Math.min(end, sentSeq);
+        if (first <= last) {
+            boolean widen = isResending();
+            lastOwedSeq = widen ? Math.max(lastOwedSeq, last) : last;
+            owedSeq = widen ? Math.min(owedSeq, first) : first;
+            resendPosition = tape.start();
+        }
+    }
+
+    /** For a client whose Logon says where its gap starts. */
+    void resendAfterLogon(long first, long logonSeq) {
+        afterLogonSeq = first < logonSeq ? first : 0;
+    }
+
+    /** Returns whether there is more to send at once. */
+    boolean pump() {
+        Channel channel = connection.channel;
+        if (!hasWork() || !channel.isWritable()) {
+            return false;
+        }
+        long nowMillis = connection.nowMillis();
+        ByteBuf out = channel.alloc().ioBuffer(BYTES_PER_WRITE + BYTES_PER_WRITE / 8);
+        for (int left = RECORDS_PER_TURN; left > 0 && hasWork() && out.readableBytes() < BYTES_PER_WRITE; left--) {
+            if (isResending()) {
+                resendNext(out, nowMillis);
+            } else {
+                sendNext(out, nowMillis);
+            }
+        }
+        var _ = channel.writeAndFlush(out);
+        return hasWork() && channel.isWritable();
+    }
+
+    private boolean hasWork() {
+        return isResending() || position < tape.durable();
+    }
+
+    boolean isResending() {
+        return owedSeq <= lastOwedSeq;
+    }
+
+    private void sendNext(ByteBuf out, long nowMillis) {
+        Kind kind = tape.kindAt(position);
+        position = tape.read(position, record);
+        if (kind.isMessage()) {
+            sentSeq = record.varint();
+            render(kind, sentSeq, false, out, nowMillis);
+            if (afterLogonSeq != 0) {
+                resend(afterLogonSeq, 0);
+                afterLogonSeq = 0;
+            }
+        }
+    }
+
+    private void resendNext(ByteBuf out, long nowMillis) {
+        resendPosition = Math.max(resendPosition, tape.start());
+        if (resendPosition >= position) {
+            fillGap(lastOwedSeq + 1, out, nowMillis);
+            return;
+        }
+        Kind kind = tape.kindAt(resendPosition);
+        resendPosition = tape.read(resendPosition, record);
+        long seq = kind.isMessage() && kind != Kind.SESSION_MESSAGE ? record.varint() : 0;
+        if (seq >= owedSeq) {
+            fillGap(Math.min(seq, lastOwedSeq + 1), out, nowMillis);
+            if (isResending()) {
+                render(kind, owedSeq++, true, out, nowMillis);
+            }
+        }
+    }
+
+    private void fillGap(long nextSeq, ByteBuf out, long nowMillis) {
+        if (nextSeq > owedSeq) {
+            Wire wire = connection.wire.begin(logon.venue(), logon.firm(), "4", owedSeq, nowMillis);
+            wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, nowMillis);
+            wire.put(FIX44Tags.GapFillFlag, 'Y')
+                    .put(FIX44Tags.NewSeqNo, nextSeq)
+                    .end(out);
+            owedSeq = nextSeq;
+        }
+    }
+
+    private void render(Kind kind, long seq, boolean again, ByteBuf out, long nowMillis) {
+        long madeMillis = record.varint();
+        String type = kind == Kind.EXECUTION ? "8" : record.text();
+        Wire wire = connection.wire.begin(logon.venue(), logon.firm(), type, seq, nowMillis);
+        if (again) {
+            // Another gateway's clock may have been ahead, and engines reject a message first sent in the future.
+            wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, Math.min(madeMillis, nowMillis));
+        }
+        if (kind == Kind.EXECUTION) {
+            execution.read(record);
+            execution.render(wire, host.markets(), madeMillis);
+            if (logon.isDropCopy()) {
+                wire.put(FIX44Tags.CopyMsgIndicator, 'Y');
+            }
+        } else {
+            Notice.render(record, wire);
+        }
+        wire.end(out);
+    }
+}

@@ -1,0 +1,221 @@
+package kestrel.fix;
+
+import static java.util.Objects.requireNonNull;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.client.AccountOrders;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.fix.wire.Fields;
+import kestrel.protocol.Action;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
+import kestrel.protocol.Words;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.OpenOrder;
+
+/**
+ * Answers status requests from funds. Reports go on meanwhile, so each question collects the latest event of the orders
+ * that it is about, and its answer never takes an order back to before a report that the client already has.
+ */
+final class Questions {
+    private static final int MAX_OPEN = 256;
+    private static final int MAX_TRIES = 3;
+
+    /** {@code events} is by order id. */
+    private record Watch(long account, Map<Long, Report> events) {}
+
+    private final Desk desk;
+    private final Logon logon;
+    private final Journal journal;
+    private final Rejects rejects;
+    private final Host host;
+    private final Execution execution = new Execution();
+    private final Map<Ticket, Watch> watches = new LinkedHashMap<>();
+    private boolean listing;
+
+    Questions(Desk desk, Logon logon, Journal journal, Rejects rejects, Host host) {
+        this.desk = desk;
+        this.logon = logon;
+        this.journal = journal;
+        this.rejects = rejects;
+        this.host = host;
+    }
+
+    boolean hasRoom() {
+        return watches.size() < MAX_OPEN;
+    }
+
+    /** The account that a message names, or else the session's only one. */
+    long account(Fields message) {
+        return logon.onlyAccount() != 0 && !message.has(FIX44Tags.Account)
+                ? logon.onlyAccount()
+                : message.number(FIX44Tags.Account, 1, Long.MAX_VALUE);
+    }
+
+    /** {@code done} runs in a later turn, unless this throws. */
+    void ask(Fields message, Ticket ticket, Runnable done) {
+        boolean single = ticket.is(FIX44MsgTypes.OrderStatusRequest);
+        if (single) {
+            ticket.clOrdId = message.text(FIX44Tags.ClOrdID);
+            ticket.id = Ids.of(ticket.clOrdId);
+            ticket.symbol = message.text(FIX44Tags.Symbol, "");
+            ticket.side = message.has(FIX44Tags.Side) ? message.choice(FIX44Tags.Side, "12") : '1';
+            ticket.questionId = message.text(FIX44Tags.OrdStatusReqID, "");
+        } else {
+            ticket.questionId = message.text(FIX44Tags.MassStatusReqID);
+            ticket.symbol =
+                    message.choice(FIX44Tags.MassStatusReqType, "17") == '1' ? message.text(FIX44Tags.Symbol) : "";
+        }
+        ticket.account = account(message);
+        if (!logon.accounts().contains(ticket.account)) {
+            throw new Denied(Reason.FORBIDDEN);
+        }
+        if (single) {
+            tellStatus(ticket, done);
+        } else {
+            listOrders(ticket, done);
+        }
+    }
+
+    /** Reports on the order that the ticket's ClOrdID placed, replaced or cancelled. */
+    void tellStatus(Ticket ticket, Runnable done) {
+        ticket.target = journal.orders.resolve(ticket.account, ticket.id);
+        askFate(ticket, MAX_TRIES, done);
+    }
+
+    void onEvent(Report event) {
+        if (watches.isEmpty() || event.side == null) {
+            return;
+        }
+        watches.forEach((ticket, watch) -> {
+            if (watch.account == event.account && (ticket.target == 0 || ticket.target == event.clientOrderId)) {
+                watch.events.put(event.clientOrderId, event.copy());
+            }
+        });
+    }
+
+    private void askFate(Ticket ticket, int triesLeft, Runnable done) {
+        watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
+        desk.then(Answer.of(desk.client().fate(ticket.account, ticket.target)), answer -> {
+            boolean overtaken = !requireNonNull(watches.remove(ticket)).events.isEmpty();
+            Fate fate = answer.value();
+            if (fate == null) {
+                rejects.deny(ticket, requireNonNull(answer.denial()));
+            } else if (triesLeft > 0 && fate.target() != 0 && fate.state() != Fate.State.REJECTED) {
+                ticket.target = fate.target();
+                askFate(ticket, triesLeft - 1, done);
+                return;
+            } else if (triesLeft > 0 && overtaken) {
+                askFate(ticket, triesLeft - 1, done);
+                return;
+            } else {
+                tell(ticket, fate);
+            }
+            done.run();
+        });
+    }
+
+    private void tell(Ticket ticket, Fate fate) {
+        Reason rejection = fate.reason();
+        if (fate.state() == Fate.State.UNKNOWN || rejection != null || fate.action() != Action.NEW) {
+            int code = rejection == null ? OrdRejReasonValues.UnknownOrder : Rejects.orderReason(rejection);
+            String text = rejection == null ? "unknown" : Words.of(rejection);
+            journal.send(rejects.noOrder(ticket, ExecTypeValues.OrderStatus, code, text)
+                    .put(FIX44Tags.OrdStatusReqID, ticket.questionId));
+            return;
+        }
+        OrderState order = fate.order();
+        String label = RequestOptions.isLabel(ticket.clOrdId) ? ticket.clOrdId : order.label();
+        start(ticket, ticket.target, fate.pair(), fate.side(), label, order);
+        Outcome outcome = fate.outcome();
+        if (outcome != null) {
+            execution.status = Execution.finalStatus(outcome);
+            execution.reason = Words.of(outcome);
+        } else if (fate.state() == Fate.State.PENDING) {
+            execution.status = OrdStatusValues.PendingNew;
+        }
+        journal.send(execution);
+    }
+
+    /** One at a time, since an answer can take a good part of the tape. */
+    private void listOrders(Ticket ticket, Runnable done) {
+        int pair = ticket.symbol.isEmpty()
+                ? Request.ALL_PAIRS
+                : host.markets().pair(ticket.symbol).id();
+        if (listing) {
+            throw new Denied(Reason.OVERLOADED);
+        }
+        listing = true;
+        watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
+        desk.then(Answer.of(desk.client().openOrders(ticket.account, pair)), answer -> {
+            listing = false;
+            Watch watch = requireNonNull(watches.remove(ticket));
+            if (answer.value() == null) {
+                rejects.deny(ticket, requireNonNull(answer.denial()));
+            } else {
+                tell(ticket, upToDate(answer.value(), watch));
+            }
+            done.run();
+        });
+    }
+
+    private static List<OpenOrder> upToDate(AccountOrders listed, Watch watch) {
+        List<OpenOrder> open = new ArrayList<>();
+        for (OpenOrder row : listed.rows()) {
+            Report event = watch.events.get(row.clientOrderId());
+            if (event == null || listed.cursor().covers(event.shard, event.position)) {
+                open.add(row);
+            } else if (event.event != Event.DONE) {
+                OrderState state = event.order == null ? row.state() : event.order;
+                String label = event.request == null ? "" : event.request.options.label();
+                state = Executions.labelled(state, label.isEmpty() ? state.label() : label);
+                open.add(new OpenOrder(
+                        row.account(), row.clientOrderId(), row.pair(), row.side(), state, row.expiresAt()));
+            }
+        }
+        return open;
+    }
+
+    private void tell(Ticket ticket, List<OpenOrder> open) {
+        if (open.isEmpty()) {
+            journal.send(rejects.noOrder(ticket, ExecTypeValues.OrderStatus, OrdRejReasonValues.UnknownOrder, "none")
+                    .put(FIX44Tags.MassStatusReqID, ticket.questionId)
+                    .put(FIX44Tags.TotNumReports, 0L)
+                    .put(FIX44Tags.LastRptRequested, 'Y'));
+        }
+        for (int i = 0; i < open.size(); i++) {
+            OpenOrder order = open.get(i);
+            start(
+                    ticket,
+                    order.clientOrderId(),
+                    order.pair(),
+                    order.side(),
+                    order.state().label(),
+                    order.state());
+            execution.index = i + 1;
+            execution.count = open.size();
+            journal.send(execution);
+        }
+    }
+
+    private void start(Ticket ticket, long id, int pair, Side side, String label, OrderState order) {
+        OrderState state = Executions.labelled(Executions.valued(order), label);
+        execution.start(ExecTypeValues.OrderStatus, ticket.account, id, pair, side, state);
+        execution.questionId = ticket.questionId;
+        execution.count = 0;
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * The FIX 4.4 door. All that a session must remember is on a tape in funds, and nothing is sent before it is there, so
+ * any gateway can carry on where another stopped. {@code wire} holds what both ends of a connection need.
+ */
+@NullMarked
+package kestrel.fix;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,21 @@
+package kestrel.fix.wire;
+
+/** The names and tags that are this venue's own. Only clients send the tags, so a stock dictionary fits every reply. */
+public final class Kestrel {
+    public static final String TRADING_COMP_ID = "KESTREL";
+    public static final String DROP_COPY_COMP_ID = "KESTREL-COPY";
+
+    /** On a Logon: the milliseconds of absence after which the session's accounts lose their orders. */
+    public static final int CANCEL_ON_DISCONNECT = 9001;
+
+    /** On a Logon: the accounts that the session is for. */
+    public static final int ACCOUNTS = 9002;
+
+    /** On a new order: 1 cancels the taker, 2 the maker and 3 both. */
+    public static final int SELF_TRADE = 9003;
+
+    /** A TestRequest whose id starts with this is answered after the reports of all that the venue has accepted. */
+    public static final String SYNC_PREFIX = "sync";
+
+    private Kestrel() {}
+}

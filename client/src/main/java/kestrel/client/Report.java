@@ -57,7 +57,7 @@ public final class Report {
     /** The request that this answers or that caused it. Null on a maker's events and on removals. Reused like the report. */
     public @Nullable Request request;
 
-    /** The order after this event, if it is tracked. The {@code DONE} of a cancel or replace has its target's. */
+    /** The order after this event, if it or the request that acts on it is tracked. The {@code DONE} of a cancel or replace has its target's. */
     public @Nullable OrderState order;
 
     /** On the {@code DONE} of an order that the venue took off its book. */

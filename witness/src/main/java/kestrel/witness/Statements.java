@@ -147,8 +147,8 @@ public final class Statements {
         long lots = report.event == Event.FILL ? report.quantity : 0;
         long value = order.tracked ? was.filledValue() + lots * report.price : 0;
         order.state = new OrderState(was.label(), price, total, was.filled() + lots, value);
-        require(
-                Objects.equals(report.order, order.tracked ? order.state : null),
+        boolean stated = order.tracked || (request != null && ofRequest && request.options.isTracked());
+        require(Objects.equals(report.order, stated ? order.state : null),
                 report + " has " + report.order + ", not " + order.state);
         if (lots != 0 && order.tracked) {
             trackedFills.put(new TradeSide(report.account, report.pair, report.tradeSeq), report.copy());

@@ -148,7 +148,8 @@ public final class Statements {
         long value = order.tracked ? was.filledValue() + lots * report.price : 0;
         order.state = new OrderState(was.label(), price, total, was.filled() + lots, value);
         boolean stated = order.tracked || (request != null && ofRequest && request.options.isTracked());
-        require(Objects.equals(report.order, stated ? order.state : null),
+        require(
+                Objects.equals(report.order, stated ? order.state : null),
                 report + " has " + report.order + ", not " + order.state);
         if (lots != 0 && order.tracked) {
             trackedFills.put(new TradeSide(report.account, report.pair, report.tradeSeq), report.copy());

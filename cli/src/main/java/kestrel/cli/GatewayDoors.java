@@ -22,11 +22,6 @@ final class GatewayDoors {
                 }));
         Endpoints endpoints = folder.member(name).endpoints();
         doors.listen("http", endpoints.http(), Doors.THREADS, () -> new WebDoor(doors, WebConsole.routes(doors)));
-        doors.listen(
-                "http",
-                endpoints.http(),
-                Doors.THREADS,
-                () -> new WebDoor(doors.marketData(), WebConsole.routes(doors)));
         doors.listen("fix", endpoints.fix(), Doors.THREADS, () -> new FixDoor());
         return doors;
     }

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import kestrel.checker.FinalState;
+import kestrel.client.BlockingClient;
 import kestrel.client.Client;
 import kestrel.protocol.Listing;
 import kestrel.protocol.funds.Balance;
@@ -30,6 +31,12 @@ public final class Closing {
             fees.values().forEach(this::tell);
             return client.listOrders(this::openOrder);
         });
+    }
+
+    public void list(BlockingClient client) {
+        client.listBalances(this::balance);
+        fees.values().forEach(this::tell);
+        client.listOrders(this::openOrder);
     }
 
     /** Call it for every trade of the ledger, in order. */

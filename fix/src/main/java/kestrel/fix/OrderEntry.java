@@ -273,7 +273,8 @@ final class OrderEntry {
         };
         // The first copy of a cancel or replace may have had another target, if its alias has gone since.
         boolean same = first.action() == action && (reason != Reason.DUPLICATE_ID || action != Action.NEW);
-        if (first.state() == Fate.State.UNKNOWN && ticket.possDup && host.nowMicros() > ticket.rememberedUntil) {
+        boolean noTrace = first.state() == Fate.State.UNKNOWN || first.reason() == Reason.STALE;
+        if (noTrace && ticket.possDup && host.nowMicros() > ticket.rememberedUntil) {
             rejects.business(
                     ticket,
                     BusinessRejectReasonValues.Other,

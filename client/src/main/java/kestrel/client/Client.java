@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * ClientException} as the cause.
  */
 public final class Client implements Agent {
-    private record Unsent(Request request, long tag) {}
+    private record Unsent(Request request, long tag, Reason reason) {}
 
     private final Platform platform;
     private final ReportListener listener;
@@ -125,9 +125,12 @@ public final class Client implements Agent {
             return false;
         }
         Listing listing = markets().listing();
+        Window open = attachments.get(listing.partitionOf(request.account)).window;
         if (couldMissEvents(request, listing)) {
-            unsent.add(new Unsent(new Request().copyFrom(request), tag));
-        } else if (!attachments.get(listing.partitionOf(request.account)).window.add(request, tag)) {
+            unsent.add(new Unsent(new Request().copyFrom(request), tag, Reason.SHARD_RECOVERING));
+        } else if (open.brake.isOn() && open.brake.refuses(request, open.nextNumber() - 1 - open.answeredUpTo())) {
+            unsent.add(new Unsent(new Request().copyFrom(request), tag, Reason.OVERLOADED));
+        } else if (!open.add(request, tag)) {
             return false;
         }
         wake();
@@ -355,7 +358,7 @@ public final class Client implements Agent {
     private void refuseUnsent() {
         for (int left = unsent.size(); left > 0 && !unsent.isEmpty(); left--) {
             Unsent refused = unsent.removeFirst();
-            reporter.deny(refused.request, refused.tag, Reason.SHARD_RECOVERING);
+            reporter.deny(refused.request, refused.tag, refused.reason);
         }
     }
 

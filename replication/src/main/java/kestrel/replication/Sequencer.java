@@ -129,7 +129,7 @@ final class Sequencer implements LeaderContext {
             return Reason.DISK_FULL;
         }
         long saved = Math.min(log.commit(), log.log.durable());
-        return log.log.end() - saved > MAX_UNCOMMITTED_BYTES || flood.refusesNearlyAll() ? Reason.OVERLOADED : null;
+        return log.log.end() - saved > MAX_UNCOMMITTED_BYTES ? Reason.OVERLOADED : null;
     }
 
     @Override

@@ -19,15 +19,16 @@ class FloodTest {
     }
 
     @Test
-    void aFloodRefusesOrdersBeforeCancelsAndThenEnds() {
+    void aFloodRefusesOrdersInEveryOtherTurnAndThenEnds() {
         flood.observe(LONG, 0);
         flood.observe(LONG, Flood.STANDING_NANOS);
-        assertThat(flood.refusesNearlyAll()).isTrue();
-
+        assertThat(flood.refusesOrders()).isTrue();
+        flood.observe(LONG, Flood.STANDING_NANOS);
+        assertThat(flood.refusesOrders()).isFalse();
         flood.observe(2 * Flood.SHORT_QUEUE_BYTES, Flood.STANDING_NANOS + 1);
         assertThat(flood.refusesOrders()).isTrue();
-        assertThat(flood.refusesNearlyAll()).isFalse();
 
+        flood.observe(0, Flood.STANDING_NANOS + 2);
         flood.observe(2 * Flood.SHORT_QUEUE_BYTES, 3 * Flood.STANDING_NANOS);
         assertThat(flood.refusesOrders()).isFalse();
     }

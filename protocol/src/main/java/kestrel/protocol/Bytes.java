@@ -10,8 +10,6 @@ public final class Bytes {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    static final long HIGH_BITS = 0x8080_8080_8080_8080L;
-
     private Bytes() {}
 
     public static int getInt(byte[] bytes, int offset) {
@@ -28,20 +26,6 @@ public final class Bytes {
 
     public static void putLong(byte[] bytes, int offset, long value) {
         LONGS.set(bytes, offset, value);
-    }
-
-    /** Joins the low seven bits of each byte. {@link Long#compress} would, but is slow where it has no instruction. */
-    static long packSevens(long word) {
-        long pairs = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
-        long fours = (pairs & 0x0000_3FFF_0000_3FFFL) | (pairs & 0x3FFF_0000_3FFF_0000L) >>> 2;
-        return (fours & 0x0FFF_FFFFL) | (fours & 0x0FFF_FFFF_0000_0000L) >>> 4;
-    }
-
-    /** The reverse of {@link #packSevens}, for a value of at most 56 bits. */
-    static long spreadSevens(long value) {
-        long fours = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
-        long pairs = (fours & 0x0000_3FFF_0000_3FFFL) | (fours & 0x0FFF_C000_0FFF_C000L) << 2;
-        return (pairs & 0x007F_007F_007F_007FL) | (pairs & 0x3F80_3F80_3F80_3F80L) << 1;
     }
 
     public static int crc32c(byte[] bytes, int offset, int length) {

@@ -79,21 +79,7 @@ public final class Decoder {
         return Bytes.getLong(bytes, skip(Long.BYTES));
     }
 
-    /** Takes eight bytes at once where it can, since a loop's exit would be mispredicted for most numbers. */
     public long varint() {
-        if (offset <= bytes.length - Long.BYTES) {
-            long word = Bytes.getLong(bytes, offset);
-            long ends = ~word & Bytes.HIGH_BITS;
-            int length = (Long.numberOfTrailingZeros(ends) + Byte.SIZE) >>> 3;
-            if (length <= Math.min(Long.BYTES, limit - offset)) {
-                offset += length;
-                return Bytes.packSevens(word & (ends ^ (ends - 1)));
-            }
-        }
-        return varintByBytes();
-    }
-
-    private long varintByBytes() {
         byte[] source = bytes;
         int at = offset;
         long value = 0;

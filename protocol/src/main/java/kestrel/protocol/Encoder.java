@@ -81,18 +81,6 @@ public final class Encoder {
     /** Short for small values that are not negative. Any value survives the trip. */
     public Encoder varint(long value) {
         ensure(MAX_VARINT_BYTES);
-        if (value >>> 56 != 0) {
-            return varintByBytes(value);
-        }
-        // Without a branch on the length. The bytes written past the end are overwritten by what follows.
-        long word = Bytes.spreadSevens(value);
-        int more = (63 - Long.numberOfLeadingZeros(word | 1)) >>> 3;
-        Bytes.putLong(bytes, size, word | (Bytes.HIGH_BITS & ((1L << (more << 3)) - 1)));
-        size += more + 1;
-        return this;
-    }
-
-    private Encoder varintByBytes(long value) {
         byte[] target = bytes;
         int at = size;
         long rest = value;

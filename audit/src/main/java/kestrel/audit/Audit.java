@@ -16,8 +16,10 @@ import kestrel.matching.MatchingMachine;
 import kestrel.matching.TransferLane;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ServiceNames;
+import kestrel.protocol.Aside;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Placement;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
@@ -61,6 +63,7 @@ public final class Audit {
             Findings findings = new Findings();
             try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
                 Cut cut = Cut.settled(evidence);
+                requireNoneAside(cut.survey().wiring().venue().placement());
                 try {
                     new Audit(cut, attempt <= THOROUGH_ATTEMPTS ? firstReach : Replay.Reach.NEWEST, threads, findings)
                             .check();
@@ -76,6 +79,15 @@ public final class Audit {
                     throw new CommandException("the audit could not finish: " + e.getMessage(), e);
                 }
                 Progress.say("audit: " + e.getMessage() + "; starting again");
+            }
+        }
+    }
+
+    /** Funds has locked money for requests that such a shard has only kept, so the services cannot be reconciled. */
+    private static void requireNoneAside(Placement placement) {
+        for (Aside aside : placement.asides()) {
+            if (!aside.ended()) {
+                throw new CommandException("shard " + aside.shard() + " is set aside; audit once it is back");
             }
         }
     }

@@ -43,6 +43,7 @@ final class DerivedReplay {
                 inputs.add(
                         new Input(source, Math.floorMod(source - wiring.firstInput(index), streams.size()), entries));
             }
+            replay.state.machine().setAside(wiring.venue().placement().asideStamps(index));
             regenerate(replay, inputs);
             return replay.finish();
         } finally {

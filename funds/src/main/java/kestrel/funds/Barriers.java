@@ -86,9 +86,10 @@ final class Barriers {
         }
 
         private boolean isClear(int shard) {
-            if (isAlone()) {
-                return state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard]);
+            if (isAlone() && state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard])) {
+                return true;
             }
+            // A shard that is set aside passes stamps without answering.
             return shard < watermarks.length && watermarks[shard] >= stamp;
         }
 

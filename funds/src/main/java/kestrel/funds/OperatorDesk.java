@@ -20,6 +20,7 @@ import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.SetAside;
 
 /** Decides operators' actions, even under pressure, since that is when they are needed. A "no" is logged too, so that a late copy cannot succeed. */
 final class OperatorDesk {
@@ -93,6 +94,10 @@ final class OperatorDesk {
                 "the venue's configuration would pass " + limit + " bytes");
         if (operation instanceof ReverseTrade reversal) {
             checkReversal(reversal);
+        }
+        if (operation instanceof SetAside(int shard, long fromStamp)) {
+            Declined.unless(
+                    fromStamp > state.lanes.appliedStamp(shard), "shard " + shard + " has already got past that batch");
         }
         next = next.nextVersion();
         configure.accept(next);

@@ -11,6 +11,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
 import kestrel.state.LeaderContext;
 
@@ -60,6 +61,9 @@ final class Recorder {
     void operate(Operated operated) {
         body.code(Change.OPERATED);
         slice(state.listing().transferLane()).operation(operated);
+        if (operated.operation() instanceof BringBack(int shard)) {
+            slice(shard).operation(operated);
+        }
         state.operate(operated.operation());
     }
 

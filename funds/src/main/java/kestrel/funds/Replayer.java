@@ -105,7 +105,10 @@ final class Replayer {
 
     private void readAccepted(Batch batch, int shard) {
         Request request = requests[requestAt++];
-        Invariant.check(slice(batch, shard).next(request) == LaneRecord.REQUEST, "a batch's slices follow its body");
+        SliceReader slice = slice(batch, shard);
+        while (slice.next(request) != LaneRecord.REQUEST) {
+            Invariant.check(slice.hasNext(), "a batch's slices follow its body");
+        }
         changes[changeCount++] = Change.ACCEPTED;
         prefetch.acceptance(request);
     }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class MatchingMachine implements DerivedMachine {
     private final SliceReader slice = new SliceReader();
     private final ResultWriter results = new ResultWriter();
+    private final HeldInput held = new HeldInput();
     private final Memory memory;
     private final PairRegistry pairs;
     private final Books books;
@@ -41,11 +42,26 @@ public final class MatchingMachine implements DerivedMachine {
 
     @Override
     public void apply(int source, long stamp, Decoder in, Encoder out) {
-        slice.wrap(in);
         results.wrap(out);
+        if (held.holds(stamp)) {
+            held.add(stamp, in, earlier -> match(stamp, earlier));
+        } else {
+            match(stamp, in);
+        }
+    }
+
+    @Override
+    public void setAside(List<Long> fromStamps) {
+        held.setAside(fromStamps);
+    }
+
+    private void match(long stamp, Decoder in) {
+        slice.wrap(in);
         while (slice.hasNext()) {
             if (slice.isAtPair()) {
                 listPair();
+            } else if (!slice.isAtRequest()) {
+                Invariant.check(slice.next() == LaneRecord.OPERATION, "a shard gets no transfers");
             } else {
                 // Only ahead of a request, so that an entry with events always answers something that funds waits for.
                 matcher.advanceTo(Stamp.micros(stamp));
@@ -59,11 +75,13 @@ public final class MatchingMachine implements DerivedMachine {
     @Override
     public void save(Encoder out) {
         pairs.save(out);
+        held.save(out);
     }
 
     @Override
     public void load(Decoder in) {
         pairs.load(in);
+        held.load(in);
     }
 
     public List<Pair> pairs() {
@@ -107,9 +125,9 @@ public final class MatchingMachine implements DerivedMachine {
 
     private int readGroup() {
         int count = 0;
-        while (count < group.length && slice.hasNext() && !slice.isAtPair()) {
+        while (count < group.length && slice.isAtRequest()) {
             Request request = group[count++];
-            Invariant.check(slice.next(request) == LaneRecord.REQUEST, "a shard gets only requests and listings");
+            slice.next(request);
             prefetch.add(request);
         }
         prefetch.fetch();

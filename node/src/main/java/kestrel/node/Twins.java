@@ -18,6 +18,8 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.state.DerivedMachine;
+import org.jspecify.annotations.Nullable;
 
 /** The derived services that the placement gives this process. It starts and deletes them as the placement changes. */
 final class Twins implements Agent {
@@ -28,6 +30,7 @@ final class Twins implements Agent {
     private final Archive archive;
     private final Historian historian;
     private final Shifts shifts;
+    private final @Nullable Defect defect;
     private final Map<Integer, DerivedService> byIndex = new TreeMap<>();
     private final Map<Integer, Handover> handovers = new TreeMap<>();
     private DerivedService[] services = {};
@@ -48,6 +51,11 @@ final class Twins implements Agent {
                         MessageType.READ_BOOK,
                         (question, answer) ->
                                 answer.accept(BookServer.answer(byIndex.get(question.count()), question.count())));
+        host.mesh().onCall(MessageType.ASK_HALT, (question, answer) -> {
+            DerivedService service = byIndex.get(question.count());
+            answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));
+        });
+        defect = Defect.find(host.folder(""));
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
         if (saved != null) {
@@ -152,7 +160,10 @@ final class Twins implements Agent {
                 host,
                 wiring,
                 index,
-                memory -> Machines.derived(memory, index, shards),
+                memory -> {
+                    DerivedMachine machine = Machines.derived(memory, index, shards);
+                    return defect != null && defect.shard() == index ? defect.infect(machine) : machine;
+                },
                 wiring.isSettlement(index) ? archive : null);
     }
 }

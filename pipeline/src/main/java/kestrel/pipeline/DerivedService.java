@@ -84,6 +84,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             for (int i = 0; i < inputCount; i++) {
                 run.inputs.get(i).useCopies(inputs.get(i).copies());
             }
+            run.followAsides();
         }
     }
 
@@ -102,6 +103,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             retiredPeers.add(process);
         }
         return whole;
+    }
+
+    /** The stamp of the batch on which the shard has failed, or zero. */
+    public long haltedAt() {
+        return run == null || run.halt == null ? 0 : run.halt.stamp;
     }
 
     /** For a retired twin whose successors are whole. */
@@ -181,13 +187,13 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     @Override
     public void onClosing() {
-        Objects.requireNonNull(run).inputs.forEach(Upstream::close);
+        Objects.requireNonNull(run).close();
         run = null;
     }
 
     @Override
     public @Nullable Restored<DerivedMachine> state() {
-        if (run == null) {
+        if (run == null || run.halt != null) {
             return null;
         }
         if (host.tuning().get(Setting.SNAPSHOT_BY_TURNS) == 1
@@ -247,6 +253,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long tickAt;
         long flushAt;
         long endAtFlush;
+        /** Once set, the machine's state is not to be trusted. */
+        @Nullable
+        Halt halt;
+
+        boolean reloading;
 
         Run(Log log, Restored<DerivedMachine> state) {
             this.log = log;
@@ -263,13 +274,35 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                                 state.header().inputs().get(inputs.size())));
             }
             merge = new Merge(inputs, wiring.firstInput(index));
+            machine.setAside(wiring.venue().placement().asideStamps(index));
+        }
+
+        /** A shard that is set aside from where it failed starts again from its snapshot. */
+        void followAsides() {
+            List<Long> stamps = wiring.venue().placement().asideStamps(index);
+            machine.setAside(stamps);
+            if (halt != null && stamps.contains(halt.stamp) && !reloading) {
+                reloading = true;
+                store.reloadState(state -> {
+                    close();
+                    run = new Run(log, state);
+                    store.schedule.restart(host.platform().nanos(), progress());
+                });
+            }
+        }
+
+        void close() {
+            inputs.forEach(Upstream::close);
+            if (halt != null) {
+                halt.close();
+            }
         }
 
         long step(long nowNanos, long inputBytes) {
             long limit = appliedBytes + inputBytes;
             // A replay could copy pages for a snapshot faster than they are written, and so double the memory.
             boolean held = turn.isStopped() || (!live && host.snapshotWriter.isSwamped());
-            while (!held && appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {
+            while (!held && halt == null && appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {
                 long next = merge.nextStamp();
                 if (next == Merge.NOT_YET) {
                     break;
@@ -279,7 +312,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 appliedBytes += merge.take(next, this);
             }
             machine.finishRun();
-            watermark = Math.max(watermark, merge.watermark());
+            
+            watermark = Math.max(watermark, halt == null ? merge.watermark() : halt.stamp - 1);
             // The output can be recomputed, so it is published at once, and synced only for a snapshot or in a lull.
             if (nowNanos >= flushAt) {
                 flushAt = nowNanos + FLUSH_NANOS / 2 + host.platform().random().nextLong(FLUSH_NANOS);
@@ -292,7 +326,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                     >= Math.min(SPILL_BYTES, log.options().blockBytes())) {
                 log.spill();
             }
-            if (!live) {
+            if (!live && halt == null) {
                 checkLive();
             }
             if (nowNanos >= tickAt) {
@@ -304,7 +338,16 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         @Override
         public void apply(int source, long entryStamp, Decoder entry) {
-            machine.applyInRun(source, entryStamp, entry, out.clear());
+            try { machine.applyInRun(source, entryStamp, entry, out.clear());
+            } catch (RuntimeException e) {
+                // An input that has had its results cannot be set aside.
+                if (index >= wiring.shards() || output < log.end()) {
+                    throw e;
+                }
+                halt = new Halt(host, name, peers(), new Cursor(output, chain), entryStamp, e);
+                live = false;
+                return;
+            }
             if (out.isEmpty()) {
                 return;
             }
@@ -355,6 +398,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         }
 
         private void tendInputs() {
+            if (halt != null && !reloading) {
+                halt.requireTwinHaltedToo();
+            }
             List<Cursor> covered = store.covered().inputs();
             long paceNanos =
                     host.isAwaited(DerivedService.this) ? 0 : host.tuning().nanos(Setting.STANDBY_PACE_US);

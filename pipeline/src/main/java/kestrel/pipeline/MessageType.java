@@ -56,5 +56,7 @@ public enum MessageType {
     /** Asks a shard's twin for a page of its resting orders. */
     READ_BOOK,
     /** Asks a twin for a page of what its log says about an account, an order or a trade. */
-    SEARCH
+    SEARCH,
+    /** Asks a shard's twin for the stamp of the batch that it fails on, which is zero if there is none. */
+    ASK_HALT
 }

@@ -19,5 +19,6 @@ public enum RarePath {
     TWIN_REPLACED,
     SEGMENT_ARCHIVED,
     LEAD_HANDED_OVER,
-    TWIN_MOVED
+    TWIN_MOVED,
+    SHARD_HALTED
 }

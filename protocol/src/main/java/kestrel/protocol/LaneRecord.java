@@ -14,7 +14,7 @@ public enum LaneRecord {
     PAIR,
     /** A deposit or a withdrawal, in the transfer lane. */
     TRANSFER,
-    /** What an operator did, in the transfer lane. */
+    /** What an operator did, in the transfer lane. A shard gets only the one that brings it back. */
     OPERATION;
 
     private static final LaneRecord[] VALUES = values();

@@ -38,6 +38,14 @@ public record Placement(List<List<String>> twins, List<Enrolment> enrolled, List
         return 0;
     }
 
+    /** Every stamp from which the shard has ever been set aside. */
+    public List<Long> asideStamps(int shard) {
+        return asides.stream()
+                .filter(aside -> aside.shard() == shard)
+                .map(Aside::fromStamp)
+                .toList();
+    }
+
     public Placement withTwins(List<List<String>> changed) {
         return new Placement(List.copyOf(changed), enrolled, asides);
     }

@@ -29,6 +29,10 @@ public final class SliceReader {
         return in.hasRemaining() && in.array()[in.offset()] == LaneRecord.PAIR.firstByte();
     }
 
+    public boolean isAtRequest() {
+        return in.hasRemaining() && RequestCodec.startsRequest(in.array()[in.offset()] & 0xFF);
+    }
+
     /** Fills {@link #request}, {@link #transfer}, {@link #operated} or {@link #pair}, and says which. */
     public LaneRecord next() {
         return next(request);

@@ -7,15 +7,18 @@ import java.util.List;
 import java.util.Map;
 import kestrel.pipeline.Health;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Link;
 import kestrel.pipeline.MessageType;
 import kestrel.pipeline.Setting;
+import kestrel.protocol.Venue;
 
 /** What a funds member has heard of every other process's {@link Health}. Followers keep it too, ready to lead. */
 final class Census {
     private static final long TICK_NANOS = 50_000_000;
 
     private final Host host;
+    private final Leaders leaders;
     private final long silenceNanos;
     private final Map<Link, Health> reports = new LinkedHashMap<>();
     private final Map<String, Long> seenAt = new HashMap<>();
@@ -26,7 +29,8 @@ final class Census {
     private boolean shortOfDisk;
     private long tickAt;
 
-    Census(Host host) {
+    Census(Host host, Leaders leaders) {
+        this.leaders = leaders;
         this.host = host;
         startedAt = host.platform().nanos();
         silenceNanos = host.tuning().nanos(Setting.LINK_TIMEOUT_MS) / 2;
@@ -41,7 +45,7 @@ final class Census {
         });
     }
 
-    /** Whether some twin of the service at this placement index is live. */
+    /** Whether some twin of the service at this placement index is live, and it is not set aside. */
     boolean isLive(int service) {
         return live.get(service);
     }
@@ -107,5 +111,11 @@ final class Census {
                 shortOfDisk |= health.shortOfDisk();
             }
         });
+        Venue venue = leaders.venue();
+        if (venue != null) {
+            venue.placement().asides().stream()
+                    .filter(aside -> !aside.ended())
+                    .forEach(aside -> live.clear(aside.shard()));
+        }
     }
 }

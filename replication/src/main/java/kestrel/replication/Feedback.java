@@ -7,7 +7,6 @@ import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Wiring;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.state.Leadership;
 
@@ -117,7 +116,7 @@ final class Feedback {
 
     /** A leader that has been replaced without knowing it must not take the results of its successor's batches. */
     private boolean isDue(Upstream stream, long commitStamp) {
-        return stream.hasNext() && (stream.stamp() <= commitStamp || Stamp.partition(stream.stamp()) != partition);
+        return stream.hasNext() && stream.stamp() <= commitStamp;
     }
 
     void log(BatchWriter batch) {

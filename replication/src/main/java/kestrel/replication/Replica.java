@@ -64,7 +64,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         this.leaders = leaders;
         this.machines = machines;
         group = new Group(host, partition);
-        census = new Census(host);
+        census = new Census(host, leaders);
         announcer = new Announcer(host.mesh(), leaders);
         Tuning tuning = host.tuning();
         LogOptions options = new LogOptions(

@@ -41,6 +41,13 @@ final class Operator {
         over = true;
     }
 
+    /** Once the cluster is sound again, in one run of six. */
+    void maybeRescueShard(Rescue.Patience patience) {
+        if (!scenario.beyondRepair() && random.nextInt(6) == 0) {
+            new Rescue(world, cluster, treasurer, random, patience).play();
+        }
+    }
+
     private void schedule() {
         world.after(Dice.gapNanos(random, scenario.faultGap().multipliedBy(2)), () -> {
             if (!over) {

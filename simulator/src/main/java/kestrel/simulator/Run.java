@@ -106,6 +106,7 @@ public final class Run {
         try {
             weatherStorm();
             recover();
+            operator.maybeRescueShard(this::await);
             if (scenario.losesMachines()) {
                 loseMachines();
             }

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
@@ -23,4 +24,6 @@ public interface DerivedMachine extends StateMachine {
     }
 
     default void finishRun() {}
+    /** Gives a shard every stamp from which it has been set aside, before it is given the input with that stamp. */
+    default void setAside(List<Long> fromStamps) {}
 }

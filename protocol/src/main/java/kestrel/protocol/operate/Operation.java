@@ -26,7 +26,9 @@ public interface Operation {
         ENROL(Enrol::read),
         DISMISS(Dismiss::read),
         MOVE_TWIN(MoveTwin::read),
-        REMARK(Remark::read);
+        REMARK(Remark::read),
+        SET_ASIDE(SetAside::read),
+        BRING_BACK(BringBack::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

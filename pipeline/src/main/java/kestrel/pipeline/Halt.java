@@ -1,0 +1,42 @@
+package kestrel.pipeline;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import kestrel.log.Cursor;
+import kestrel.platform.RarePath;
+
+/**
+ * A twin whose shard threw on a batch. It shares no state with the process's other services, so they go on. It serves its
+ * log up to that batch, and watches its twin: if that gets further, the fault lies here and the process stops.
+ */
+final class Halt {
+    final long stamp;
+    private final RuntimeException cause;
+    private final Upstream twin;
+
+    /** {@code end} is that of the shard's log. */
+    Halt(Host host, String service, List<String> peers, Cursor end, long stamp, RuntimeException cause) {
+        this.stamp = stamp;
+        this.cause = cause;
+        twin = host.upstreams().open(StreamSpec.prompt(service), peers, end);
+        String place = Arrays.stream(cause.getStackTrace())
+                .limit(3)
+                .map(String::valueOf)
+                .collect(Collectors.joining(" < "));
+        host.platform().reached(RarePath.SHARD_HALTED);
+        host.platform()
+                .note(service + " fails on the batch with stamp " + stamp + ": " + cause + " at " + place
+                        + "; settlement waits for it until it is fixed, or until: kestrel shard set-aside " + service);
+    }
+
+    void requireTwinHaltedToo() {
+        if (twin.hasNext() || twin.watermark() >= stamp) {
+            throw cause;
+        }
+    }
+
+    void close() {
+        twin.close();
+    }
+}

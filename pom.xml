@@ -37,6 +37,7 @@
     <module>metrics</module>
     <module>console</module>
     <module>audit</module>
+    <module>operations</module>
     <module>checker</module>
     <module>witness</module>
     <module>simulator</module>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-audit</artifactId>
+      <artifactId>kestrel-operations</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -4,7 +4,7 @@ import kestrel.log.Cursor;
 import kestrel.protocol.Decoder;
 
 /** A stretch of a log, read one entry at a time. Calls block. */
-interface Entries extends AutoCloseable {
+public interface Entries extends AutoCloseable {
     /** Moves to the next entry, and returns false at the end of the stretch. */
     boolean next();
 

@@ -1,7 +1,7 @@
 package kestrel.audit;
 
 /** The cluster trimmed, replaced or stopped serving what was being read. That is no fault, and a new try may succeed. */
-final class Overtaken extends RuntimeException {
+public final class Overtaken extends RuntimeException {
     Overtaken(String message) {
         super(message);
     }

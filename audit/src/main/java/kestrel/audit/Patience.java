@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /** Waits as long as something keeps moving, and for a fixed time after it stops. */
-final class Patience {
+public final class Patience {
     /** Longer than any service may take to recover. */
-    static final Duration RECOVERY = Duration.ofSeconds(30);
+    public static final Duration RECOVERY = Duration.ofSeconds(30);
 
     private static final long PAUSE_NANOS = 20_000_000;
 
@@ -14,7 +14,7 @@ final class Patience {
     private Object lastProgress = "";
     private long movedAt = System.nanoTime();
 
-    Patience(Duration limit) {
+    public Patience(Duration limit) {
         limitNanos = limit.toNanos();
     }
 
@@ -29,7 +29,7 @@ final class Patience {
     }
 
     /** Pauses briefly and returns true, unless patience is over. */
-    boolean waitMore(Object progress) {
+    public boolean waitMore(Object progress) {
         if (isOver(progress)) {
             return false;
         }

@@ -21,38 +21,39 @@ import kestrel.log.SnapshotFile;
 import kestrel.node.Inspector;
 import kestrel.node.ProcessStatus;
 import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.MessageType;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.pipeline.StreamSpec;
 import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Wiring;
 import kestrel.platform.Agent;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.FolderDisk;
 import kestrel.runtime.LoopThread;
 import kestrel.state.Memory;
 import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
 
 /** A running cluster, reached over the network through an {@link Inspector} on a thread of its own. */
-final class RemoteCluster implements Evidence, AutoCloseable {
+public final class RemoteCluster implements Evidence, AutoCloseable {
     private static final Duration CONNECT_TIME = Duration.ofSeconds(3);
     private static final long POLL_NANOS = 100_000_000;
 
     private final ClusterSpec spec;
-    private final List<String> processes;
+
     private final LoopThread loop;
     // Only the loop's thread uses these two.
     private final Inspector inspector;
     private final List<RemoteEntries> hungry = new ArrayList<>();
 
     /** Returns once every process has been reached, or has had its time to answer. */
-    RemoteCluster(ClusterSpec spec) {
+    public RemoteCluster(ClusterSpec spec) {
         this.spec = spec;
-        processes = spec.processes().stream()
-                .filter(process -> process.role() != Role.GATEWAY)
-                .map(ProcessSpec::name)
-                .toList();
+
         CompletableFuture<Inspector> made = new CompletableFuture<>();
         loop = LoopThread.start("audit", EventLoop.Options.defaults().withNotes(_ -> {}), platform -> {
             Inspector peer = new Inspector(platform, spec);
@@ -61,17 +62,18 @@ final class RemoteCluster implements Evidence, AutoCloseable {
         });
         inspector = made.join();
         Patience patience = new Patience(CONNECT_TIME);
-        long connected;
+        List<String> unreached;
         do {
-            connected = loop.call(
-                    () -> processes.stream().filter(inspector::isConnected).count());
-        } while (connected < processes.size() && patience.waitMore(connected));
+            unreached = loop.call(() -> processes().stream()
+                    .filter(name -> !inspector.isConnected(name))
+                    .toList());
+        } while (!unreached.isEmpty() && patience.waitMore(unreached));
     }
 
     @Override
     public Survey survey() {
         Map<String, CompletableFuture<Optional<ProcessStatus>>> answers = new HashMap<>();
-        for (String process : processes) {
+        for (String process : loop.call(this::processes)) {
             answers.put(process, ask(answer -> inspector.status(process, s -> answer.accept(Optional.ofNullable(s)))));
         }
         Map<String, ProcessStatus> statuses = new HashMap<>();
@@ -98,11 +100,7 @@ final class RemoteCluster implements Evidence, AutoCloseable {
         try {
             Folder folder = new Folder(new FolderDisk(scratch), "", spec.id());
             String service = copy.status().service();
-            CompletableFuture<Boolean> fetched =
-                    ask(answer -> inspector.fetchSnapshot(copy.process(), service, snapshot, folder, service, answer));
-            if (!loop.await(fetched)) {
-                throw new Overtaken("snapshot " + snapshot + " of " + copy.name() + " is no longer served");
-            }
+            fetch(copy, snapshot, folder, service);
             return SnapshotFile.load(folder, service, factory);
         } finally {
             ClusterFolder.deleteTree(scratch);
@@ -122,6 +120,38 @@ final class RemoteCluster implements Evidence, AutoCloseable {
     @Override
     public void close() {
         loop.close();
+    }
+
+    /** Makes a call. The result is empty if the process cannot be reached, or if {@code reader} finds nothing. */
+    public <T> Optional<T> call(
+            String process, MessageType type, Encoder question, Function<Decoder, @Nullable T> reader) {
+        return loop.await(ask(answer -> inspector.call(
+                process,
+                type,
+                question,
+                reply -> answer.accept(Optional.ofNullable(reply).map(reader)))));
+    }
+
+    /** Uses the inspector on its own thread. */
+    public <T> T inspect(Function<Inspector, T> use) {
+        return loop.call(() -> use.apply(inspector));
+    }
+
+    /** Copies a snapshot to a file, and checks it. */
+    public void fetch(Survey.Copy copy, long snapshot, Folder folder, String path) {
+        CompletableFuture<Boolean> fetched = ask(answer ->
+                inspector.fetchSnapshot(copy.process(), copy.status().service(), snapshot, folder, path, answer));
+        if (!loop.await(fetched)) {
+            throw new Overtaken("snapshot " + snapshot + " of " + copy.name() + " is no longer served");
+        }
+    }
+
+    /** Those that hold logs, with any that the funds log has added. On the loop's thread. */
+    private List<String> processes() {
+        return inspector.spec().processes().stream()
+                .filter(process -> process.role() != Role.GATEWAY)
+                .map(ProcessSpec::name)
+                .toList();
     }
 
     private long step(Inspector peer, long nowNanos) {

@@ -16,20 +16,20 @@ import kestrel.protocol.Listing;
  *
  * @param processes by name, without those that could not be reached
  */
-record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
+public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
     /** One process's copy of one service. */
-    record Copy(String process, ServiceStatus status) {
+    public record Copy(String process, ServiceStatus status) {
         String name() {
             return status.service() + " on " + process;
         }
     }
 
-    Listing listing() {
+    public Listing listing() {
         return wiring.venue().listing();
     }
 
     /** The processes that should hold each service. */
-    Map<String, List<String>> holders() {
+    public Map<String, List<String>> holders() {
         Map<String, List<String>> holders = new LinkedHashMap<>();
         for (int partition = 0; partition < listing().partitions(); partition++) {
             holders.put(ServiceNames.funds(partition), wiring.spec().members(partition));
@@ -41,7 +41,7 @@ record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
     }
 
     /** Those that could be reached. */
-    List<Copy> copies(String service) {
+    public List<Copy> copies(String service) {
         List<Copy> copies = new ArrayList<>();
         for (String process : holders().getOrDefault(service, List.of())) {
             status(process).flatMap(s -> s.service(service)).ifPresent(s -> copies.add(new Copy(process, s)));
@@ -56,7 +56,7 @@ record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
     }
 
     /** The latest stamp that every funds partition has committed, or zero while one has no leader. */
-    long committedStamp() {
+    public long committedStamp() {
         long stamp = Long.MAX_VALUE;
         for (int partition = 0; partition < listing().partitions(); partition++) {
             List<Copy> members = copies(ServiceNames.funds(partition));

@@ -1,7 +1,7 @@
 package kestrel.audit;
 
 /** Something wrong with the cluster, after which a check cannot go on. */
-final class Violation extends RuntimeException {
+public final class Violation extends RuntimeException {
     Violation(String message) {
         super(message);
     }

@@ -59,6 +59,14 @@ public final class Main {
         commands.add(PairCommand.class);
         commands.add(AccountCommand.class);
         commands.add(ReverseCommand.class);
+        commands.add(RestartCommands.HandOver.class);
+        commands.add(RestartCommands.Restart.class);
+        commands.add(RestartCommands.ReadyToStop.class);
+        commands.add(ProcessCommand.class);
+        commands.add(ShardCommand.class);
+        commands.add(BackupCommands.Take.class);
+        commands.add(BackupCommands.Rebuild.class);
+        commands.add(BackupCommands.Force.class);
         commands.add(BenchCommand.class);
         commands.add(GenerateCommand.class);
         commands.add(ChaosCommand.class);

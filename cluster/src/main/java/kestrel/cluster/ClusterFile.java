@@ -40,6 +40,10 @@ public record ClusterFile(
         var _ = new ClusterSpec(id, "", members, tuning);
     }
 
+    ClusterFile withMembers(List<ProcessSpec> changed) {
+        return new ClusterFile(id, test, spin, tls, shards, tuning, List.copyOf(changed));
+    }
+
     static ClusterFile read(Path file) {
         return TomlFile.read(file, toml -> {
             toml.only("version", "id", "test", "spin", "tls", "shards", "tuning", "process");

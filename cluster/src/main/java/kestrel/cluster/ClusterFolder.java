@@ -35,16 +35,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster's folder: its cluster file, its credentials, and the data and output of the processes on this host. */
 public final class ClusterFolder {
-    private static final String CLUSTER_FILE = "cluster.toml";
-    private static final String CREDENTIALS = "credentials";
+    static final String CLUSTER_FILE = "cluster.toml";
+    static final String CREDENTIALS = "credentials";
     private static final String CREATION_LOCK = "init.lock";
 
     private static final Duration SILENCE_PER_CROWDING = Duration.ofMillis(300);
 
     private final Path path;
-    private final ClusterFile file;
+    private volatile ClusterFile file;
 
-    private ClusterFolder(Path path, ClusterFile file) {
+    ClusterFolder(Path path, ClusterFile file) {
         this.path = path.toAbsolutePath().normalize();
         this.file = file;
     }
@@ -301,15 +301,32 @@ public final class ClusterFolder {
         if (file.tls()) {
             certify(hosts());
         }
-        Files.createDirectories(path.resolve("jvm"));
-        for (ProcessSpec member : members()) {
-            Files.createDirectories(dataDir(member.name()));
-            writeDurably(jvmOptionsFile(member.name()), JvmOptions.of(member.role(), members()), "rw-r--r--");
-        }
+        prepareProcesses();
         List<Key> keys =
                 List.of(key(operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT), key(trader(), Key.Access.TRADE, 1));
         Venue venue = new Venue(1, listing, keys, Placer.place(members(), listing.lanes()));
         writeGenesis(venue);
+        publish();
+    }
+
+    /** Takes these as the processes. The cluster file changes only at {@link #publish}. */
+    void setMembers(List<ProcessSpec> members) {
+        file = file.withMembers(members);
+    }
+
+    /** Makes the data folder and JVM options of each process that has none. */
+    void prepareProcesses() throws IOException {
+        Files.createDirectories(path.resolve("jvm"));
+        for (ProcessSpec member : members()) {
+            Files.createDirectories(dataDir(member.name()));
+            if (Files.notExists(jvmOptionsFile(member.name()))) {
+                writeDurably(jvmOptionsFile(member.name()), JvmOptions.of(member.role(), members()), "rw-r--r--");
+            }
+        }
+    }
+
+    /** Writes the cluster file, once all that it names is durable. */
+    void publish() throws IOException {
         FolderDisk disk = new FolderDisk(path);
         List.of(CREDENTIALS, "jvm", "data", "").forEach(disk::syncFolder);
         writeDurably(path.resolve(CLUSTER_FILE + ".new"), file.toml(), "rw-r--r--");

@@ -169,7 +169,7 @@ public final class ClusterPlan {
         return Words.of(role) + "-" + index;
     }
 
-    private static int findFreePorts(int count) {
+    static int findFreePorts(int count) {
         for (int search = 0; search < PORT_SEARCHES; search++) {
             int first = ThreadLocalRandom.current().nextInt(FIRST_AUTOMATIC_PORT, LAST_AUTOMATIC_PORT - count);
             if (IntStream.range(first, first + count).allMatch(ClusterPlan::isFree)) {

@@ -11,13 +11,13 @@ import kestrel.pipeline.Setting;
 import kestrel.pipeline.Tuning;
 
 /** Which of a cluster's processes belong on this machine, and what sharing its cores means for their timeouts. */
-final class ThisMachine {
+public final class ThisMachine {
     private static final int MAX_CROWDING = 10;
     private static final Map<String, Boolean> IS_HERE = new ConcurrentHashMap<>();
 
     private ThisMachine() {}
 
-    static boolean hosts(ProcessSpec member) {
+    public static boolean hosts(ProcessSpec member) {
         return IS_HERE.computeIfAbsent(member.address().host(), ThisMachine::isHere);
     }
 

@@ -159,6 +159,11 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
+    public void endSessions() {
+        sessions.evictAll();
+    }
+
+    @Override
     public void seal(long stamp) {
         flush();
         outbox.flush();

@@ -135,6 +135,10 @@ final class SessionDesk {
         }
     }
 
+    void evictAll() {
+        sessions.slots().forEach(this::evict);
+    }
+
     void onOriginClosed(int origin) {
         for (var each = attachments.values().iterator(); each.hasNext(); ) {
             Attachment attachment = each.next();

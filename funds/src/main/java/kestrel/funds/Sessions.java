@@ -2,6 +2,8 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.state.Memory;
@@ -75,6 +77,13 @@ final class Sessions {
 
     int size() {
         return sessions.size();
+    }
+
+    List<Integer> slots() {
+        return IntStream.range(1, sessions.slotLimit())
+                .filter(sessions::inUse)
+                .boxed()
+                .toList();
     }
 
     long rememberedAnswers() {

@@ -13,6 +13,9 @@ import kestrel.protocol.MalformedException;
 public record Cursor(long position, int chain) {
     public static final Cursor START = new Cursor(0, 0);
 
+    /** Where the log of a funds partition that was added later starts. It cannot be replayed from nothing. */
+    public static final Cursor FORK = new Cursor(1, 0);
+
     public void write(Encoder out) {
         out.varint(position).i32(chain);
     }

@@ -91,6 +91,11 @@ public final class Log {
         return new Log(segments, options, tail, writeWorker, upkeep);
     }
 
+    /** Starts a log whose earlier entries are elsewhere, for {@link #open} at the same cursor. */
+    public static void beginAt(Folder folder, Cursor start) {
+        new Segments(folder).beginDurably(start);
+    }
+
     /** Writes a new log of one entry, and blocks until it is durable. */
     public static void create(Folder folder, long stamp, Encoder payload) {
         Block block = new Block(payload.size() + Block.MAX_OVERHEAD);

@@ -19,6 +19,11 @@ public record SnapshotHeader(Cursor output, long stamp, List<Cursor> inputs, lon
         return new SnapshotHeader(Cursor.START, 0, Collections.nCopies(inputs, Cursor.START), 0);
     }
 
+    /** A funds partition may have been added since the snapshot was taken. */
+    public Cursor input(int index) {
+        return index < inputs.size() ? inputs.get(index) : Cursor.FORK;
+    }
+
     public void write(Encoder out) {
         output.write(out);
         out.i64(stamp).list(inputs, Cursor::write).varint(epoch);

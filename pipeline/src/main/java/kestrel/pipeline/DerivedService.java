@@ -312,7 +312,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 appliedBytes += merge.take(next, this);
             }
             machine.finishRun();
-            
+
             watermark = Math.max(watermark, halt == null ? merge.watermark() : halt.stamp - 1);
             // The output can be recomputed, so it is published at once, and synced only for a snapshot or in a lull.
             if (nowNanos >= flushAt) {
@@ -338,7 +338,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         @Override
         public void apply(int source, long entryStamp, Decoder entry) {
-            try { machine.applyInRun(source, entryStamp, entry, out.clear());
+            try {
+                machine.applyInRun(source, entryStamp, entry, out.clear());
             } catch (RuntimeException e) {
                 // An input that has had its results cannot be set aside.
                 if (index >= wiring.shards() || output < log.end()) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the first entry of a funds log. Nothing else ever starts a history. */
 public final class Genesis implements LeaderContext {
-    private final BatchWriter batch;
+    final BatchWriter batch;
 
-    private Genesis(Venue venue) {
+    Genesis(Venue venue) {
         batch = new BatchWriter(venue.listing().lanes());
     }
 
@@ -43,7 +43,7 @@ public final class Genesis implements LeaderContext {
 
     @Override
     public void reply(int origin, Encoder message) {
-        throw Invariant.broken("nobody asks anything of a new log");
+        // No gateway is listening.
     }
 
     @Override

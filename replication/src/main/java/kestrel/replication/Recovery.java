@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
     private static final long COMPLAINT_NANOS = 5_000_000_000L;
-    private static final int BLOCK = 1;
+    static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
     /** A member's term and log. A member that has lost its log has a tail of zero. */

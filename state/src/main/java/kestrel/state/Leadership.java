@@ -32,6 +32,9 @@ public interface Leadership {
      */
     boolean work(long nowNanos);
 
+    /** For a restored log: forgets every session, so that no client takes the venue for the one that it knew. */
+    void endSessions();
+
     /** Finishes the open batch. The frame then takes the body, slices and replies, and empties their encoders. */
     void seal(long stamp);
 }

@@ -1,0 +1,151 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.operations.Backup;
+import kestrel.operations.Losses;
+import kestrel.operations.Restore;
+import kestrel.operations.Salvage;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Commands that copy a cluster out and back in. */
+final class BackupCommands {
+    private BackupCommands() {}
+
+    @Command(name = "backup", description = "Copies a running cluster, with its keys, to a new folder.")
+    static final class Take implements Runnable {
+        @Mixin
+        SiteOptions options = new SiteOptions();
+
+        @Option(names = "--to", required = true, paramLabel = "B", description = "A new or empty folder.")
+        Path to = Path.of("");
+
+        @Option(
+                names = "--reuse",
+                paramLabel = "B",
+                description = "An earlier backup, to share the ledger's sealed files with.")
+        @Nullable
+        Path earlier;
+
+        @Override
+        public void run() {
+            options.use(site -> System.out.println(to + " holds everything acknowledged up to "
+                    + Backup.take(site, to, earlier).time()));
+        }
+    }
+
+    @Command(name = "restore", description = "Checks a backup, and makes a new cluster folder from it.")
+    static final class Rebuild implements Runnable {
+        @Option(names = "--from", required = true, paramLabel = "B", description = "The backup.")
+        Path from = Path.of("");
+
+        @Option(
+                names = "--dir",
+                paramLabel = "D",
+                description = "A new or empty folder. Without it, the backup is only checked.")
+        @Nullable
+        Path dir;
+
+        @Option(
+                names = "--host",
+                paramLabel = "OLD=NEW",
+                description = "Puts a host's processes on another. May be repeated.")
+        Map<String, String> hosts = new LinkedHashMap<>();
+
+        @Option(names = "--base-port", paramLabel = "N", description = "Moves all ports so that this is the lowest.")
+        int basePort;
+
+        @Override
+        public void run() {
+            Restore restore = new Restore(from);
+            if (dir != null) {
+                restore.into(dir, hosts, basePort);
+                Progress.say(
+                        "whatever the old cluster did later is not here, and its trade numbers will be used again; stop that cluster for good, then run kestrel up");
+            }
+            System.out.println((dir == null ? from : dir) + " holds everything acknowledged up to "
+                    + restore.manifest().time());
+        }
+    }
+
+    @Command(
+            name = "force-recover",
+            description =
+                    "After two funds disks are lost: says what may be gone and, with consent, saves the rest as a backup.")
+    static final class Force implements Runnable {
+        @Mixin
+        SiteOptions options = new SiteOptions();
+
+        @Option(names = "--list", paramLabel = "FILE", description = "Writes what would be undone, as CSV.")
+        @Nullable
+        Path list;
+
+        @Option(
+                names = "--accept-loss",
+                paramLabel = "CODE",
+                description = "The code that a run without this option printed.")
+        @Nullable
+        String consent;
+
+        @Option(names = "--to", paramLabel = "B", description = "With --accept-loss: a new folder for the backup.")
+        @Nullable
+        Path to;
+
+        @Override
+        public void run() {
+            if ((consent == null) != (to == null)) {
+                throw new CommandException("--accept-loss and --to go together");
+            }
+            options.use(site -> {
+                Salvage salvage = new Salvage(site);
+                report(salvage);
+                if (to == null) {
+                    throw new CommandException("nothing was done; to accept this loss, add --accept-loss "
+                            + salvage.consent() + " --to FOLDER");
+                }
+                if (!salvage.consent().equals(consent)) {
+                    throw new CommandException("nothing was done; that code is not for the loss above, whose code is "
+                            + salvage.consent());
+                }
+                System.out.println(to + " holds what survives, up to "
+                        + salvage.write(to).time() + "; stop this cluster, then run kestrel restore");
+            });
+        }
+
+        private void report(Salvage salvage) {
+            Losses losses = salvage.losses();
+            System.out.printf(
+                    Locale.ROOT,
+                    "would be undone: %d requests, %d trades, %d transfers and %d operators' actions%n",
+                    losses.count("request"),
+                    losses.count("trade"),
+                    losses.count("transfer"),
+                    losses.count("operation"));
+            for (Salvage.Damaged one : salvage.damaged()) {
+                System.out.println("may be gone too: whatever else funds partition " + one.partition()
+                        + " answered after " + one.end() + ", where the log of " + one.survivor()
+                        + " ends; only clients know of that");
+            }
+            if (list != null) {
+                try {
+                    Files.write(
+                            list,
+                            Stream.concat(Stream.of(Losses.HEADER), losses.rows().stream())
+                                    .toList());
+                } catch (IOException e) {
+                    throw CommandException.cannot("write", list, e);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,236 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.pipeline.Endpoints;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.platform.Address;
+import kestrel.protocol.Words;
+import kestrel.runtime.FolderDisk;
+
+/** Changes which processes a cluster's folder describes, and makes a folder for a cluster that is restored. */
+public final class FolderEdits {
+    /** A process takes at most this many ports in a row. */
+    public static final int PORTS = 5;
+
+    /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
+    private static final Set<String> NOT_INHERITED = Set.of("cluster.toml", "archive.toml");
+
+    private FolderEdits() {}
+
+    /**
+     * Describes a process that the folder does not have yet, under the first free name of its role.
+     *
+     * @param basePort zero for ports that are free here on loopback, or elsewhere those after the host's last
+     * @param others processes that the folder lacks, whose names and ports are taken too
+     */
+    public static ProcessSpec draft(
+            ClusterFolder folder,
+            List<ProcessSpec> others,
+            Role role,
+            int partition,
+            String host,
+            String zone,
+            int basePort) {
+        List<ProcessSpec> all =
+                Stream.concat(folder.members().stream(), others.stream()).toList();
+        Set<String> names = all.stream().map(ProcessSpec::name).collect(Collectors.toSet());
+        String name = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> Words.of(role) + "-" + index)
+                .filter(free -> !names.contains(free))
+                .findFirst()
+                .orElseThrow();
+        int port = basePort;
+        if (port == 0) {
+            port = new Address(host, 0).isLoopback()
+                    ? ClusterPlan.findFreePorts(PORTS)
+                    : 1
+                            + all.stream()
+                                    .flatMap(other -> other.addresses().stream())
+                                    .mapToInt(Address::port)
+                                    .max()
+                                    .orElseThrow();
+        }
+        boolean gateway = role == Role.GATEWAY;
+        return new ProcessSpec(
+                name,
+                role,
+                new Address(host, port),
+                partition,
+                gateway ? new Address(host, port + 2) : null,
+                zone,
+                new Endpoints(
+                        gateway ? new Address(host, port + 4) : null,
+                        gateway ? new Address(host, port + 3) : null,
+                        new Address(host, port + 1)));
+    }
+
+    /** The folder's processes, with these added, or in the place of those that have their names. Fails if they cannot be. */
+    public static List<ProcessSpec> with(ClusterFolder folder, List<ProcessSpec> processes) {
+        Map<String, ProcessSpec> byName = new LinkedHashMap<>();
+        Stream.concat(folder.members().stream(), processes.stream())
+                .forEach(member -> byName.put(member.name(), member));
+        List<ProcessSpec> members = List.copyOf(byName.values());
+        check(folder, members);
+        return members;
+    }
+
+    /** Rewrites the cluster file, and makes what new processes and hosts need. */
+    public static void setMembers(ClusterFolder folder, List<ProcessSpec> members) {
+        try {
+            folder.setMembers(members);
+            complete(folder);
+        } catch (IOException e) {
+            throw CommandException.cannot("write to", folder.path(), e);
+        }
+    }
+
+    /** Copies what describes a cluster, as opposed to its data, with these processes, into a backup. */
+    public static void save(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
+        try {
+            copySettings(folder.path(), backup);
+            ClusterFolder.writeDurably(
+                    backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE),
+                    folder.file().withMembers(members).toml(),
+                    "rw-r--r--");
+        } catch (IOException e) {
+            throw CommandException.cannot("write to", backup, e);
+        }
+    }
+
+    /** The cluster that a backup was taken of. Only its file and its keys can be used. */
+    public static ClusterFolder saved(Path backup) {
+        return new ClusterFolder(backup, ClusterFile.read(backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE)));
+    }
+
+    /** Makes a folder for a backup's cluster. {@code fill} writes the data, and the cluster file comes last. */
+    public static ClusterFolder restore(
+            ClusterFolder saved, List<ProcessSpec> members, Path path, Consumer<ClusterFolder> fill) {
+        check(saved, members);
+        createEmpty(path, "rwxr-xr-x");
+        ClusterFolder folder = new ClusterFolder(path, saved.file().withMembers(members));
+        try {
+            copySettings(saved.path(), path);
+            ClusterFolder.writeDurably(
+                    path.resolve(ClusterFolder.CREDENTIALS).resolve("cluster.toml"),
+                    Credential.generate("cluster").toml(),
+                    "rw-------");
+            fill.accept(folder);
+            complete(folder);
+            return folder;
+        } catch (IOException e) {
+            throw CommandException.cannot("write to", path, e);
+        }
+    }
+
+    /** Fails if the folder exists and holds anything. */
+    public static void createEmpty(Path path, String permissions) {
+        try {
+            Files.createDirectories(path);
+            try (Stream<Path> contents = Files.list(path)) {
+                if (contents.findAny().isPresent()) {
+                    throw new CommandException(path + " is not empty; use a new folder");
+                }
+            }
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(permissions));
+        } catch (IOException e) {
+            throw CommandException.cannot("create", path, e);
+        }
+    }
+
+    /** Makes the folders above {@code to}, and syncs the file. */
+    public static void copy(Path from, Path to) {
+        try {
+            Files.createDirectories(to.resolve("..").normalize());
+            Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
+            try (FileChannel file = FileChannel.open(to)) {
+                file.force(true);
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("copy", from + " to " + to, e);
+        }
+    }
+
+    /** Makes the names of all that is under a folder durable. */
+    public static void syncTree(Path path) {
+        FolderDisk disk = new FolderDisk(path);
+        try (Stream<Path> tree = Files.walk(path)) {
+            tree.filter(Files::isDirectory)
+                    .forEach(each -> disk.syncFolder(path.relativize(each).toString()));
+        } catch (IOException e) {
+            throw CommandException.cannot("sync", path, e);
+        }
+    }
+
+    private static void check(ClusterFolder folder, List<ProcessSpec> members) {
+        Map<Address, String> users = new HashMap<>();
+        for (ProcessSpec member : members) {
+            if (!member.enrolment().isValid()) {
+                throw new CommandException(member.name() + " needs a plain host name, zone and port");
+            }
+            for (Address address : member.addresses()) {
+                String other = users.put(address, member.name());
+                if (other != null) {
+                    throw new CommandException(member.name() + " and " + other + " would both listen on " + address);
+                }
+            }
+            String host = member.address().host();
+            if (folder.file().tls()
+                    && !folder.hosts().contains(host)
+                    && Files.notExists(credentials(folder).resolve(Certificates.AUTHORITY_KEY))
+                    && !isCertified(folder, host)) {
+                throw new CommandException(host + " needs a certificate; put " + Certificates.AUTHORITY_KEY + " in "
+                        + credentials(folder) + " first");
+            }
+        }
+        if (!folder.file().tls()
+                && ClusterFile.leavesLoopback(members)
+                && !ClusterFile.leavesLoopback(folder.members())) {
+            throw new CommandException("this cluster has no TLS, so its processes must stay on loopback");
+        }
+    }
+
+    private static void complete(ClusterFolder folder) throws IOException {
+        if (folder.file().tls() && Files.exists(credentials(folder).resolve(Certificates.AUTHORITY_KEY))) {
+            folder.certify(folder.hosts().stream()
+                    .filter(host -> !isCertified(folder, host))
+                    .toList());
+        }
+        folder.prepareProcesses();
+        folder.publish();
+    }
+
+    private static boolean isCertified(ClusterFolder folder, String host) {
+        return Files.exists(new Certificates(credentials(folder)).hostFile(host));
+    }
+
+    private static Path credentials(ClusterFolder folder) {
+        return folder.path().resolve(ClusterFolder.CREDENTIALS);
+    }
+
+    private static void copySettings(Path from, Path to) {
+        createEmpty(to.resolve(ClusterFolder.CREDENTIALS), "rwx------");
+        for (String part : List.of(ClusterFolder.CREDENTIALS, "jvm")) {
+            for (String name : new FolderDisk(from).list(part)) {
+                Path file = from.resolve(part).resolve(name);
+                if (!NOT_INHERITED.contains(name) && Files.isRegularFile(file)) {
+                    copy(file, to.resolve(part).resolve(name));
+                }
+            }
+        }
+    }
+}

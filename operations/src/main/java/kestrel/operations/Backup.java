@@ -1,0 +1,323 @@
+package kestrel.operations;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.audit.Entries;
+import kestrel.audit.Overtaken;
+import kestrel.audit.Survey;
+import kestrel.audit.Violation;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.FolderEdits;
+import kestrel.cluster.Progress;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.log.SnapshotFile;
+import kestrel.log.SnapshotHeader;
+import kestrel.log.Snapshots;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.StreamSpec;
+import kestrel.pipeline.Wiring;
+import kestrel.protocol.Decoder;
+import kestrel.replication.BatchReader;
+import kestrel.replication.FeedbackCursors;
+import kestrel.runtime.FolderDisk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a running cluster to a folder. It takes whatever snapshot each service last made, then the funds logs up to one
+ * stamp, and of the other logs only what lies between those snapshots. A restart derives the rest, as after any crash.
+ */
+public final class Backup {
+    private static final int FETCH_ATTEMPTS = 5;
+
+    private final Site site;
+    private final Path path;
+    private final Folder root;
+    private final Wiring wiring;
+    private final int partitions;
+    private final Map<String, SnapshotHeader> headers = new LinkedHashMap<>();
+    private final Set<String> withSnapshot = new HashSet<>();
+    private final List<Manifest.Part> parts = new ArrayList<>();
+
+    Backup(Site site, Path path) {
+        this.site = site;
+        this.path = path;
+        wiring = site.survey().wiring();
+        partitions = wiring.venue().listing().partitions();
+        if (partitions != wiring.spec().partitions()) {
+            throw new CommandException("a funds partition is being added; finish that first");
+        }
+        FolderEdits.createEmpty(path, "rwx------");
+        root = new Folder(new FolderDisk(path), "", site.folder.file().id());
+    }
+
+    /**
+     * Takes all that was acknowledged before this call.
+     *
+     * @param earlier a backup of the same cluster, whose part of the ledger need not be read again
+     */
+    public static Manifest take(Site site, Path path, @Nullable Path earlier) {
+        site.await("funds leaders", () -> Site.unless(site.survey().committedStamp() > 0, "a partition has none"));
+        Backup backup = new Backup(site, path);
+        return backup.orDelete(() -> {
+            if (earlier != null) {
+                backup.reuseLedger(earlier);
+            }
+            backup.fetchSnapshots((_, _) -> true);
+            // Every batch up to one stamp is a closed set: no result in it comes from a later batch of any partition.
+            Survey survey = site.survey();
+            long stamp = Math.max(
+                    backup.headers.values().stream()
+                            .mapToLong(SnapshotHeader::stamp)
+                            .max()
+                            .orElseThrow(),
+                    backup.members(survey)
+                            .mapToLong(copy -> copy.status().watermark())
+                            .max()
+                            .orElseThrow());
+            site.await("every partition to commit", () -> {
+                site.remote.inspect(inspector -> {
+                    inspector.demand(stamp);
+                    return stamp;
+                });
+                return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");
+            });
+            Survey after = site.survey();
+            return backup.finish(
+                    IntStream.range(0, backup.partitions)
+                            .mapToObj(partition -> new Prefix(
+                                    furthest(after, ServiceNames.funds(partition))
+                                            .status()
+                                            .end(),
+                                    List.of()))
+                            .toList(),
+                    stamp);
+        });
+    }
+
+    static Survey.Copy furthest(Survey survey, String service) {
+        return survey.copies(service).stream()
+                .max(Comparator.comparingLong(copy -> copy.status().end()))
+                .orElseThrow(
+                        () -> new CommandException("no process that runs " + service + " answers; see kestrel status"));
+    }
+
+    /** Leaves no half of a backup behind. */
+    Manifest orDelete(Supplier<Manifest> work) {
+        try {
+            return work.get();
+        } catch (RuntimeException e) {
+            ClusterFolder.deleteTree(path);
+            throw e instanceof Overtaken || e instanceof Violation
+                    ? new CommandException("the backup could not be finished: " + e.getMessage(), e)
+                    : e;
+        }
+    }
+
+    /** Takes each service's newest snapshot that is usable, after asking every process to trim nothing. */
+    void fetchSnapshots(BiPredicate<String, SnapshotHeader> usable) {
+        Survey survey = site.survey();
+        site.remote.inspect(inspector -> {
+            survey.processes().keySet().forEach(inspector::hold);
+            return survey;
+        });
+        Progress progress = new Progress("copying snapshots", survey.holders().size());
+        for (String service : survey.holders().keySet()) {
+            for (int attempt = 1; !headers.containsKey(service); attempt++) {
+                try {
+                    fetchSnapshot(site.survey(), service, usable);
+                } catch (Overtaken e) {
+                    if (attempt == FETCH_ATTEMPTS) {
+                        throw e;
+                    }
+                }
+            }
+            progress.update(headers.size());
+        }
+    }
+
+    /** Copies the logs. Nothing after {@code stamp} is taken. */
+    Manifest finish(List<Prefix> prefixes, long stamp) {
+        int lanes = wiring.venue().listing().lanes();
+        List<FeedbackCursors> feedback = new ArrayList<>();
+        for (int partition = 0; partition < partitions; partition++) {
+            feedback.add(copyFunds(partition, prefixes.get(partition), stamp));
+        }
+        for (int lane = 0; lane < lanes; lane++) {
+            List<Cursor> needed = new ArrayList<>(List.of(
+                    header(wiring.service(lane)).output(),
+                    header(ServiceNames.SETTLEMENT).input(lane)));
+            for (FeedbackCursors cursors : feedback) {
+                if (lane < wiring.shards()) {
+                    needed.add(cursors.cursor(lane));
+                }
+            }
+            copyDerived(wiring.service(lane), earliest(needed));
+        }
+        Segments reused = new Segments(Manifest.in(root, Store.logPath(ServiceNames.SETTLEMENT)));
+        copyDerived(
+                ServiceNames.SETTLEMENT,
+                reused.starts().isEmpty()
+                        ? Cursor.START
+                        : Objects.requireNonNull(
+                                reused.startCursor(reused.starts().last())));
+        FolderEdits.save(site.folder, site.processes(), path);
+        FolderEdits.syncTree(path);
+        Manifest manifest = new Manifest(stamp, List.copyOf(parts));
+        manifest.write(root);
+        return manifest;
+    }
+
+    private Stream<Survey.Copy> members(Survey survey) {
+        return IntStream.range(0, partitions)
+                .boxed()
+                .flatMap(partition -> survey.copies(ServiceNames.funds(partition)).stream());
+    }
+
+    private void fetchSnapshot(Survey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
+        Survey.Copy holder = furthest(survey, service);
+        Snapshots.Kept best = null;
+        for (Survey.Copy copy : survey.copies(service)) {
+            for (Snapshots.Kept kept : copy.status().snapshots()) {
+                if (usable.test(service, kept.header()) && (best == null || age(kept.header()) > age(best.header()))) {
+                    best = kept;
+                    holder = copy;
+                }
+            }
+        }
+        if (best == null) {
+            headers.put(
+                    service,
+                    SnapshotHeader.empty(
+                            service.equals(ServiceNames.SETTLEMENT)
+                                    ? wiring.venue().listing().lanes()
+                                    : partitions));
+        } else {
+            site.remote.fetch(holder, best.number(), root, Manifest.snapshotPath(root, service));
+            headers.put(service, SnapshotFile.header(root, Manifest.snapshotPath(root, service)));
+            withSnapshot.add(service);
+        }
+    }
+
+    /** Grows with every entry that a service takes, whether or not that has anything for it. */
+    private static long age(SnapshotHeader header) {
+        return header.output().position()
+                + header.inputs().stream().mapToLong(Cursor::position).sum();
+    }
+
+    /** Returns how far the partition has taken each shard's log by the end. */
+    private FeedbackCursors copyFunds(int partition, Prefix prefix, long stamp) {
+        String service = ServiceNames.funds(partition);
+        SnapshotHeader own = header(service);
+        List<Cursor> needed = new ArrayList<>(List.of(own.output()));
+        IntStream.rangeClosed(0, wiring.shards())
+                .forEach(lane -> needed.add(header(wiring.service(lane)).input(partition)));
+        // The tail follows on from the committed part, which a snapshot of the partition itself always lies in.
+        Cursor from = earliest(needed);
+        FeedbackCursors feedback = new FeedbackCursors(own.inputs());
+        BatchReader batch = new BatchReader();
+        try (LogFiles files = open(service, from, true)) {
+            Sink sink = (entryStamp, payload, after) -> {
+                files.copy(entryStamp, payload, after);
+                if (after.position() > own.output().position()) {
+                    batch.read(payload, feedback);
+                }
+            };
+            read(service, from, prefix.end(), stamp, sink);
+            prefix.tail().stream()
+                    .filter(held -> held.stamp() <= stamp)
+                    .forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
+            parts.add(new Manifest.Part(service, withSnapshot.contains(service), from, files.end()));
+        }
+        return feedback;
+    }
+
+    private void copyDerived(String service, Cursor from) {
+        try (LogFiles files = open(service, from, false)) {
+            read(service, files.end(), header(service).output().position(), Long.MAX_VALUE, files::copy);
+            parts.add(new Manifest.Part(
+                    service,
+                    withSnapshot.contains(service),
+                    service.equals(ServiceNames.SETTLEMENT) ? Cursor.START : from,
+                    files.end()));
+        }
+    }
+
+    private LogFiles open(String service, Cursor from, boolean funds) {
+        return new LogFiles(
+                Manifest.in(root, Store.logPath(service)), from, wiring.spec().tuning(), funds);
+    }
+
+    private void read(String service, Cursor from, long end, long stamp, Sink sink) {
+        read(site, service, from, end, stamp, sink);
+    }
+
+    /** Takes one entry of a log. */
+    interface Sink {
+        void take(long stamp, Decoder payload, Cursor after);
+    }
+
+    /** Reads a log up to a position that some copy has reached, or up to a stamp if that comes first. */
+    static void read(Site site, String service, Cursor from, long end, long stamp, Sink sink) {
+        if (from.position() >= end) {
+            return;
+        }
+        Survey survey = site.survey();
+        furthest(survey, service);
+        Progress progress = new Progress("reading " + service, end - from.position());
+        try (Entries entries = site.remote.read(survey.copies(service), StreamSpec.WHOLE, from, Long.MAX_VALUE)) {
+            for (long position = from.position();
+                    position < end && entries.next() && entries.stamp() <= stamp;
+                    position = entries.cursor().position()) {
+                sink.take(entries.stamp(), entries.payload(), entries.cursor());
+                progress.update(position - from.position());
+            }
+        }
+    }
+
+    /** Sealed segments never change, so two backups can share them. */
+    private void reuseLedger(Path earlier) {
+        Folder other = new Folder(new FolderDisk(earlier), "", root.clusterId());
+        Manifest.read(earlier, other);
+        Segments segments = new Segments(Manifest.in(other, Store.logPath(ServiceNames.SETTLEMENT)));
+        Cursor reached = segments.scan(Cursor.START, segments.starts().last(), new Block(1 << 20));
+        if (reached.position() != segments.starts().last()) {
+            throw new CommandException("the ledger in " + earlier + " is damaged at position " + reached.position());
+        }
+        Log.beginAt(Manifest.in(root, Store.logPath(ServiceNames.SETTLEMENT)), reached);
+        for (long start : segments.starts().headSet(reached.position(), false)) {
+            try {
+                Files.createLink(path.resolve(segments.path(start)), earlier.resolve(segments.path(start)));
+            } catch (IOException _) {
+                FolderEdits.copy(earlier.resolve(segments.path(start)), path.resolve(segments.path(start)));
+            }
+        }
+    }
+
+    private SnapshotHeader header(String service) {
+        return Objects.requireNonNull(headers.get(service));
+    }
+
+    private static Cursor earliest(List<Cursor> cursors) {
+        return Collections.min(cursors, Comparator.comparingLong(Cursor::position));
+    }
+}

@@ -1,0 +1,252 @@
+package kestrel.operations;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import kestrel.audit.Survey;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.FolderEdits;
+import kestrel.cluster.ProcessState;
+import kestrel.cluster.Progress;
+import kestrel.cluster.ThisMachine;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.pipeline.Wiring;
+import kestrel.platform.Address;
+import kestrel.protocol.Placement;
+import kestrel.protocol.operate.Dismiss;
+import kestrel.protocol.operate.Enrol;
+import kestrel.protocol.operate.MoveTwin;
+
+/** Adds, replaces and removes the processes of a running cluster, and moves twins between them. */
+public final class Growth {
+    /** Settlement's share of a process, against one for a lane. */
+    private static final int SETTLEMENT_LOAD = 20;
+
+    /** Where a process is to run. With a base port of zero, one is chosen. */
+    public record Place(String host, String zone, int basePort) {}
+
+    private final Site site;
+
+    public Growth(Site site) {
+        this.site = site;
+    }
+
+    /** Tells the cluster and the cluster file of a new process, and starts it if it belongs on this machine. */
+    public ProcessSpec add(Role role, Place place) {
+        if (role == Role.FUNDS) {
+            throw new CommandException("funds processes come in threes; see kestrel partition add");
+        }
+        return enrol(FolderEdits.draft(
+                site.folder, site.processes(), role, 0, place.host(), place.zone(), place.basePort()));
+    }
+
+    /** Gives a process that has stopped another address. It then copies its data from its peers. */
+    public ProcessSpec replace(String name, Place place) {
+        ProcessSpec old = site.folder.member(name);
+        if (site.cluster.status(List.of(name), Duration.ofSeconds(1)).getFirst().health() != ProcessState.Health.DOWN) {
+            throw new CommandException(name + " still runs; stop it first, after kestrel ready-to-stop " + name);
+        }
+        return enrol(old.movedTo(
+                new Address(place.host(), place.basePort() == 0 ? old.address().port() : place.basePort()),
+                place.zone()));
+    }
+
+    /** Moves a process's twins away, stops it if it runs here, and takes it out of the cluster file. */
+    public void remove(String name) {
+        ProcessSpec process = site.folder.member(name);
+        if (process.role() == Role.FUNDS) {
+            throw new CommandException("a funds member can be replaced, but not removed");
+        }
+        if (site.folder.members(Role.GATEWAY).equals(List.of(process))) {
+            throw new CommandException(name + " is the only gateway");
+        }
+        Survey survey = awaitMoves();
+        List<List<String>> twins =
+                new ArrayList<>(survey.wiring().venue().placement().twins());
+        List<MoveTwin> moves = new ArrayList<>();
+        for (int service = 0; service < twins.size(); service++) {
+            if (twins.get(service).contains(name)) {
+                String stranded = survey.wiring().service(service);
+                MoveTwin move = best(survey, twins, service, name, candidates(survey, _ -> true))
+                        .orElseThrow(() ->
+                                new CommandException("no other live process can take " + stranded + "; add one first"));
+                moves.add(plan(twins, move));
+            }
+        }
+        carryOut(moves);
+        Readiness.await(site, name);
+        site.operate(new Dismiss(name));
+        site.cluster.processes().stop(List.of(name));
+        FolderEdits.setMembers(
+                site.folder,
+                site.folder.members().stream()
+                        .filter(member -> !member.equals(process))
+                        .toList());
+    }
+
+    /** Returns once the new twin is whole and the old one has been dropped. */
+    public void move(String service, String from, String to) {
+        Survey survey = site.survey();
+        MoveTwin move = new MoveTwin(indexOf(survey.wiring(), service), from, to);
+        List<String> holders = survey.wiring().twins(move.service());
+        if (holders.size() > Placement.TWINS
+                && holders.getFirst().equals(from)
+                && holders.getLast().equals(to)) {
+            requireDone(move, awaitMoves());
+        } else if (holders.size() > Placement.TWINS) {
+            site.operate(move);
+        } else if (candidates(survey, _ -> true).stream()
+                .noneMatch(process -> process.name().equals(to))) {
+            throw new CommandException(to + " is not a live matching, settlement or spare process");
+        } else {
+            carryOut(List.of(move));
+        }
+    }
+
+    /** Evens out the twins over the live matching processes, never bringing two closer. Returns how many it moved. */
+    public int balance() {
+        int moved = 0;
+        for (List<MoveTwin> moves = evenOut(awaitMoves()); !moves.isEmpty(); moves = evenOut(awaitMoves())) {
+            carryOut(moves);
+            moved += moves.size();
+        }
+        return moved;
+    }
+
+    static int indexOf(Wiring wiring, String service) {
+        return IntStream.rangeClosed(0, wiring.venue().placement().settlementIndex())
+                .filter(index -> wiring.service(index).equals(service)
+                        || wiring.service(index).equals("shard-" + service))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("there is no " + service + "; name a shard from 0 to "
+                        + (wiring.shards() - 1) + ", transfers or settlement"));
+    }
+
+    private ProcessSpec enrol(ProcessSpec process) {
+        List<ProcessSpec> members = FolderEdits.with(site.folder, List.of(process));
+        site.operate(new Enrol(process.enrolment()));
+        FolderEdits.setMembers(site.folder, members);
+        if (ThisMachine.hosts(process)) {
+            site.cluster.start(List.of(process.name()), site.timeout());
+        }
+        site.await(
+                "this tool to hear of it",
+                () -> Site.unless(
+                        site.survey()
+                                .wiring()
+                                .spec()
+                                .find(process.name())
+                                .map(ProcessSpec::address)
+                                .equals(Optional.of(process.address())),
+                        "funds has not announced it"));
+        if (ThisMachine.hosts(process) && process.role() != Role.GATEWAY) {
+            site.await(
+                    "its answer",
+                    () -> Site.unless(
+                            site.survey().processes().containsKey(process.name()),
+                            process.name() + " does not answer"));
+        }
+        return process;
+    }
+
+    /** One round, in which no lane moves twice. */
+    private static List<MoveTwin> evenOut(Survey survey) {
+        List<List<String>> twins =
+                new ArrayList<>(survey.wiring().venue().placement().twins());
+        List<ProcessSpec> matching = candidates(survey, process -> process.role() == Role.MATCHING);
+        ClusterSpec spec = survey.wiring().spec();
+        List<MoveTwin> moves = new ArrayList<>();
+        for (int lane = 0; lane < twins.size() - 1; lane++) {
+            List<String> holders = twins.get(lane);
+            String from = Collections.max(holders, Comparator.comparingInt(holder -> load(twins, holder)));
+            ProcessSpec stayer = spec.process(holders.get(1 - holders.indexOf(from)));
+            best(survey, twins, lane, from, matching)
+                    .filter(move -> load(twins, move.to()) + 1 < load(twins, from)
+                            && stayer.closeness(spec.process(move.to())) <= stayer.closeness(spec.process(from)))
+                    .ifPresent(move -> moves.add(plan(twins, move)));
+        }
+        return moves;
+    }
+
+    /** To the process that is furthest from the twin that stays, and then least loaded. */
+    private static Optional<MoveTwin> best(
+            Survey survey, List<List<String>> twins, int service, String from, List<ProcessSpec> candidates) {
+        List<String> holders = twins.get(service);
+        ProcessSpec stayer = survey.wiring().spec().process(holders.get(1 - holders.indexOf(from)));
+        return candidates.stream()
+                .filter(process -> !holders.contains(process.name()))
+                .min(Comparator.comparingInt(stayer::closeness)
+                        .thenComparingInt(process -> load(twins, process.name())))
+                .map(to -> new MoveTwin(service, from, to.name()));
+    }
+
+    private static MoveTwin plan(List<List<String>> twins, MoveTwin move) {
+        twins.set(
+                move.service(),
+                twins.get(move.service()).stream()
+                        .map(holder -> holder.equals(move.from()) ? move.to() : holder)
+                        .toList());
+        return move;
+    }
+
+    private static int load(List<List<String>> twins, String process) {
+        return (int) twins.stream().filter(holders -> holders.contains(process)).count()
+                + (twins.getLast().contains(process) ? SETTLEMENT_LOAD : 0);
+    }
+
+    private static List<ProcessSpec> candidates(Survey survey, Predicate<ProcessSpec> wanted) {
+        return survey.wiring().spec().processes().stream()
+                .filter(process -> process.enrolment().runsTwins()
+                        && wanted.test(process)
+                        && Site.status(survey, process.name())
+                                .filter(ProcessStatus::live)
+                                .isPresent())
+                .toList();
+    }
+
+    /** One at a time, so that copying costs the venue little. */
+    private void carryOut(List<MoveTwin> moves) {
+        for (MoveTwin move : moves) {
+            Wiring wiring = site.survey().wiring();
+            Placement placement = wiring.venue().placement();
+            if (!placement.holdsTwin(move.to())
+                    && placement.enrolled().stream()
+                            .noneMatch(known -> known.name().equals(move.to()))) {
+                site.operate(new Enrol(wiring.spec().process(move.to()).enrolment()));
+            }
+            long version = site.operate(move).version();
+            site.await(
+                    "the move to begin",
+                    () -> Site.unless(
+                            site.survey().wiring().venue().version() >= version, "funds has not announced it"));
+            requireDone(move, awaitMoves());
+            Progress.say("moved " + wiring.service(move.service()) + " from " + move.from() + " to " + move.to());
+        }
+    }
+
+    private static void requireDone(MoveTwin move, Survey survey) {
+        List<String> holders = survey.wiring().twins(move.service());
+        if (!holders.contains(move.to()) || holders.contains(move.from())) {
+            throw new CommandException("a process stayed away during the move, so "
+                    + survey.wiring().service(move.service()) + " is now on " + String.join(" and ", holders));
+        }
+    }
+
+    private Survey awaitMoves() {
+        site.await(
+                "new twins to be whole",
+                () -> site.survey().wiring().venue().placement().twins().stream()
+                        .filter(holders -> holders.size() > Placement.TWINS)
+                        .findFirst()
+                        .map(holders -> "one is still moving to " + holders.getLast()));
+        return site.survey();
+    }
+}

@@ -1,0 +1,52 @@
+package kestrel.operations;
+
+import kestrel.cluster.CommandException;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Segments;
+import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
+import kestrel.protocol.Decoder;
+
+/** A log that a tool writes, in the same files as a process would. */
+final class LogFiles implements AutoCloseable {
+    private static final int CACHE_BYTES = 4 << 20;
+
+    final Log log;
+    private final ToolWorker worker = new ToolWorker();
+
+    /** Opens a log that reaches {@code from}, or starts one there. */
+    LogFiles(Folder folder, Cursor from, Tuning tuning, boolean funds) {
+        if (new Segments(folder).starts().isEmpty()) {
+            Log.beginAt(folder, from);
+        }
+        LogOptions options = new LogOptions(
+                (int) tuning.get(funds ? Setting.FUNDS_SEGMENT_BYTES : Setting.SEGMENT_BYTES), CACHE_BYTES, 0);
+        log = Log.open(new Segments(folder), from, options, worker, worker);
+    }
+
+    Cursor end() {
+        return new Cursor(log.end(), log.endChain());
+    }
+
+    /** {@code after} is where the original had got to, which proves the copy. */
+    void copy(long stamp, Decoder payload, Cursor after) {
+        log.append(stamp, payload);
+        if (log.end() != after.position() || log.endChain() != after.chain()) {
+            throw new CommandException("a log changed on the way, before position " + after.position());
+        }
+        if (log.end() - log.stored() > CACHE_BYTES / 4) {
+            log.spill();
+            worker.finish();
+        }
+    }
+
+    @Override
+    public void close() {
+        log.flush();
+        worker.finish();
+        log.close();
+    }
+}

@@ -1,0 +1,66 @@
+package kestrel.operations;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import kestrel.cluster.CommandException;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.RecordFile;
+import kestrel.pipeline.Store;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.UnknownFormatException;
+
+/**
+ * What a backup holds. It is written last, so a backup without one is unfinished.
+ *
+ * @param stamp every funds entry up to this is in the backup
+ * @param parts the funds partitions in order, then the services of the placement
+ */
+public record Manifest(long stamp, List<Part> parts) {
+    private static final String FILE = "manifest";
+    private static final int VERSION = 1;
+
+    /** One service: a stretch of its log and, unless it starts from nothing, a snapshot. */
+    record Part(String service, boolean hasSnapshot, Cursor start, Cursor end) {}
+
+    public Instant time() {
+        return timeOf(stamp);
+    }
+
+    static Instant timeOf(long stamp) {
+        return Instant.EPOCH.plus(Stamp.micros(stamp), ChronoUnit.MICROS);
+    }
+
+    /** Where a backup, or a data folder, has a service's first snapshot. */
+    static String snapshotPath(Folder root, String service) {
+        return in(root, Store.snapshotPath(service)).numbered(1, ".snapshot");
+    }
+
+    static Folder in(Folder root, String path) {
+        return new Folder(root.disk(), path, root.clusterId());
+    }
+
+    static Manifest read(Path backup, Folder root) {
+        Decoder in = RecordFile.read(root, FILE);
+        if (in == null) {
+            throw new CommandException(backup + " is not a finished backup: its manifest is missing or damaged");
+        }
+        long version = in.varint();
+        if (version != VERSION) {
+            throw new UnknownFormatException("the backup", version, VERSION);
+        }
+        return new Manifest(
+                in.i64(), in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))));
+    }
+
+    void write(Folder root) {
+        RecordFile.replace(root, FILE, new Encoder().varint(VERSION).i64(stamp).list(parts, (part, out) -> {
+                    part.start().write(out.text(part.service()).flag(part.hasSnapshot()));
+                    part.end().write(out);
+                }));
+    }
+}

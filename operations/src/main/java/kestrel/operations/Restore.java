@@ -1,0 +1,226 @@
+package kestrel.operations;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.FolderEdits;
+import kestrel.cluster.Progress;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Restored;
+import kestrel.log.Segments;
+import kestrel.log.SnapshotFile;
+import kestrel.log.SnapshotHeader;
+import kestrel.node.Machines;
+import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.Wiring;
+import kestrel.platform.Address;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.operate.Remark;
+import kestrel.replication.OfflineLog;
+import kestrel.runtime.FolderDisk;
+import kestrel.state.Leadership;
+import kestrel.state.Memory;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a new cluster folder from a backup, with every process's data, ready to be started. */
+public final class Restore {
+    private final Path backup;
+    private final ClusterFolder saved;
+    private final Folder root;
+    private final Manifest manifest;
+
+    /** Reads the whole backup, and fails if any of it is damaged. */
+    public Restore(Path backup) {
+        this.backup = backup;
+        saved = FolderEdits.saved(backup);
+        root = new Folder(new FolderDisk(backup), "", saved.file().id());
+        manifest = Manifest.read(backup, root);
+        Progress progress = new Progress("checking the backup", manifest.parts().size());
+        for (Manifest.Part part : manifest.parts()) {
+            verify(part);
+            progress.update(manifest.parts().indexOf(part));
+        }
+    }
+
+    public Manifest manifest() {
+        return manifest;
+    }
+
+    /**
+     * Writes the folder.
+     *
+     * @param hosts new hosts by old, for those that change
+     * @param basePort where the lowest port goes, with all others following, or zero to keep them
+     */
+    public ClusterFolder into(Path path, Map<String, String> hosts, int basePort) {
+        for (String host : hosts.keySet()) {
+            if (!saved.hosts().contains(host)) {
+                throw new CommandException(
+                        "the backup has no process on " + host + "; its hosts are " + String.join(", ", saved.hosts()));
+            }
+        }
+        IntSummaryStatistics ports = saved.members().stream()
+                .flatMap(member -> member.addresses().stream())
+                .mapToInt(Address::port)
+                .summaryStatistics();
+        int shift = basePort == 0 ? 0 : basePort - ports.getMin();
+        if (basePort < 0 || (long) ports.getMax() + shift > 65_535) {
+            throw new CommandException("the base port must be from 1 to " + (65_535 - ports.getMax() + ports.getMin()));
+        }
+        List<ProcessSpec> members = saved.members().stream()
+                .map(member -> {
+                    String old = member.address().host();
+                    String host = hosts.getOrDefault(old, old);
+                    return member.movedTo(
+                            new Address(host, member.address().port() + shift),
+                            member.zone().equals(old) ? host : member.zone());
+                })
+                .toList();
+        return FolderEdits.restore(saved, members, path, this::fill);
+    }
+
+    private void verify(Manifest.Part part) {
+        try {
+            if (part.hasSnapshot()) {
+                SnapshotFile.verify(root, Manifest.snapshotPath(root, part.service()));
+            }
+        } catch (MalformedException | UncheckedIOException e) {
+            throw new CommandException(
+                    "the backup's snapshot of " + part.service() + " cannot be used: " + e.getMessage(), e);
+        }
+        Cursor reached = segments(part.service()).scan(part.start(), Long.MAX_VALUE, new Block(1 << 20));
+        if (!reached.equals(part.end())) {
+            throw new CommandException(
+                    "the backup's " + part.service() + " log is damaged at position " + reached.position());
+        }
+    }
+
+    private void fill(ClusterFolder folder) {
+        ClusterSpec spec = folder.spec();
+        Wiring wiring = new Wiring(spec, resumeFunds(folder, spec));
+        for (int partition = 0; partition < spec.partitions(); partition++) {
+            List<String> members = spec.members(partition);
+            for (String member : members.subList(1, members.size())) {
+                copy(folder.dataDir(members.getFirst()), ServiceNames.funds(partition), folder.dataDir(member), 0);
+            }
+        }
+        for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
+            long from = wiring.isSettlement(index) ? archiveLedger(folder) : 0;
+            for (String twin : wiring.twins(index)) {
+                copy(backup, wiring.service(index), folder.dataDir(twin), from);
+            }
+        }
+        FolderEdits.syncTree(folder.path());
+    }
+
+    /** Gives each partition's first member its log, and ends that with entries which mark the restore. Returns the venue. */
+    private Venue resumeFunds(ClusterFolder folder, ClusterSpec spec) {
+        List<LogFiles> files = new ArrayList<>();
+        List<OfflineLog> logs = new ArrayList<>();
+        for (int partition = 0; partition < spec.partitions(); partition++) {
+            Manifest.Part part = manifest.parts().get(partition);
+            Path data = folder.dataDir(spec.members(partition).getFirst());
+            copy(backup, part.service(), data, 0);
+            Restored<ReplicatedMachine> state = load(part, partition);
+            files.add(new LogFiles(
+                    new Folder(new FolderDisk(data), Store.logPath(part.service()), spec.id()),
+                    state.header().output(),
+                    spec.tuning(),
+                    true));
+            logs.add(new OfflineLog(files.getLast().log, state));
+        }
+        Venue last = Collections.max(
+                        logs, Comparator.comparingLong(log -> log.venue().version()))
+                .venue();
+        // The new cluster file names every process, and addresses that were logged belong to the old machines.
+        Venue cleared =
+                last.withPlacement(last.placement().withEnrolled(List.of())).nextVersion();
+        long stamp = Math.max(
+                manifest.stamp(),
+                logs.stream().mapToLong(OfflineLog::stamp).max().orElseThrow());
+        logs.getFirst().amend(stamp, 0, leadership -> {
+            leadership.endSessions();
+            leadership.configure(cleared);
+            remark(leadership, cleared.key(folder.operator().id()));
+        });
+        Venue venue = logs.getFirst().venue();
+        for (int partition = 1; partition < logs.size(); partition++) {
+            logs.get(partition).amend(logs.getFirst().stamp(), partition, leadership -> {
+                leadership.endSessions();
+                leadership.configure(venue);
+            });
+        }
+        files.forEach(LogFiles::close);
+        return venue;
+    }
+
+    /** So that the ledger shows where its history was taken up again, and by whom. */
+    private void remark(Leadership leadership, @Nullable Key key) {
+        if (key != null) {
+            Encoder message = Envelope.write(0, key, new Encoder());
+            new Call.Operate(
+                            1,
+                            UUID.randomUUID().getLeastSignificantBits(),
+                            new Remark("restore the backup of " + manifest.time()))
+                    .write(message);
+            leadership.onMessage(0, new Decoder().wrap(message));
+        }
+    }
+
+    private Restored<ReplicatedMachine> load(Manifest.Part part, int partition) {
+        if (part.hasSnapshot()) {
+            return SnapshotFile.load(
+                    root, Manifest.snapshotPath(root, part.service()), memory -> Machines.funds(memory, partition));
+        }
+        Memory memory = new Memory();
+        return new Restored<>(Machines.funds(memory, partition), memory, SnapshotHeader.empty(0));
+    }
+
+    /** Puts all of the ledger but its last segment in the archive, and returns where that one starts. */
+    private long archiveLedger(ClusterFolder folder) {
+        Segments ledger = segments(ServiceNames.SETTLEMENT);
+        for (long start : ledger.starts().headSet(ledger.starts().last(), false)) {
+            Path file = backup.resolve(ledger.path(start));
+            FolderEdits.copy(file, folder.archiveDir().resolve("ledger").resolve(file.getFileName()));
+        }
+        return ledger.starts().last();
+    }
+
+    /** Copies a service's snapshot, and its log from a segment on. */
+    private void copy(Path from, String service, Path to, long firstSegment) {
+        Segments segments = new Segments(new Folder(new FolderDisk(from), Store.logPath(service), root.clusterId()));
+        segments.starts()
+                .tailSet(firstSegment, true)
+                .forEach(start ->
+                        FolderEdits.copy(from.resolve(segments.path(start)), to.resolve(segments.path(start))));
+        String snapshot = Manifest.snapshotPath(root, service);
+        if (Files.exists(from.resolve(snapshot))) {
+            FolderEdits.copy(from.resolve(snapshot), to.resolve(snapshot));
+        }
+    }
+
+    private Segments segments(String service) {
+        return new Segments(Manifest.in(root, Store.logPath(service)));
+    }
+}

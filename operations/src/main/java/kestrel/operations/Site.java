@@ -1,0 +1,100 @@
+package kestrel.operations;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import kestrel.audit.Patience;
+import kestrel.audit.RemoteCluster;
+import kestrel.audit.Survey;
+import kestrel.client.BlockingClient;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.protocol.Venue;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.operate.Operation;
+
+/** A running cluster as an operator has it: its folder, its processes, and the operator's key. Every call blocks. */
+public final class Site implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+
+    final Cluster cluster;
+    final ClusterFolder folder;
+    final RemoteCluster remote;
+    private final Duration timeout;
+
+    /** {@code timeout} bounds each wait for the cluster. Closing the site leaves {@code cluster} open. */
+    public Site(Cluster cluster, Duration timeout) {
+        this.cluster = cluster;
+        this.timeout = timeout;
+        folder = cluster.folder();
+        remote = new RemoteCluster(folder.spec());
+    }
+
+    @Override
+    public void close() {
+        remote.close();
+    }
+
+    Duration timeout() {
+        return timeout;
+    }
+
+    Venue operate(Operation operation) {
+        return withClient(client -> client.operate(operation));
+    }
+
+    /** Each use connects afresh, since the gateways may have been restarted in between. */
+    <T> T withClient(Function<BlockingClient, T> use) {
+        try (BlockingClient client = BlockingClient.connect(
+                folder.clientOptions(folder.operator(), 0).accounts(Accounts.none()), CONNECT_TIMEOUT, _ -> {})) {
+            T result = use.apply(client);
+            client.endSession();
+            return result;
+        }
+    }
+
+    Survey survey() {
+        return remote.survey();
+    }
+
+    /** The cluster file's processes, as the funds log has changed them. */
+    List<ProcessSpec> processes() {
+        return folder.spec()
+                .with(survey().wiring().venue().placement().enrolled())
+                .processes();
+    }
+
+    /** Waits until there is no obstacle, and fails with the last one if the time runs out. */
+    void await(String goal, Supplier<Optional<String>> obstacle) {
+        Progress progress = new Progress("waiting for " + goal, 0);
+        Patience patience = new Patience(timeout);
+        for (Optional<String> found = obstacle.get(); found.isPresent(); found = obstacle.get()) {
+            progress.update(found.get());
+            if (!patience.waitMore("")) {
+                throw new CommandException(
+                        "waited " + timeout.toSeconds() + " s in vain for " + goal + ": " + found.get());
+            }
+        }
+    }
+
+    static Optional<String> unless(boolean holds, String obstacle) {
+        return holds ? Optional.empty() : Optional.of(obstacle);
+    }
+
+    static Optional<String> leader(Survey survey, int partition) {
+        return survey.wiring().spec().members(partition).stream()
+                .filter(member ->
+                        status(survey, member).filter(ProcessStatus::leader).isPresent())
+                .findFirst();
+    }
+
+    static Optional<ProcessStatus> status(Survey survey, String process) {
+        return Optional.ofNullable(survey.processes().get(process));
+    }
+}

@@ -1,0 +1,66 @@
+package kestrel.replication;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import kestrel.log.Block;
+import kestrel.log.Log;
+import kestrel.log.Restored;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Venue;
+import kestrel.state.Leadership;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** A funds log, with its machine, in the hands of a tool while no member uses it. Every call blocks. */
+public final class OfflineLog {
+    private final Log log;
+    private final AppliedState state;
+
+    /** Replays the log from a snapshot. */
+    public OfflineLog(Log log, Restored<ReplicatedMachine> snapshot) {
+        this.log = log;
+        state = new AppliedState(snapshot);
+        while (state.position() < log.end()) {
+            if (!state.apply(log, log.end(), Integer.MAX_VALUE)) {
+                throw new MalformedException("the funds log cannot be read at position " + state.position());
+            }
+        }
+    }
+
+    /** The entries in a member's answer to a pull, committed or not, or null if it has none. */
+    public static @Nullable Block pulled(Decoder answer) {
+        if (!answer.hasRemaining()) {
+            return null;
+        }
+        Tail.read(answer);
+        return answer.u8() == Recovery.BLOCK ? new Block(answer.remaining()).read(answer) : null;
+    }
+
+    public Venue venue() {
+        return Objects.requireNonNull(state.machine.venue());
+    }
+
+    public long stamp() {
+        return state.stamp();
+    }
+
+    /**
+     * Logs what {@code decide} does as the leader of a new term in which all members count. An empty entry follows, which
+     * tells a member that starts on this log that all before it has committed.
+     */
+    public void amend(long afterStamp, int partition, Consumer<Leadership> decide) {
+        Genesis context = new Genesis(venue());
+        Leadership leadership = state.machine.lead(context);
+        decide.accept(leadership);
+        long epoch =
+                Membership.ALL.epoch(Membership.term(state.capture().header().epoch()) + 1);
+        for (int entry = 0; entry < 2; entry++) {
+            long stamp = Stamp.next(Math.max(afterStamp, state.stamp()), 0, partition);
+            leadership.seal(stamp);
+            log.append(stamp, new Decoder().wrap(context.batch.finish(epoch, 0)));
+            state.reach(log.end(), log.endChain(), stamp, epoch);
+        }
+    }
+}

@@ -38,7 +38,7 @@ final class DerivedReplay {
                         .read(
                                 copies,
                                 streams.get(source).lane(),
-                                replay.state.header().inputs().get(source),
+                                replay.state.header().input(source),
                                 cut.stamp());
                 inputs.add(
                         new Input(source, Math.floorMod(source - wiring.firstInput(index), streams.size()), entries));

@@ -134,8 +134,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     private boolean leadsOn(SnapshotHeader header, String service, List<String> upstream) {
         return isRetained(service, header.output())
                 && IntStream.range(0, upstream.size())
-                        .allMatch(input ->
-                                isRetained(upstream.get(input), header.inputs().get(input)));
+                        .allMatch(input -> isRetained(upstream.get(input), header.input(input)));
     }
 
     private boolean isRetained(String service, Cursor cursor) {

@@ -106,14 +106,14 @@ public final class Target {
     }
 
     void readTrades(Consumer<LedgerTrade> sink) {
-        try (Ledger ledger = new Ledger(folder().spec())) {
+        try (Ledger ledger = new Ledger(folder().reload().spec())) {
             ledger.forEachTrade((_, trade) -> sink.accept(trade));
         }
     }
 
     /** Returns what the audit found wrong. Processes that are away are not that, since faults may be under way. */
     List<String> audit() {
-        AuditReport report = Audit.run(folder().spec());
+        AuditReport report = Audit.run(folder().reload().spec());
         List<String> problems = new ArrayList<>(report.violations());
         if (report.violationCount() > problems.size()) {
             problems.add("and " + (report.violationCount() - problems.size()) + " more");

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import kestrel.audit.Overtaken;
 import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -64,6 +65,7 @@ public final class Main {
         commands.add(RestartCommands.ReadyToStop.class);
         commands.add(ProcessCommand.class);
         commands.add(ShardCommand.class);
+        commands.add(PartitionCommand.class);
         commands.add(BackupCommands.Take.class);
         commands.add(BackupCommands.Rebuild.class);
         commands.add(BackupCommands.Force.class);
@@ -132,6 +134,7 @@ public final class Main {
         }
         boolean expected = e instanceof CommandException
                 || e instanceof ClientException
+                || e instanceof Overtaken
                 || e instanceof ForeignDataException
                 || e instanceof UnknownFormatException
                 || e instanceof UncheckedIOException;

@@ -15,8 +15,12 @@ final class SiteOptions {
     @Option(names = "--timeout", paramLabel = "S", description = "How long to wait for each step. Default: 180.")
     double timeoutSeconds = 180;
 
+    Duration timeout() {
+        return RunOptions.seconds("--timeout", timeoutSeconds);
+    }
+
     void use(Consumer<Site> work) {
-        Duration timeout = RunOptions.seconds("--timeout", timeoutSeconds);
+        Duration timeout = timeout();
         try (Cluster cluster = new Cluster(dir.open());
                 Site site = new Site(cluster, timeout)) {
             work.accept(site);

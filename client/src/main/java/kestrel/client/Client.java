@@ -125,7 +125,12 @@ public final class Client implements Agent {
             return false;
         }
         Listing listing = markets().listing();
-        Window open = attachments.get(listing.partitionOf(request.account)).window;
+        Attachment attachment = attachments.get(listing.partitionOf(request.account));
+        // A partition that was added while the client ran takes requests once its attach has succeeded.
+        if (!attachment.isStarted()) {
+            return false;
+        }
+        Window open = attachment.window;
         if (couldMissEvents(request, listing)) {
             unsent.add(new Unsent(new Request().copyFrom(request), tag, Reason.SHARD_RECOVERING));
         } else if (open.brake.isOn() && open.brake.refuses(request, open.nextNumber() - 1 - open.answeredUpTo())) {
@@ -201,7 +206,7 @@ public final class Client implements Agent {
 
     /** Needs an operator's key. {@code progress} hears how many rows are decided so far. */
     public CompletableFuture<TransferBatch.Result> transfer(TransferBatch batch, LongConsumer progress) {
-        return whenReady.thenCompose(first -> new TransferSender(calls, first.listing(), batch, progress).start());
+        return whenReady.thenCompose(_ -> new TransferSender(calls, markets().listing(), batch, progress).start());
     }
 
     /**
@@ -323,7 +328,8 @@ public final class Client implements Agent {
     }
 
     private <T> CompletableFuture<T> query(Function<Queries, CompletableFuture<T>> query) {
-        return whenReady.thenCompose(first -> query.apply(new Queries(calls, first.listing())));
+        return whenReady.thenCompose(
+                _ -> query.apply(new Queries(calls, markets().listing())));
     }
 
     /** It cannot wait for the client to be ready, since a resumed client is ready only once such requests are answered. */
@@ -392,8 +398,8 @@ public final class Client implements Agent {
         public void onListing(Listing listing) {
             if (attachments.isEmpty()) {
                 cursor = cursor.shards() == 0 ? new ReportCursor(listing.shards()) : cursor;
-                addAttachments(listing.partitions());
             }
+            addAttachments(listing.partitions());
             if (cursor.shards() != listing.shards() || attachments.size() != listing.partitions()) {
                 onFailure(new ClientException("session_expired", "the session belongs to another venue"));
             }

@@ -94,6 +94,11 @@ final class Reporter {
             switch (events.next(in)) {
                 case ACCEPTED -> {
                     Attachment attachment = attachments.get(listing.partitionOf(events.request.account));
+                    // The request may have been sent before its account moved to a new partition.
+                    for (int i = listing.splits().size() - 1; i >= 0 && ownSlot(attachment) == null; i--) {
+                        Attachment earlier = attachments.get(listing.splits().get(i));
+                        attachment = ownSlot(earlier) == null ? attachment : earlier;
+                    }
                     if (events.request.action == Action.REMOVE) {
                         onRemoval(attachment, in);
                     } else {

@@ -309,6 +309,12 @@ public final class ClusterFolder {
         publish();
     }
 
+    /** Reads the cluster file again, which another command may have changed. */
+    public ClusterFolder reload() {
+        file = ClusterFile.read(path.resolve(CLUSTER_FILE));
+        return this;
+    }
+
     /** Takes these as the processes. The cluster file changes only at {@link #publish}. */
     void setMembers(List<ProcessSpec> members) {
         file = file.withMembers(members);

@@ -107,7 +107,7 @@ public final class LocalProcesses {
     /** Nothing can be started afterwards, whatever other threads are in the middle of. */
     synchronized void killAllForGood() {
         ended = true;
-        kill(folder.names());
+        kill((ClusterFolder.exists(folder.path()) ? folder.reload() : folder).names());
     }
 
     /** Sends all of them SIGKILL at once, and waits until they are gone. */

@@ -81,8 +81,12 @@ final class Admission {
         if (!sender.allows(Key.Access.TRADE, request.account)) {
             return Reason.FORBIDDEN;
         }
-        if (request.account <= Listing.FEE_ACCOUNT || !state.owns(request.account)) {
+        if (request.account <= Listing.FEE_ACCOUNT) {
             return Reason.UNKNOWN_ACCOUNT;
+        }
+        if (!state.owns(request.account)) {
+            // The request may have been addressed before its account moved to a new partition.
+            return state.listing().splits().isEmpty() ? Reason.UNKNOWN_ACCOUNT : Reason.SHARD_RECOVERING;
         }
         boolean mass = request.action == Action.MASS_CANCEL;
         if (request.clientOrderId <= 0 || (request.order() <= 0 && !mass)) {
@@ -103,9 +107,15 @@ final class Admission {
                 return answerDenied(from, request, repeat);
             }
             long validUntil = request.options.validUntil();
-            if (validUntil != 0 && request.action != Action.CANCEL && context.micros() > validUntil) {
+            if (validUntil != 0
+                    && !state.isPaused()
+                    && request.action != Action.CANCEL
+                    && context.micros() > validUntil) {
                 return reject(from, request, Reason.STALE);
             }
+        }
+        if (state.isPaused()) {
+            return deny(from, request, Reason.SHARD_RECOVERING);
         }
         if (request.action == Action.MASS_CANCEL) {
             return decideMassCancel(from, request, pastBarrier);

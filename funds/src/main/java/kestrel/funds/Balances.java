@@ -75,6 +75,12 @@ final class Balances {
         return netDeposits.get(asset);
     }
 
+    /** One half of a partition that is split keeps the odd unit. */
+    void halveNetDeposits(int asset, boolean keepsOdd) {
+        long net = netDeposits.get(asset);
+        netDeposits.set(asset, keepsOdd ? net - net / 2 : net / 2);
+    }
+
     void lock(int slot, long units) {
         change(slot, -units, units);
     }

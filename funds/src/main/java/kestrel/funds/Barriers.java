@@ -86,11 +86,9 @@ final class Barriers {
         }
 
         private boolean isClear(int shard) {
-            if (isAlone() && state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard])) {
-                return true;
-            }
-            // A shard that is set aside passes stamps without answering.
-            return shard < watermarks.length && watermarks[shard] >= stamp;
+            // The watermark alone would not do, since a shard that is set aside passes stamps without answering.
+            return state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard])
+                    && (isAlone() || (shard < watermarks.length && watermarks[shard] >= stamp));
         }
 
         /** Has the frame do what a blocked waiter needs. A barrier sealed before it was needed gets a later mark. */

@@ -51,9 +51,10 @@ final class FundsLeader implements Leadership {
         Admission admission = new Admission(state, context, recorder, outbox, receipts, removals, limits);
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         sessions = new SessionDesk(state, recorder, outbox, admission, queues, limits);
-        operators = new OperatorDesk(state, recorder, outbox, this::configure);
+        
         freezer = new Freezer(state, removals, waiters);
         freezer.follow(state.venue());
+        operators = new OperatorDesk(state, context, recorder, outbox, this::configure);
         reads = new ReadDesk(state, outbox, barriers, waiters);
         timers = new TimerDesk(state, recorder, removals, queues, waiters);
         tapes = new TapeDesk(state, context, recorder, limits);
@@ -135,6 +136,12 @@ final class FundsLeader implements Leadership {
         List<Pair> known = current == null ? List.of() : current.listing().pairs();
         recorder.configure(venue);
         freezer.follow(venue);
+        if (current != null && venue.listing().partitions() > current.listing().partitions()) {
+            finder.clear();
+        }
+        if (current != null && current.placement().paused() && !state.isPaused()) {
+            timers.restartAll();
+        }
         if (state.partition == 0) {
             long salt = FundsState.saltOf(venue);
             for (Pair pair : venue.listing().pairs()) {
@@ -150,8 +157,11 @@ final class FundsLeader implements Leadership {
         flush();
         finder.work();
         boolean more = waiters.work(nowNanos);
-        more |= timers.work();
-        more |= removals.expire();
+        
+        if (!state.isPaused()) {
+            more |= timers.work();
+            more |= removals.expire();
+        }
         more |= receipts.work(waiters.now());
         more |= finder.isSearching();
         outbox.flush();
@@ -188,7 +198,7 @@ final class FundsLeader implements Leadership {
     /** Open orders and logged amounts depend on these, so a later listing may only add to them. */
     private static void checkExtends(Listing before, Listing after) {
         Invariant.check(
-                after.partitions() == before.partitions()
+                after.partitions() >= before.partitions()
                         && after.shards() == before.shards()
                         && after.assets().size() >= before.assets().size()
                         && after.pairs().size() >= before.pairs().size(),

@@ -61,7 +61,9 @@ public final class FundsMachine implements ReplicatedMachine {
 
     public void forEachBalance(Consumer<Balance> consumer) {
         for (int slot = 1; slot < state.balances.accountSlotLimit(); slot++) {
-            state.balances.forEachOf(slot, consumer);
+            if (state.owns(state.balances.accountAt(slot))) {
+                state.balances.forEachOf(slot, consumer);
+            }
         }
     }
 

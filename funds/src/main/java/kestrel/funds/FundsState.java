@@ -47,6 +47,8 @@ final class FundsState {
     private final Memory memory;
     private @Nullable Venue venue;
     private Pair[] pairs = {};
+    private boolean paused;
+    private long dilution;
 
     FundsState(Memory memory, int partition) {
         this.memory = memory;
@@ -85,6 +87,15 @@ final class FundsState {
         return pairs[id];
     }
 
+    boolean isPaused() {
+        return paused;
+    }
+
+    /** See {@link Listing#dilution}. */
+    long dilution() {
+        return dilution;
+    }
+
     boolean owns(long account) {
         return listing().partitionOf(account) == partition;
     }
@@ -109,6 +120,8 @@ final class FundsState {
     void setVenue(Venue next) {
         venue = next;
         restrictions.set(next);
+        paused = next.placement().paused();
+        dilution = partition < next.listing().partitions() ? next.listing().dilution(partition) : Long.MAX_VALUE;
         pairs = next.listing().pairs().toArray(Pair[]::new);
     }
 
@@ -116,7 +129,12 @@ final class FundsState {
         if (venue == null) {
             memory.salt(saltOf(next));
         }
+        boolean grown =
+                venue != null && next.listing().partitions() > venue.listing().partitions();
         setVenue(next);
+        if (grown) {
+            followSplit(next.listing().splits().getLast(), next.listing().partitions() - 1);
+        }
         if (owns(Listing.FEE_ACCOUNT)) {
             next.listing().assets().forEach(asset -> balances.open(Listing.FEE_ACCOUNT, asset.id()));
         }
@@ -243,6 +261,23 @@ final class FundsState {
             decisions.markReversed(reversal);
         }
         lanes.move(listing().transferLane(), 1);
+    }
+
+    /**
+     * Both halves had the same state, with nothing in flight, and each now drops the other's orders. The other's balances
+     * stay, unused and unlisted, since a balance is named by its slot.
+     */
+    private void followSplit(int from, int added) {
+        if (partition != from && partition != added) {
+            return;
+        }
+        for (int order = 1; order < orders.slotLimit(); order++) {
+            if (orders.inUse(order) && !owns(orders.account(order))) {
+                end(order, 0);
+            }
+        }
+        listing().assets().forEach(asset -> balances.halveNetDeposits(asset.id(), partition == from));
+        batches.closeAll();
     }
 
     private void keepOptions(Request request, int order) {

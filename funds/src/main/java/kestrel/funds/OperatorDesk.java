@@ -21,6 +21,9 @@ import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetAside;
+import kestrel.protocol.operate.SetPaused;
+import kestrel.protocol.operate.SplitPartition;
+import kestrel.state.LeaderContext;
 
 /** Decides operators' actions, even under pressure, since that is when they are needed. A "no" is logged too, so that a late copy cannot succeed. */
 final class OperatorDesk {
@@ -28,12 +31,14 @@ final class OperatorDesk {
     private static final int MAX_VENUE_BYTES = Envelope.MAX_MESSAGE_BYTES * 3 / 4;
 
     private final FundsState state;
+    private final LeaderContext context;
     private final Recorder recorder;
     private final Outbox outbox;
     private final Consumer<Venue> configure;
 
-    OperatorDesk(FundsState state, Recorder recorder, Outbox outbox, Consumer<Venue> configure) {
+    OperatorDesk(FundsState state, LeaderContext context, Recorder recorder, Outbox outbox, Consumer<Venue> configure) {
         this.state = state;
+        this.context = context;
         this.recorder = recorder;
         this.outbox = outbox;
         this.configure = configure;
@@ -95,6 +100,14 @@ final class OperatorDesk {
         if (operation instanceof ReverseTrade reversal) {
             checkReversal(reversal);
         }
+        if (operation instanceof SplitPartition(int _, int added)) {
+            Declined.unless(context.knowsPartition(added), "the cluster file has no members for partition " + added);
+        }
+        if (operation instanceof SetPaused(boolean paused)) {
+            Declined.unless(
+                    paused || !context.knowsPartition(venue.listing().partitions()),
+                    "a new partition holds a copy of the accounts; finish adding it");
+        }
         if (operation instanceof SetAside(int shard, long fromStamp)) {
             Declined.unless(
                     fromStamp > state.lanes.appliedStamp(shard), "shard " + shard + " has already got past that batch");
@@ -106,6 +119,7 @@ final class OperatorDesk {
     }
 
     private void checkReversal(ReverseTrade reversal) {
+        Declined.unless(!state.isPaused(), "the venue is paused to add a funds partition");
         Declined.unless(!state.decisions.isReversed(reversal), "the trade has already been reversed");
         reversal.postings((account, asset, units) -> {
             Declined.unless(

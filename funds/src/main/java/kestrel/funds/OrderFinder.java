@@ -90,6 +90,13 @@ final class OrderFinder {
         }
     }
 
+    /** For when orders have gone without ending. */
+    void clear() {
+        indexes.clear();
+        missing = 0;
+        waiters.wake();
+    }
+
     boolean isSearching() {
         return missing > 0;
     }

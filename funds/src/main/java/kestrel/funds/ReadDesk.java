@@ -101,7 +101,7 @@ final class ReadDesk {
         int limit = state.balances.accountSlotLimit();
         int slot = Math.max(1, call.cursor());
         for (int seen = 0; slot < limit && seen < PAGE && rows.size() < PAGE; slot++, seen++) {
-            if (caller.covers(state.balances.accountAt(slot))) {
+            if (caller.covers(state.balances.accountAt(slot)) && state.owns(state.balances.accountAt(slot))) {
                 state.balances.forEachOf(slot, rows::add);
             }
         }

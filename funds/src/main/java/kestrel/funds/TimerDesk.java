@@ -64,6 +64,9 @@ final class TimerDesk {
         int timer = timers.find(keyTag, call.name(), call.account());
         boolean wasRunning = timer != NONE;
         boolean changes = millis != timers.timeoutMillis(timer);
+        if (changes && state.isPaused()) {
+            return new Reply.Failed(call.callId(), Reason.SHARD_RECOVERING);
+        }
         Reason obstacle = changes && millis != 0 ? obstacle(keyTag, throttle, call, wasRunning) : null;
         if (obstacle != null) {
             return new Reply.Failed(call.callId(), obstacle);
@@ -79,6 +82,11 @@ final class TimerDesk {
             schedule(timer, 0);
         }
         return new AccountReply.TimerSet(call.callId(), wasRunning);
+    }
+
+    /** Gives each timer its whole time again, since renewals may have gone to another partition. */
+    void restartAll() {
+        timers.forEach(timer -> schedule(timer, FAILOVER_NANOS));
     }
 
     /** Fires what is due, and returns whether there is more to do at once. */

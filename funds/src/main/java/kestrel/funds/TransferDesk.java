@@ -80,6 +80,9 @@ final class TransferDesk {
     }
 
     private @Nullable Reason refusal() {
+        if (state.isPaused()) {
+            return Reason.SHARD_RECOVERING;
+        }
         return state.batches.records() >= limits.transferRecords() ? Reason.AT_CAPACITY : context.pressure();
     }
 
@@ -100,7 +103,7 @@ final class TransferDesk {
             return state.balances.findAccount(row.account()) == NONE ? Reason.UNKNOWN_ACCOUNT : null;
         }
         // Each partition keeps within its share, so no sum of balances can overflow wherever trades move the money.
-        long share = Long.MAX_VALUE / state.listing().partitions();
+        long share = Long.MAX_VALUE / state.dilution();
         if (state.balances.netDeposits(row.asset()) > share - row.units()) {
             return Reason.OVERFLOW;
         }
@@ -184,6 +187,9 @@ final class TransferDesk {
         }
 
         private @Nullable Reason check(Row row) {
+            if (state.isPaused()) {
+                return Reason.SHARD_RECOVERING;
+            }
             Reason fault = fault(row);
             if (fault != null || row.units() > 0) {
                 return fault;

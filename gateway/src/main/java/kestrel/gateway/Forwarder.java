@@ -63,7 +63,7 @@ final class Forwarder implements Backend.Listener {
     }
 
     private final Backend backend;
-    private final int partitions;
+    private int partitions;
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final Set<Route> paused = new LinkedHashSet<>();
@@ -82,6 +82,10 @@ final class Forwarder implements Backend.Listener {
         Route route = new Route(key, caller);
         routes.put(route.id, route);
         return route;
+    }
+
+    void setPartitions(int count) {
+        partitions = count;
     }
 
     int unreachablePartitions() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import kestrel.platform.Agent;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
@@ -40,6 +41,10 @@ final class Reports implements Agent {
         EntryRouter router = new EntryRouter(index, stopwatch);
         shards = new ShardFeeds[shardCount];
         Arrays.setAll(shards, shard -> new ShardFeeds(shard, backend, router, all));
+    }
+
+    void onListing(Listing listing) {
+        interest.onListing(listing);
     }
 
     int unreachableShards() {

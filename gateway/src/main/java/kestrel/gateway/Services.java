@@ -35,6 +35,8 @@ final class Services implements Agent {
 
     void configure(Venue next) {
         venue = next;
+        forwarder.setPartitions(next.listing().partitions());
+        reports.onListing(next.listing());
         keys.clear();
         next.keys().forEach(key -> keys.put(key.id(), key));
     }

@@ -49,6 +49,7 @@ public final class Node implements Agent {
         mesh = new Mesh(platform, spec, name);
         mesh.listen();
         Leaders leaders = new Leaders(mesh);
+        leaders.requireEveryPartition();
         if (process.role() == Role.GATEWAY) {
             Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
             role = gateway;

@@ -52,10 +52,7 @@ public final class Asides {
                 .mapToLong(copy -> copy.status().watermark())
                 .max()
                 .orElseThrow();
-        site.remote.inspect(inspector -> {
-            inspector.demand(stamp);
-            return stamp;
-        });
+        site.demand(stamp);
         site.await("the shard to match what it kept", () -> {
             for (String twin : wiring.twins(shard)) {
                 if (haltedAt(site, twin, shard).orElse(0L) != 0) {

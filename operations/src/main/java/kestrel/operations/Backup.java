@@ -95,10 +95,7 @@ public final class Backup {
                             .max()
                             .orElseThrow());
             site.await("every partition to commit", () -> {
-                site.remote.inspect(inspector -> {
-                    inspector.demand(stamp);
-                    return stamp;
-                });
+                site.demand(stamp);
                 return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");
             });
             Survey after = site.survey();
@@ -135,11 +132,7 @@ public final class Backup {
 
     /** Takes each service's newest snapshot that is usable, after asking every process to trim nothing. */
     void fetchSnapshots(BiPredicate<String, SnapshotHeader> usable) {
-        Survey survey = site.survey();
-        site.remote.inspect(inspector -> {
-            survey.processes().keySet().forEach(inspector::hold);
-            return survey;
-        });
+        Survey survey = site.holdLogs();
         Progress progress = new Progress("copying snapshots", survey.holders().size());
         for (String service : survey.holders().keySet()) {
             for (int attempt = 1; !headers.containsKey(service); attempt++) {

@@ -59,6 +59,23 @@ public final class Site implements AutoCloseable {
         }
     }
 
+    /** Has every process that answers trim nothing until the site is closed. */
+    Survey holdLogs() {
+        Survey survey = survey();
+        return remote.inspect(inspector -> {
+            survey.processes().keySet().forEach(inspector::hold);
+            return survey;
+        });
+    }
+
+    /** Has every funds partition commit a later stamp. */
+    void demand(long stamp) {
+        remote.inspect(inspector -> {
+            inspector.demand(stamp);
+            return stamp;
+        });
+    }
+
     Survey survey() {
         return remote.survey();
     }

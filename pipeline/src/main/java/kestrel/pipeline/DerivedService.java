@@ -268,10 +268,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             stamp = state.header().stamp();
             for (Wiring.Input input : wiring.inputs(index, host.mesh().self())) {
                 inputs.add(host.upstreams()
-                        .open(
-                                input.stream(),
-                                input.copies(),
-                                state.header().inputs().get(inputs.size())));
+                        .open(input.stream(), input.copies(), state.header().input(inputs.size())));
             }
             merge = new Merge(inputs, wiring.firstInput(index));
             machine.setAside(wiring.venue().placement().asideStamps(index));
@@ -402,13 +399,13 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             if (halt != null && !reloading) {
                 halt.requireTwinHaltedToo();
             }
-            List<Cursor> covered = store.covered().inputs();
+            SnapshotHeader covered = store.covered();
             long paceNanos =
                     host.isAwaited(DerivedService.this) ? 0 : host.tuning().nanos(Setting.STANDBY_PACE_US);
             for (int i = 0; i < inputCount; i++) {
                 inputs.get(i).slowTo(paceNanos);
                 inputs.get(i).requireOneHistory();
-                inputs.get(i).pin(consumerName, covered.get(i).position());
+                inputs.get(i).pin(consumerName, covered.input(i).position());
             }
             for (int i = 0; i < inputCount; i++) {
                 // A retired twin keeps its log, since that is all that it is there for.
@@ -416,8 +413,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                     int stuck = i;
                     live = false;
                     inputsCaughtUp.clear();
-                    store.replaceWith(header -> header.inputs().get(stuck).position()
-                            > inputs.get(stuck).position());
+                    store.replaceWith(header ->
+                            header.input(stuck).position() > inputs.get(stuck).position());
                     return;
                 }
             }

@@ -15,6 +15,7 @@ public final class Leaders {
     private final Mesh mesh;
     private @Nullable Venue venue;
     private long venueStamp;
+    private boolean needsEveryPartition;
 
     private static final class Member {
         final int partition;
@@ -87,9 +88,19 @@ public final class Leaders {
         return venueStamp;
     }
 
+    /** For a process, which must stop rather than work without a partition that its cluster file lacks. */
+    public void requireEveryPartition() {
+        needsEveryPartition = true;
+    }
+
     /** Takes a committed version that this process already had. */
     public void offer(long stamp, Venue committed) {
         if (venue == null || committed.version() > venue.version()) {
+            if (needsEveryPartition && committed.listing().partitions() > partitions.length) {
+                throw new IllegalStateException(
+                        "the venue has " + committed.listing().partitions()
+                                + " funds partitions, and this cluster file has fewer; copy the current one here");
+            }
             venue = committed;
             venueStamp = stamp;
             mesh.enrol(committed.placement().enrolled());

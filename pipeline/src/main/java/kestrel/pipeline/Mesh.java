@@ -63,6 +63,7 @@ public final class Mesh implements Agent {
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
+        onCall(MessageType.ASK_PARTITIONS, (_, answer) -> answer.accept(new Encoder().varint(filed.partitions())));
     }
 
     public Platform platform() {

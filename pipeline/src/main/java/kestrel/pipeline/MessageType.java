@@ -58,5 +58,7 @@ public enum MessageType {
     /** Asks a twin for a page of what its log says about an account, an order or a trade. */
     SEARCH,
     /** Asks a shard's twin for the stamp of the batch that it fails on, which is zero if there is none. */
-    ASK_HALT
+    ASK_HALT,
+    /** Asks a process how many funds partitions its cluster file had when it started. */
+    ASK_PARTITIONS
 }

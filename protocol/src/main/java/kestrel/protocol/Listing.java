@@ -2,19 +2,58 @@ package kestrel.protocol;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The public part of the venue's configuration. An asset's or pair's id is its index here.
  *
  * <p>A <em>lane</em> is one consumer's part of the funds log. Lanes from 0 are the matching shards. One more lane
  * carries transfers and listings to settlement, so that a lagging settlement does not pin the funds log.
+ *
+ * @param splits for each funds partition that was added later, in order, the one that gave it half of its accounts
  */
-public record Listing(int partitions, int shards, List<Asset> assets, List<Pair> pairs) {
+public record Listing(int partitions, int shards, List<Asset> assets, List<Pair> pairs, List<Integer> splits) {
     public static final long FEE_ACCOUNT = 0;
 
+    /** A new venue's. */
+    public Listing(int partitions, int shards, List<Asset> assets, List<Pair> pairs) {
+        this(partitions, shards, assets, pairs, List.of());
+    }
+
     public int partitionOf(long account) {
-        return partitions == 1 ? 0 : Math.floorMod(account, partitions);
+        if (partitions == 1) {
+            return 0;
+        }
+        int first = partitions - splits.size();
+        int partition = Math.floorMod(account, first);
+        // Each split of the account's partition is decided by the next bit.
+        for (int split = 0, bit = 0; split < splits.size(); split++) {
+            if (splits.get(split) == partition && (Math.floorDiv(account, first) >> bit++ & 1) == 1) {
+                partition = first + split;
+            }
+        }
+        return partition;
+    }
+
+    /** The partition holds one account in every so many. */
+    public long dilution(int partition) {
+        int first = partitions - splits.size();
+        long dilution = partition < first
+                ? first
+                : 2 * withFirstSplits(partition - first).dilution(splits.get(partition - first));
+        return dilution << Collections.frequency(splits, partition);
+    }
+
+    /** Accounts that differ by this are in the same partition. */
+    public long period() {
+        return IntStream.range(0, partitions).mapToLong(this::dilution).max().orElseThrow();
+    }
+
+    /** With one more partition, which takes every other account of {@code from}. */
+    public Listing withSplit(int from) {
+        return new Listing(partitions + 1, shards, assets, pairs, put(splits, splits.size(), from));
     }
 
     public int transferLane() {
@@ -38,12 +77,16 @@ public record Listing(int partitions, int shards, List<Asset> assets, List<Pair>
 
     /** With the asset added, whose id must be the next. */
     public Listing with(Asset asset) {
-        return new Listing(partitions, shards, put(assets, asset.id(), asset), pairs);
+        return new Listing(partitions, shards, put(assets, asset.id(), asset), pairs, splits);
     }
 
     /** With the pair changed, or added if its id is the next. */
     public Listing with(Pair pair) {
-        return new Listing(partitions, shards, assets, put(pairs, pair.id(), pair));
+        return new Listing(partitions, shards, assets, put(pairs, pair.id(), pair), splits);
+    }
+
+    private Listing withFirstSplits(int count) {
+        return new Listing(partitions - splits.size() + count, shards, assets, pairs, splits.subList(0, count));
     }
 
     private static <T> List<T> put(List<T> items, int index, T item) {
@@ -58,9 +101,15 @@ public record Listing(int partitions, int shards, List<Asset> assets, List<Pair>
 
     public void write(Encoder out) {
         out.varint(partitions).varint(shards).list(assets, Asset::write).list(pairs, Pair::write);
+        out.list(splits, (from, to) -> to.varint(from));
     }
 
     public static Listing read(Decoder in) {
-        return new Listing(in.count(), in.count(), in.list(Asset::read), in.list(Pair::read));
+        Listing listing =
+                new Listing(in.count(), in.count(), in.list(Asset::read), in.list(Pair::read), in.list(Decoder::count));
+        if (!listing.splits.isEmpty() && listing.splits.size() >= listing.partitions) {
+            throw new MalformedException("a listing has more splits than partitions");
+        }
+        return listing;
     }
 }

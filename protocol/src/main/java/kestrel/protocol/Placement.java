@@ -8,12 +8,13 @@ import java.util.List;
  * @param twins process names for each lane in order, and last for settlement. While a twin is being moved there are
  *     three: the one that leaves, the one that stays, and the new one
  * @param enrolled what every process must add to its cluster file, or change in it
+ * @param paused whether funds refuses all that would change an account, so that a partition can be added
  */
-public record Placement(List<List<String>> twins, List<Enrolment> enrolled, List<Aside> asides) {
+public record Placement(List<List<String>> twins, List<Enrolment> enrolled, List<Aside> asides, boolean paused) {
     public static final int TWINS = 2;
 
     public Placement(List<List<String>> twins) {
-        this(twins, List.of(), List.of());
+        this(twins, List.of(), List.of(), false);
     }
 
     public int settlementIndex() {
@@ -47,24 +48,28 @@ public record Placement(List<List<String>> twins, List<Enrolment> enrolled, List
     }
 
     public Placement withTwins(List<List<String>> changed) {
-        return new Placement(List.copyOf(changed), enrolled, asides);
+        return new Placement(List.copyOf(changed), enrolled, asides, paused);
     }
 
     public Placement withEnrolled(List<Enrolment> changed) {
-        return new Placement(twins, List.copyOf(changed), asides);
+        return new Placement(twins, List.copyOf(changed), asides, paused);
     }
 
     public Placement withAsides(List<Aside> changed) {
-        return new Placement(twins, enrolled, List.copyOf(changed));
+        return new Placement(twins, enrolled, List.copyOf(changed), paused);
+    }
+
+    public Placement withPaused(boolean value) {
+        return new Placement(twins, enrolled, asides, value);
     }
 
     public void write(Encoder out) {
         out.list(twins, (names, list) -> list.list(names, (name, item) -> item.text(name)));
-        out.list(enrolled, Enrolment::write).list(asides, Aside::write);
+        out.list(enrolled, Enrolment::write).list(asides, Aside::write).flag(paused);
     }
 
     public static Placement read(Decoder in) {
         return new Placement(
-                in.list(names -> names.list(Decoder::text)), in.list(Enrolment::read), in.list(Aside::read));
+                in.list(names -> names.list(Decoder::text)), in.list(Enrolment::read), in.list(Aside::read), in.flag());
     }
 }

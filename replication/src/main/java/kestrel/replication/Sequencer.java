@@ -119,6 +119,11 @@ final class Sequencer implements LeaderContext {
     }
 
     @Override
+    public boolean knowsPartition(int partition) {
+        return partition < demandTenures.length;
+    }
+
+    @Override
     public boolean isShardLive(int shard) {
         return census.isLive(shard);
     }

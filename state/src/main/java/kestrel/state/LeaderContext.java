@@ -36,6 +36,11 @@ public interface LeaderContext {
     /** Counts a refused or rejected request, for operators. */
     default void onDenied(Reason reason) {}
 
+    /** Whether this member's cluster file has the partition, which may not have been given accounts yet. */
+    default boolean knowsPartition(int partition) {
+        return false;
+    }
+
     /** False while neither twin of the shard is live. */
     boolean isShardLive(int shard);
 

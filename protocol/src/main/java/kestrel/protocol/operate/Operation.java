@@ -28,7 +28,9 @@ public interface Operation {
         MOVE_TWIN(MoveTwin::read),
         REMARK(Remark::read),
         SET_ASIDE(SetAside::read),
-        BRING_BACK(BringBack::read);
+        BRING_BACK(BringBack::read),
+        SET_PAUSED(SetPaused::read),
+        SPLIT_PARTITION(SplitPartition::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

@@ -60,6 +60,10 @@ public final class Target {
         return cluster.folder();
     }
 
+    public Cluster cluster() {
+        return cluster;
+    }
+
     public LocalProcesses processes() {
         return cluster.processes();
     }

@@ -21,12 +21,14 @@ final class Freezer {
     }
 
     void follow(@Nullable Venue venue) {
-        if (venue == null) {
+        if (venue == null || state.isPaused()) {
+            // Accounts may change partition in a pause, so all are looked at again after it.
+            seen = List.of();
             return;
         }
         for (long account : venue.frozen()) {
             if (state.owns(account) && Collections.binarySearch(seen, account) < 0) {
-                waiters.add(() -> !state.restrictions.isFrozen(account) || clear(account));
+                waiters.add(() -> state.isPaused() || !state.restrictions.isFrozen(account) || clear(account));
             }
         }
         seen = venue.frozen();

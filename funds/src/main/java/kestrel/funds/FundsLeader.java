@@ -51,7 +51,7 @@ final class FundsLeader implements Leadership {
         Admission admission = new Admission(state, context, recorder, outbox, receipts, removals, limits);
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         sessions = new SessionDesk(state, recorder, outbox, admission, queues, limits);
-        
+
         freezer = new Freezer(state, removals, waiters);
         freezer.follow(state.venue());
         operators = new OperatorDesk(state, context, recorder, outbox, this::configure);
@@ -157,7 +157,7 @@ final class FundsLeader implements Leadership {
         flush();
         finder.work();
         boolean more = waiters.work(nowNanos);
-        
+
         if (!state.isPaused()) {
             more |= timers.work();
             more |= removals.expire();

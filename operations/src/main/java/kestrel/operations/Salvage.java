@@ -71,6 +71,11 @@ public final class Salvage {
         List<String> gateways = site.folder.members(Role.GATEWAY).stream()
                 .map(ProcessSpec::name)
                 .toList();
+        site.await(
+                "a funds member with a log to answer",
+                () -> Site.unless(
+                        site.remote.inspect(inspector -> inspector.venue() != null),
+                        "none has; start the one that survives"));
         survey = site.survey();
         wiring = survey.wiring();
         losses = new Losses(survey.listing());

@@ -81,6 +81,9 @@ public final class Chaos {
         all.put("settlement-lag", new SettlementLag(SettlementLag.Variant.PLAIN));
         all.put("settlement-lag-small-budget", new SettlementLag(SettlementLag.Variant.SMALL_BUDGET));
         all.put("settlement-lag-shard-kills", new SettlementLag(SettlementLag.Variant.SHARD_KILLS));
+        for (Runbook runbook : Runbook.values()) {
+            all.put(word(runbook), runbook);
+        }
         for (Fault fault : Fault.values()) {
             all.put(word(fault), new InTurn(fault, fault.victims()));
             for (Victim victim : fault.victims()) {

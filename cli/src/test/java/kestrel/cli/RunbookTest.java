@@ -1,0 +1,182 @@
+package kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.bench.Run;
+import kestrel.bench.Settings;
+import kestrel.bench.Target;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.LocalProcesses;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The manual's runbooks, scaled down, on real processes. */
+@Timeout(900)
+class RunbookTest {
+    private static final String SHAPE = " --shards 2 --matching 2";
+    private static final String TRAFFIC = " --accounts 1000 --rate 1000 --warmup 0.5";
+    private static final String ORDERS =
+            "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id\n";
+
+    @TempDir
+    Path files = Path.of("");
+
+    private final List<Path> clusters = new ArrayList<>();
+
+    @AfterEach
+    void stopClusters() {
+        clusters.stream().filter(ClusterFolder::exists).forEach(dir -> kestrel("down --dir " + dir));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rolling-restart", "grow", "replace-machine", "set-aside", "add-partition"})
+    void tradingKeepsItsPromisesThrough(String runbook) {
+        assertThat(succeed("chaos " + runbook + SHAPE + TRAFFIC + " --pairs 6 --outage 0.5 --seed 1 --json"))
+                .contains("\"violations\":0");
+    }
+
+    @Test
+    void aBackupTakenUnderLoadRestoresAPrefixOfHistoryThatTradesOn() throws IOException {
+        Path old = folder("old");
+        succeed(
+                "up --partitions 2 --set snapshot_interval_ms=700 --set segment_bytes=8192 --set funds_segment_bytes=65536 --set resume_grace_ms=3000 --dir "
+                        + old + SHAPE);
+        Settings settings = new Settings();
+        settings.accounts = 1000;
+        settings.rate = 1000;
+        settings.warmUp = Duration.ofSeconds(2);
+        String before;
+        try (Cluster cluster = new Cluster(ClusterFolder.open(old));
+                Run run = new Run(new Target(cluster), settings)) {
+            run.start();
+            succeed("backup --dir " + old + " --to " + files.resolve("first"));
+            before = succeed("trades --dir " + old);
+            succeed("backup --dir " + old + " --to " + files.resolve("second") + " --reuse " + files.resolve("first"));
+            run.pass(Duration.ofSeconds(1));
+            assertThat(run.finish().violations).isZero();
+        }
+        String all = succeed("trades --dir " + old);
+        assertThat(kestrel("backup --dir " + old + " --to " + files.resolve("first"))
+                        .err())
+                .contains("is not empty");
+        succeed("down --dir " + old);
+
+        ClusterFolder.deleteTree(files.resolve("first"));
+        Path restored = restore("second");
+        assertThat(all)
+                .startsWith(succeed("trades --dir " + restored))
+                .isNotEqualTo(succeed("trades --dir " + restored));
+        assertThat(succeed("trades --dir " + restored)).startsWith(before);
+        assertThat(succeed("operations --dir " + restored)).contains("restore the backup of");
+        succeed("bench --chaos-checks --seconds 1 --dir " + restored + TRAFFIC);
+
+        try (Stream<Path> segments = Files.list(files.resolve("second/log/settlement"))) {
+            Path segment = segments.min(Comparator.naturalOrder()).orElseThrow();
+            byte[] bytes = Files.readAllBytes(segment);
+            bytes[100] ^= 1;
+            Files.write(segment, bytes);
+        }
+        assertThat(kestrel("restore --from " + files.resolve("second") + " --dir " + files.resolve("never"))
+                        .err())
+                .contains("settlement log is damaged");
+        assertThat(files.resolve("never")).doesNotExist();
+    }
+
+    @Test
+    void aForcedRecoveryListsExactlyWhatItUndoesAndNeedsConsentToThat() throws IOException {
+        Path old = folder("old");
+        succeed("up --dir " + old + SHAPE);
+        deposit(old, "first", "1,BTC,100\n2,USD,1000000");
+        trade(old, 0, 5);
+        String kept = succeed("trades --dir " + old);
+        String balances = succeed("balances --dir " + old);
+        String force = "force-recover --dir " + old;
+        assertThat(kestrel(force).err()).contains("nothing to force");
+
+        ClusterFolder folder = ClusterFolder.open(old);
+        LocalProcesses processes = new LocalProcesses(folder);
+        succeed("ready-to-stop funds-2 --dir " + old);
+        processes.stop(List.of("funds-2"));
+        assertThat(kestrel("ready-to-stop funds-0 --timeout 0.2 --dir " + old).err())
+                .contains("funds-2 is not live");
+        deposit(old, "second", "3,USD,7");
+        trade(old, 5, 8);
+        succeed("trades --dir " + old);
+        processes.kill(List.of("funds-0", "funds-1"));
+        List.of("funds-0", "funds-1").forEach(name -> ClusterFolder.deleteTree(folder.dataDir(name)));
+        List.of("funds-0", "funds-1", "funds-2").forEach(processes::start);
+
+        Path list = files.resolve("lost.csv");
+        Invocation asked = kestrel(force + " --list " + list);
+        assertThat(asked.code()).isOne();
+        assertThat(asked.out())
+                .as(asked.err())
+                .contains("6 requests, 3 trades, 1 transfers", "where the log of funds-2 ends");
+        assertThat(Files.readAllLines(list).stream()
+                        .filter(row -> row.startsWith("trade,"))
+                        .map(row -> row.split(",", -1)[5]))
+                .containsExactly("6", "7", "8");
+        assertThat(Files.readString(list)).contains(",3,,,,,,,,USD,7,deposit");
+        String to = " --to " + files.resolve("saved");
+        assertThat(kestrel(force + " --accept-loss 123" + to).err()).contains("not for the loss above");
+        assertThat(files.resolve("saved")).doesNotExist();
+        succeed(force + " --accept-loss " + asked.err().replaceAll("(?s).*--accept-loss (\\w+).*", "$1") + to);
+        succeed("down --dir " + old);
+
+        Path restored = restore("saved");
+        assertThat(succeed("trades --dir " + restored)).isEqualTo(kept);
+        assertThat(succeed("balances --dir " + restored)).isEqualTo(balances);
+        trade(restored, 5, 6);
+        assertThat(succeed("audit --dir " + restored)).contains("6 trades", "audit passed");
+    }
+
+    private Path folder(String name) {
+        clusters.add(files.resolve(name));
+        return clusters.getLast();
+    }
+
+    private Path restore(String backup) {
+        Path restored = folder("restored");
+        succeed("restore --from " + files.resolve(backup) + " --dir " + restored);
+        succeed("up --dir " + restored);
+        return restored;
+    }
+
+    private void deposit(Path dir, String batch, String rows) throws IOException {
+        succeed("deposit --dir " + dir + " --batch " + batch + " --file "
+                + Files.writeString(files.resolve("deposit.csv"), "account,asset,amount\n" + rows + "\n"));
+    }
+
+    private void trade(Path dir, int from, int to) throws IOException {
+        String rows = IntStream.range(from, to)
+                .mapToObj(i -> "0,1,new,%d,BTC-USD,sell,limit,gtc,100,1,%n0,2,new,%d,BTC-USD,buy,limit,ioc,100,1,%n"
+                        .formatted(i + 1, i + 1))
+                .collect(Collectors.joining());
+        succeed("send --dir " + dir + " --file " + Files.writeString(files.resolve("orders.csv"), ORDERS + rows));
+    }
+
+    private static String succeed(String line) {
+        Invocation command = kestrel(line);
+        assertThat(command.code()).as(line + "\n" + command.err()).isZero();
+        return command.out();
+    }
+
+    private static Invocation kestrel(String line) {
+        return Invocation.of(line.split(" ", -1));
+    }
+}

@@ -108,7 +108,8 @@ public final class Cluster implements AutoCloseable {
                 .filter(member -> processes.pid(member.name()).isPresent() || !ThisMachine.hosts(member))
                 .map(ProcessSpec::name)
                 .toList();
-        StatusProbe.Answers answers = loop.await(loop.call(() -> probe.ask(asked, patience.toNanos())));
+        StatusProbe.Answers answers =
+                loop.await(loop.call(() -> probe.ask(folder.members(), asked, patience.toNanos())));
         return members.stream().map(member -> state(member, answers)).toList();
     }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import kestrel.node.Inspector;
 import kestrel.node.ProcessStatus;
+import kestrel.pipeline.ProcessSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Venue;
@@ -45,7 +46,8 @@ final class StatusProbe implements Agent {
         this.inspector = inspector;
     }
 
-    CompletableFuture<Answers> ask(Collection<String> names, long patienceNanos) {
+    CompletableFuture<Answers> ask(List<ProcessSpec> known, Collection<String> names, long patienceNanos) {
+        inspector.refile(known);
         rounds.add(new Round(names, platform.nanos() + patienceNanos));
         return rounds.getLast().done;
     }

@@ -9,6 +9,8 @@ import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Link;
 import kestrel.pipeline.Mesh;
 import kestrel.pipeline.MessageType;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
 import kestrel.pipeline.SnapshotFetch;
 import kestrel.pipeline.StreamSpec;
 import kestrel.pipeline.Upstream;
@@ -66,6 +68,16 @@ public final class Inspector implements Agent {
     public void hold(String process) {
         mesh.link(process).begin(MessageType.HOLD);
         mesh.link(process).send();
+    }
+
+    /** Takes the processes of a cluster file that has been read again, if it has a new funds partition. */
+    public void refile(List<ProcessSpec> processes) {
+        if (processes.stream()
+                .anyMatch(process -> process.role() == Role.FUNDS
+                        && spec().find(process.name()).isEmpty())) {
+            Venue venue = venue();
+            mesh.refile(processes, venue == null ? List.of() : venue.placement().enrolled());
+        }
     }
 
     /** Has every funds leader commit a later stamp, even if it is idle. */

@@ -3,6 +3,7 @@ package kestrel.operations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -76,12 +77,15 @@ public final class Readiness {
                         copy.process().equals(member.name()) && copy.status().live())) {
             return Optional.empty();
         }
-        for (String other : survey.wiring().spec().members(member.partition())) {
-            Outlook outlook = outlooks.get(other);
-            if (outlook == null
+        List<String> members = survey.wiring().spec().members(member.partition());
+        for (String other : members) {
+            if (!outlooks.containsKey(other)
                     || Site.status(survey, other).filter(ProcessStatus::live).isEmpty()) {
                 return Optional.of(other + " is not live");
             }
+        }
+        for (String other : members) {
+            Outlook outlook = Objects.requireNonNull(outlooks.get(other));
             if (!outlook.allCount()) {
                 return Optional.of("a member of the partition is still marked out");
             }

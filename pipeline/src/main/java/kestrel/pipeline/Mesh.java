@@ -38,7 +38,7 @@ public final class Mesh implements Agent {
 
     private final Platform platform;
     private final Network network;
-    private final ClusterSpec filed;
+
     private final String self;
     private final long timeoutNanos;
     private final Map<String, Link> dialled = new HashMap<>();
@@ -48,6 +48,7 @@ public final class Mesh implements Agent {
     private final List<Consumer<Link>> watchers = new ArrayList<>();
     private final Encoder outgoing = new Encoder(4096);
     private final Tunnels tunnels;
+    private ClusterSpec filed;
     private ClusterSpec spec;
     private long linkSerial;
     private long tickAt;
@@ -77,6 +78,12 @@ public final class Mesh implements Agent {
 
     public ClusterSpec spec() {
         return spec;
+    }
+
+    /** For a tool that outlives a change to its cluster file. */
+    public void refile(List<ProcessSpec> processes, List<Enrolment> enrolled) {
+        filed = new ClusterSpec(filed.id(), filed.secret(), processes, filed.tuning(), filed.tls());
+        enrol(enrolled);
     }
 
     /** Takes the funds log's word on which processes there are, and where. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -79,7 +80,11 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         Map<String, ProcessStatus> statuses = new HashMap<>();
         answers.forEach((process, answer) -> loop.await(answer).ifPresent(status -> statuses.put(process, status)));
         if (statuses.isEmpty()) {
-            throw new CommandException("no process of the cluster answers; start it with kestrel up");
+            String refusal = loop.call(() -> Objects.requireNonNullElse(inspector.lastRefusal(), ""));
+            throw new CommandException(
+                    refusal.isEmpty()
+                            ? "no process of the cluster answers; start it with kestrel up"
+                            : "cannot talk to " + refusal);
         }
         return new Survey(new Wiring(spec, awaitVenue()), statuses);
     }

@@ -10,6 +10,7 @@ import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.log.ForeignDataException;
+import kestrel.pipeline.ConfigurationException;
 import kestrel.protocol.UnknownFormatException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -134,6 +135,7 @@ public final class Main {
         }
         boolean expected = e instanceof CommandException
                 || e instanceof ClientException
+                || e instanceof ConfigurationException
                 || e instanceof Overtaken
                 || e instanceof ForeignDataException
                 || e instanceof UnknownFormatException

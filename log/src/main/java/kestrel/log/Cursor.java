@@ -3,6 +3,7 @@ package kestrel.log;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Origin;
 
 /**
  * A place between two entries of a log.
@@ -13,8 +14,8 @@ import kestrel.protocol.MalformedException;
 public record Cursor(long position, int chain) {
     public static final Cursor START = new Cursor(0, 0);
 
-    /** Where the log of a funds partition that was added later starts. It cannot be replayed from nothing. */
-    public static final Cursor FORK = new Cursor(1, 0);
+    /** Where the log of a funds partition that was added later starts.  */
+    public static final Cursor FORK = new Cursor(Origin.FORK_POSITION, 0);
 
     public void write(Encoder out) {
         out.varint(position).i32(chain);

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.UnknownFormatException;
 import kestrel.simworld.Halt;
 import kestrel.simworld.SimDisk;
 import kestrel.state.LongArray;
@@ -62,6 +63,28 @@ class SnapshotsTest {
         machine.become(2);
         finish(writer, worker);
 
+        assertThat(loadedVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void aSnapshotOfAnUnknownFormatStopsTheProcessAndIsKept() {
+        take(1);
+        StateMachine older = new StateMachine() {
+            @Override
+            public void save(Encoder out) {}
+
+            @Override
+            public void load(Decoder in) {
+                throw new UnknownFormatException("the state", in.varint(), 0);
+            }
+        };
+
+        assertThatThrownBy(() -> open().loadNewest(fresh -> {
+                    fresh.newArray();
+                    return older;
+                }))
+                .isInstanceOf(ForeignDataException.class)
+                .hasMessageContaining("has format version 1, and this release reads version 0");
         assertThat(loadedVersion()).isEqualTo(1);
     }
 

@@ -80,6 +80,11 @@ public final class Inspector implements Agent {
         }
     }
 
+    /** See {@link Mesh#lastRefusal}. */
+    public @Nullable String lastRefusal() {
+        return mesh.lastRefusal();
+    }
+
     /** Has every funds leader commit a later stamp, even if it is idle. */
     public void demand(long stamp) {
         for (Link member : leaders.links()) {

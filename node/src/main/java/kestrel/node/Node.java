@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import kestrel.gateway.Gateway;
 import kestrel.log.Folder;
 import kestrel.pipeline.ClusterSpec;
+import kestrel.pipeline.ConfigurationException;
 import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Mesh;
 import kestrel.pipeline.MessageType;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One process of a cluster, of any role. */
 public final class Node implements Agent {
     private final Mesh mesh;
+    private final Leaders leaders;
     private final Agent role;
     private final Consumer<Vitals> reporter;
     private final Supplier<ProcessStatus> status;
@@ -48,7 +50,7 @@ public final class Node implements Agent {
         ProcessSpec process = spec.process(name);
         mesh = new Mesh(platform, spec, name);
         mesh.listen();
-        Leaders leaders = new Leaders(mesh);
+        leaders = new Leaders(mesh);
         leaders.requireEveryPartition();
         if (process.role() == Role.GATEWAY) {
             Gateway gateway = new Gateway(platform, mesh, leaders, Objects.requireNonNull(process.clientAddress()));
@@ -117,6 +119,11 @@ public final class Node implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        // Only a leader's venue is sure to be later than this process's own enrolment.
+        if (mesh.isSuperseded() && leaders.leader(0) != null) {
+            throw new ConfigurationException(mesh.self() + " has been replaced by the process at "
+                    + mesh.spec().process(mesh.self()).address() + "; do not start it here");
+        }
         if (onLeft != null && mayLeave.getAsBoolean()) {
             onLeft.run();
             onLeft = null;

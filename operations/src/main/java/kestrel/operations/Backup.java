@@ -224,7 +224,7 @@ public final class Backup {
         List<Cursor> needed = new ArrayList<>(List.of(own.output()));
         IntStream.rangeClosed(0, wiring.shards())
                 .forEach(lane -> needed.add(header(wiring.service(lane)).input(partition)));
-        // The tail follows on from the committed part, which a snapshot of the partition itself always lies in.
+
         Cursor from = earliest(needed);
         FeedbackCursors feedback = new FeedbackCursors(own.inputs());
         BatchReader batch = new BatchReader();

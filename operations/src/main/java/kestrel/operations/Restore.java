@@ -10,6 +10,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
@@ -32,6 +33,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Origin;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
@@ -154,8 +157,14 @@ public final class Restore {
                         logs, Comparator.comparingLong(log -> log.venue().version()))
                 .venue();
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
-        Venue cleared =
-                last.withPlacement(last.placement().withEnrolled(List.of())).nextVersion();
+        Placement placement = last.placement().withEnrolled(List.of()).withPaused(false);
+        List<Origin> origins = IntStream.range(0, logs.size())
+                .mapToObj(partition -> {
+                    Cursor start = manifest.parts().get(partition).start();
+                    return new Origin(partition, start.position(), start.chain());
+                })
+                .toList();
+        Venue cleared = last.withPlacement(placement.withOrigins(origins)).nextVersion();
         long stamp = Math.max(
                 manifest.stamp(),
                 logs.stream().mapToLong(OfflineLog::stamp).max().orElseThrow());

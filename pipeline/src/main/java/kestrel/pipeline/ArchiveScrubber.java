@@ -76,6 +76,11 @@ final class ArchiveScrubber {
         if (busy || nowNanos < dueAt) {
             return busy ? Agent.IDLE : dueAt;
         }
+        Cursor origin = store.origin();
+        if (origin == null) {
+            return Agent.IDLE;
+        }
+        cursor = cursor.position() < origin.position() ? origin : cursor;
         if (cursor.position() >= end) {
             finishPass(nowNanos);
             return Agent.IDLE;

@@ -397,7 +397,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         private void tendInputs() {
             if (halt != null && !reloading) {
-                halt.requireTwinHaltedToo();
+                halt.requireTwinHaltedToo(host.platform().nanos());
             }
             SnapshotHeader covered = store.covered();
             long paceNanos =

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import kestrel.log.Cursor;
+import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 
 /**
@@ -14,11 +15,14 @@ final class Halt {
     final long stamp;
     private final RuntimeException cause;
     private final Upstream twin;
+    private final long patienceNanos;
+    private long stopAt = Agent.IDLE;
 
     /** {@code end} is that of the shard's log. */
     Halt(Host host, String service, List<String> peers, Cursor end, long stamp, RuntimeException cause) {
         this.stamp = stamp;
         this.cause = cause;
+        patienceNanos = host.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         twin = host.upstreams().open(StreamSpec.prompt(service), peers, end);
         String place = Arrays.stream(cause.getStackTrace())
                 .limit(3)
@@ -30,8 +34,12 @@ final class Halt {
                         + "; settlement waits for it until it is fixed, or until: kestrel shard set-aside " + service);
     }
 
-    void requireTwinHaltedToo() {
+    /** The twin may only have been the first to hear that the shard is set aside, so that news is given time. */
+    void requireTwinHaltedToo(long nowNanos) {
         if (twin.hasNext() || twin.watermark() >= stamp) {
+            stopAt = Math.min(stopAt, nowNanos + patienceNanos);
+        }
+        if (nowNanos >= stopAt) {
             throw cause;
         }
     }

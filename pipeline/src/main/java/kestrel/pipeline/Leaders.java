@@ -97,7 +97,7 @@ public final class Leaders {
     public void offer(long stamp, Venue committed) {
         if (venue == null || committed.version() > venue.version()) {
             if (needsEveryPartition && committed.listing().partitions() > partitions.length) {
-                throw new IllegalStateException(
+                throw new ConfigurationException(
                         "the venue has " + committed.listing().partitions()
                                 + " funds partitions, and this cluster file has fewer; copy the current one here");
             }

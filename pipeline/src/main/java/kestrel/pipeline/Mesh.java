@@ -50,6 +50,8 @@ public final class Mesh implements Agent {
     private final Tunnels tunnels;
     private ClusterSpec filed;
     private ClusterSpec spec;
+    private boolean superseded;
+    private @Nullable String lastRefusal;
     private long linkSerial;
     private long tickAt;
     private long noteAt;
@@ -89,6 +91,9 @@ public final class Mesh implements Agent {
     /** Takes the funds log's word on which processes there are, and where. */
     void enrol(List<Enrolment> enrolled) {
         spec = filed.with(enrolled);
+        superseded = !spec.find(self)
+                .map(ProcessSpec::address)
+                .equals(filed.find(self).map(ProcessSpec::address));
         for (ProcessSpec process : spec.processes()) {
             Link link = dialled.get(process.name());
             if (link != null) {
@@ -104,6 +109,16 @@ public final class Mesh implements Agent {
             links.add(link);
             link.tick(platform.nanos(), timeoutNanos);
         }
+    }
+
+    /** Whether the latest venue heard of has this process's name at another address. */
+    public boolean isSuperseded() {
+        return superseded;
+    }
+
+    /** Why a connection last failed its handshake, if one has. */
+    public @Nullable String lastRefusal() {
+        return lastRefusal;
     }
 
     public String self() {
@@ -217,6 +232,7 @@ public final class Mesh implements Agent {
     }
 
     void refused(@Nullable String cause) {
+        lastRefusal = cause;
         if (platform.nanos() >= noteAt) {
             noteAt = platform.nanos() + NOTE_GAP_NANOS;
             platform.note("refused a connection: " + cause

@@ -63,6 +63,11 @@ public final class Store<M extends StateMachine> {
         /** Entries before this position will never change. */
         long finalPosition();
 
+        /** Where an archive of the log starts, or null while that is not known. */
+        default @Nullable Cursor origin() {
+            return Cursor.START;
+        }
+
         /** The other processes that hold this service. */
         List<String> peers();
 
@@ -271,6 +276,11 @@ public final class Store<M extends StateMachine> {
     }
 
     /** Whether consumers are served from the archive. A lane that funds has left behind takes a snapshot instead. */
+    @Nullable
+    Cursor origin() {
+        return owner.origin();
+    }
+
     boolean isArchived() {
         return archiver != null && service.equals(ServiceNames.SETTLEMENT);
     }

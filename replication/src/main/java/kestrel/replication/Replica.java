@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.log.Archive;
+import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
@@ -20,6 +21,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.state.Memory;
@@ -256,6 +258,20 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
+    public @Nullable Cursor origin() {
+        Venue venue = leaders.venue();
+        if (venue == null || !isReady() || group.partition >= venue.listing().partitions()) {
+            return null;
+        }
+        for (Origin origin : venue.placement().origins()) {
+            if (origin.partition() == group.partition) {
+                return new Cursor(origin.position(), origin.chain());
+            }
+        }
+        return Cursor.START;
+    }
+
+    @Override
     public List<String> peers() {
         return group.peers.stream().map(peer -> peer.link().peer()).toList();
     }
@@ -329,7 +345,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** A member that is still replaying would hold the lead for seconds without answering anyone. */
     private boolean couldServe() {
-        return !leaving && state != null && visible() - state.position() < SERVES_WITHIN_BYTES;
+        // A machine that has been replaced would be a second candidate under one name.
+        return !leaving
+                && !group.host.mesh().isSuperseded()
+                && state != null
+                && visible() - state.position() < SERVES_WITHIN_BYTES;
     }
 
     private void onTruncated(long position) {

@@ -1,8 +1,11 @@
 package kestrel.protocol.operate;
 
+import java.util.ArrayList;
+import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Origin;
 import kestrel.protocol.Venue;
 
 /** Gives every other account of a funds partition to a new one, which already runs on a copy of its state.
@@ -35,7 +38,10 @@ public record SplitPartition(int from, int added) implements Operation {
         Declined.unless(
                 listing.dilution(from) < MAX_DILUTION,
                 "partition " + from + " has been split too often; split another");
-        return venue.withListing(listing.withSplit(from));
+        List<Origin> origins = new ArrayList<>(venue.placement().origins());
+        origins.add(new Origin(added, Origin.FORK_POSITION, 0));
+        return venue.withListing(listing.withSplit(from))
+                .withPlacement(venue.placement().withOrigins(origins));
     }
 
     @Override

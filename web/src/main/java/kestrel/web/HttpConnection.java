@@ -34,7 +34,8 @@ import kestrel.doors.Doors;
 import kestrel.doors.Login;
 import org.jspecify.annotations.Nullable;
 
-/** One HTTP/1.1 connection. It serves one request at a time, and reads no more while another waits behind it. */
+/** One HTTP/1.1 connection. It serves one request at a time, and reads no more while another waits behind it. Those that
+ * wait take a turn each, so that they leave the thread to its other connections. */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift.Watched {
     private static final long NOT_STARTED = -1;
 
@@ -132,6 +133,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        serveNext();
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         shift.loop.atEndOfTurn(serveNext);
     }
@@ -156,6 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
                 && readingSinceNanos != NOT_STARTED
                 && nowNanos - Math.max(readingSinceNanos, changedNanos) > Limits.REQUEST_NANOS) {
             refuse(new HttpError(408, "too_slow", "the request did not arrive within 5 seconds"));
+            serveNext();
         }
     }
 
@@ -182,7 +189,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     private void onHead(HttpRequest head) {
         reading = head;
         readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
-        if (HttpUtil.getContentLength(head, 0L) > Limits.BODY_BYTES) {
+        if (waiting.size() >= Limits.PIPELINED) {
+            refuse(new HttpError(429, "too_many_requests", "over " + Limits.PIPELINED + " requests are pipelined"));
+        } else if (HttpUtil.getContentLength(head, 0L) > Limits.BODY_BYTES) {
             refuseBody();
         } else if (HttpUtil.is100ContinueExpected(head) && serving == null && waiting.isEmpty()) {
             var _ = channel.writeAndFlush(
@@ -229,7 +238,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
             changedNanos = shift.nanos();
             start.run();
         });
-        serveNext();
     }
 
     private void serveNext() {

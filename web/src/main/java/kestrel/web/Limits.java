@@ -7,6 +7,8 @@ final class Limits {
 
     static final int HEADER_BYTES = 16 * 1024;
     static final int BODY_BYTES = 64 * 1024;
+    /** Requests that may wait on one connection. */
+    static final int PIPELINED = 32;
     /** From connecting, or from a later request's first byte, to its last. */
     static final long REQUEST_NANOS = 5_000_000_000L;
 
@@ -30,6 +32,8 @@ final class Limits {
     /** Beyond this many unanswered calls, a WebSocket is not read. */
     static final int OPEN_CALLS = 256;
 
+    /** A WebSocket that sends more malformed operations than this within a second is closed. */
+    static final int MISTAKES = 100;
     /** At once, in one gateway. */
     static final int LEDGER_SEARCHES = 8;
 

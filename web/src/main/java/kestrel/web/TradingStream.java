@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
@@ -26,6 +27,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     private static final int ENVELOPE = Field.mask(Field.OP, Field.ID);
     private static final int FULL_MESSAGE_BYTES = 48 * 1024;
+    /** A connection's share of a turn, before the thread's others get theirs. */
+    private static final int OPERATIONS_PER_TURN = 512;
+
+    private static final int REPLY_BYTES_PER_TURN = 64 * 1024;
+    private static final long MISTAKES_NANOS = 1_000_000_000;
     /** A quiet client is still told its cursor this often, or the logs would be trimmed past it. */
     private static final long CURSOR_NANOS = 5_000_000_000L;
 
@@ -37,11 +43,16 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     /** Operations that wait for the session. The socket is not read meanwhile, which bounds them. */
     private final ArrayDeque<Fields> backlog = new ArrayDeque<>(1);
 
+    /** Calls that have completed. Each writes its message, and returns the size. */
+    private final ArrayDeque<IntSupplier> replies = new ArrayDeque<>(1);
+
     private final Runnable endTurn;
     private Json reports = new Json();
     private boolean turnPending;
     private long toldCursorNanos;
     private int openCalls;
+    private int mistakes;
+    private long mistakesSinceNanos;
 
     private TradingStream(WebSocket socket, ClientOptions options, String session) {
         this.socket = socket;
@@ -82,12 +93,13 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         } catch (HttpError e) {
             fail(new Fields(), e);
         }
-        serveBacklog();
+        awaitEndOfTurn();
     }
 
     @Override
     public void onClose() {
         backlog.clear();
+        replies.clear();
         // Not from inside one of the client's own calls, which would go on with a stopped client.
         shift.loop.atEndOfTurn(session.isEmpty() ? client::endSession : client::close);
     }
@@ -142,11 +154,12 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private void onReady() {
         sendReports();
         socket.send(withCursor(shift.json().object().text("type", "ready")));
-        serveBacklog();
+        awaitEndOfTurn();
     }
 
     private void serveBacklog() {
-        while (client.isReady() && openCalls < Limits.OPEN_CALLS && !backlog.isEmpty()) {
+        int left = OPERATIONS_PER_TURN;
+        for (; left > 0 && client.isReady() && openCalls < Limits.OPEN_CALLS && !backlog.isEmpty(); left--) {
             Fields next = backlog.removeFirst();
             if (!serve(next)) {
                 backlog.addFirst(next);
@@ -154,6 +167,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
             }
         }
         socket.pauseReading(!backlog.isEmpty());
+        if (left == 0) {
+            awaitEndOfTurn();
+        }
     }
 
     /** Returns false if the session's window is full. */
@@ -182,18 +198,13 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private void call(Operation operation, Fields fields) {
         var answer = Calls.make(operation, fields, shift, socket.login, () -> client, session);
         openCalls++;
-        var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> socket.attempt(() -> {
-            openCalls--;
-            if (failure == null) {
-                reply(operation, fields, body);
-            } else {
-                fail(fields, shift.explain(failure));
-            }
-            serveBacklog();
-        })));
+        var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> {
+            replies.add(() -> failure == null ? reply(operation, fields, body) : fail(fields, shift.explain(failure)));
+            awaitEndOfTurn();
+        }));
     }
 
-    private void reply(Operation operation, Fields fields, Calls.Body body) {
+    private int reply(Operation operation, Fields fields, Calls.Body body) {
         if (operation == Operation.CANCEL_ON_DISCONNECT
                 && !Calls.timeout(fields).isZero()) {
             socket.limitSilence(Calls.timeout(fields).toNanos());
@@ -202,14 +213,30 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         Json out = startReply("reply", fields).word("op", operation);
         body.accept(shift.markets(), out);
         socket.send(out.endObject());
+        return out.size();
     }
 
-    private void fail(Fields fields, HttpError error) {
+    private int fail(Fields fields, HttpError error) {
         sendReports();
         Json out = startReply("error", fields);
         fields.echo(Field.ACCOUNT, out);
         fields.echo(Field.CLIENT_ORDER_ID, out);
         socket.send(out.number("status", error.status()).error(error).endObject());
+        if (error.status() == 400) {
+            countMistake();
+        }
+        return out.size();
+    }
+
+    /** An error costs more than an order, and no rate limit of funds sees it. */
+    private void countMistake() {
+        if (shift.nanos() - mistakesSinceNanos > MISTAKES_NANOS) {
+            mistakesSinceNanos = shift.nanos();
+            mistakes = 0;
+        }
+        if (++mistakes > Limits.MISTAKES) {
+            socket.close(HttpError.malformed("over " + Limits.MISTAKES + " operations in a second were malformed"));
+        }
     }
 
     private Json startReply(String type, Fields fields) {
@@ -227,6 +254,10 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     private void startMessage() {
         reports.object().text("type", "reports").name("reports").array();
+        awaitEndOfTurn();
+    }
+
+    private void awaitEndOfTurn() {
         if (!turnPending) {
             turnPending = true;
             shift.loop.atEndOfTurn(endTurn);
@@ -236,6 +267,12 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private void endTurn() {
         turnPending = false;
         sendReports();
+        for (int bytes = 0; bytes < REPLY_BYTES_PER_TURN && socket.isOpen() && !replies.isEmpty(); openCalls--) {
+            bytes += replies.removeFirst().getAsInt();
+        }
+        if (socket.isOpen() && !replies.isEmpty()) {
+            awaitEndOfTurn();
+        }
         serveBacklog();
     }
 

@@ -140,12 +140,22 @@ class BadInputTest {
     @Test
     void pipelinedRequestsAreAnsweredInOrder() throws IOException {
         String two = "GET /v1/balances?account=2 HTTP/1.1\r\n" + key + "\r\nGET /v1/key HTTP/1.1\r\n\r\n";
-        try (Socket socket = send(two.repeat(100) + "GET /nothing HTTP/1.0\r\n\r\n")) {
+        try (Socket socket = send(two.repeat(15) + "GET /nothing HTTP/1.0\r\n\r\n")) {
             List<Integer> expected = new ArrayList<>();
-            Stream.generate(() -> List.of(200, 401)).limit(100).forEach(expected::addAll);
+            Stream.generate(() -> List.of(200, 401)).limit(15).forEach(expected::addAll);
             expected.add(404);
             assertThat(statuses(socket)).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void aFloodOfRequestsOrOfMistakesEndsItsConnection() throws IOException, InterruptedException {
+        try (Socket socket = send("GET /nothing HTTP/1.1\r\n\r\n".repeat(2000))) {
+            assertThat(statuses(socket)).hasSizeLessThan(2000).startsWith(404).endsWith(429);
+        }
+        WebClient.Socket stream = web.stream("accounts=none");
+        stream.send("[" + "{},".repeat(20_000) + "{}]");
+        assertThat(stream.closeCode.join()).isEqualTo(4400);
     }
 
     @Test

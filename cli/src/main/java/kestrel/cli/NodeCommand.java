@@ -56,7 +56,7 @@ final class NodeCommand implements Runnable {
         }
         HostTuner tuner = HostTuner.start(true, folder.file().tuning().get(Setting.OWN_CORES) != 0);
         if (awaited) {
-            tuner.favourThisThread(role == Role.MATCHING);
+            tuner.favour(loop, role == Role.MATCHING);
         }
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

@@ -32,6 +32,7 @@ final class CoreKeeper {
     private static final long TICK_NANOS = 10_000_000;
 
     static final class Loop {
+        final EventLoop events;
         final int threadId;
         final boolean yields;
         long ranNanos;
@@ -40,7 +41,8 @@ final class CoreKeeper {
         @Nullable
         FileLock core;
 
-        Loop(int threadId, boolean yields) {
+        Loop(EventLoop events, int threadId, boolean yields) {
+            this.events = events;
             this.threadId = threadId;
             this.yields = yields;
         }
@@ -74,6 +76,7 @@ final class CoreKeeper {
             review(loop, free, loop.yields ? idleCores : Double.MAX_VALUE, passedNanos);
         }
         confineThreads(free.isEmpty() ? allowed : free);
+        loops.forEach(loop -> loop.events.setOwnsCore(loop.core != null));
     }
 
     private void review(Loop loop, BitSet free, double idleCores, double passedNanos) throws IOException {
@@ -86,9 +89,10 @@ final class CoreKeeper {
             release(loop);
             return;
         }
-        double busy = (Long.parseLong(times[0]) - loop.ranNanos) / passedNanos;
+        long ranNanos = Long.parseLong(times[0]) - loop.events.lingeredNanos();
+        double busy = (ranNanos - loop.ranNanos) / passedNanos;
         double waiting = (Long.parseLong(times[1]) - loop.waitedNanos) / passedNanos;
-        loop.ranNanos = Long.parseLong(times[0]);
+        loop.ranNanos = ranNanos;
         loop.waitedNanos = Long.parseLong(times[1]);
         if (busy < QUIET_SHARE || idleCores < IDLE_CORES_TO_KEEP || (loop.core != null && waiting > DISTURBED_SHARE)) {
             release(loop);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private static final long MAX_BLOCK_NANOS = 1_000_000_000;
     private static final long SELECTOR_PRECISION_NANOS = 1_000_000;
     private static final long SHORT_PARK_NANOS = 50_000;
+    private static final long LINGER_NANOS = 400_000;
 
     /**
      * How a loop waits and reports.
@@ -68,6 +70,8 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final List<ThreadWorker> workers = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final RandomGenerator random = new SecureRandom();
+    private final AtomicLong lingeredNanos = new AtomicLong();
+    private volatile boolean ownsCore;
     private volatile boolean stopping;
     private volatile boolean closed;
 
@@ -186,6 +190,16 @@ public final class EventLoop implements Platform, AutoCloseable {
         }
     }
 
+    /** While no other thread wants its core, the loop polls for a moment before it blocks. Safe from any thread. */
+    void setOwnsCore(boolean owns) {
+        ownsCore = owns && options.transport() == Transport.EPOLL;
+    }
+
+    /** The time spent in such polling so far. Safe from any thread. */
+    long lingeredNanos() {
+        return lingeredNanos.get();
+    }
+
     SocketNetwork sockets() {
         return network;
     }
@@ -241,9 +255,25 @@ public final class EventLoop implements Platform, AutoCloseable {
         return nowNanos;
     }
 
+    /** Waking a thread costs the waker several microseconds, and under load the next event is rarely far off. */
+    private void linger(long waitNanos) {
+        long sinceNanos = nanos();
+        long spentNanos = 0;
+        boolean idle = true;
+        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
+            spentNanos = nanos() - sinceNanos;
+        }
+        lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
+        if (idle && spentNanos < waitNanos) {
+            netty.run(waitNanos - spentNanos);
+        }
+    }
+
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
             netty.runNow();
+        } else if (ownsCore) {
+            linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
             netty.run(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {

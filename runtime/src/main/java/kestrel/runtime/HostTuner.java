@@ -31,13 +31,13 @@ public final class HostTuner {
     }
 
     /**
-     * Lets the calling thread have a core of its own while it is busy.
+     * Called on its thread, lets a loop have a core of its own while it is busy.
      *
      * @param yields whether it is one of many alike, which must share the cores evenly when all are busy
      */
-    public void favourThisThread(boolean yields) {
+    public void favour(EventLoop loop, boolean yields) {
         try {
-            newLoops.add(new CoreKeeper.Loop(Linux.threadId(), yields));
+            newLoops.add(new CoreKeeper.Loop(loop, Linux.threadId(), yields));
         } catch (IOException _) {
             // Not Linux.
         }

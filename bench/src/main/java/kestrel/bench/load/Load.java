@@ -62,7 +62,7 @@ public final class Load implements Generators {
             CompletableFuture<Sender> sender = new CompletableFuture<>();
             LoopThread thread =
                     LoopThread.start("sender-" + i, EventLoop.Options.defaults().withSpin(plan.spin()), loop -> {
-                        TUNER.favourThisThread(false);
+                        TUNER.favour(loop, false);
                         sender.complete(new Sender(loop, connections, entrance, traffic, origin, pairs));
                         return sender.join();
                     });

@@ -7,6 +7,7 @@ import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A listing's names, and exact conversion between decimal text and ticks, lots and units. Immutable. What the venue
@@ -16,20 +17,18 @@ import kestrel.protocol.Reason;
 public final class Markets {
     private static final int MAX_NUMBER_CHARS = 100;
 
+    private record Sizes(List<Step> ticks, List<Step> lots, List<Step> units) {}
+
     private final Listing listing;
     private final Map<String, Pair> pairs = new HashMap<>();
     private final Map<String, Asset> assets = new HashMap<>();
-    private final List<Step> tickSizes;
-    private final List<Step> lotSizes;
-    private final List<Step> unitSizes;
+    /** Made at first use, since a process may hold thousands of clients that convert nothing. A race only repeats that. */
+    private @Nullable Sizes sizes;
 
     public Markets(Listing listing) {
         this.listing = listing;
         listing.pairs().forEach(pair -> pairs.put(pair.name(), pair));
         listing.assets().forEach(asset -> assets.put(asset.name(), asset));
-        tickSizes = Step.ticks(listing);
-        lotSizes = Step.lots(listing);
-        unitSizes = Step.units(listing);
     }
 
     public Listing listing() {
@@ -61,15 +60,15 @@ public final class Markets {
     }
 
     public Step tickSize(int pair) {
-        return tickSizes.get(pair);
+        return sizes().ticks.get(pair);
     }
 
     public Step lotSize(int pair) {
-        return lotSizes.get(pair);
+        return sizes().lots.get(pair);
     }
 
     public Step unitSize(int asset) {
-        return unitSizes.get(asset);
+        return sizes().units.get(asset);
     }
 
     public long ticks(int pair, CharSequence price) {
@@ -107,6 +106,15 @@ public final class Markets {
             return "0";
         }
         return accepted.side == null ? "" : amountText(pair(accepted.pair).paidAsset(accepted.side), accepted.locked);
+    }
+
+    private Sizes sizes() {
+        Sizes known = sizes;
+        if (known == null) {
+            known = new Sizes(Step.ticks(listing), Step.lots(listing), Step.units(listing));
+            sizes = known;
+        }
+        return known;
     }
 
     private static long steps(CharSequence text, Step step, Reason notPositive, Reason offGrid) {

@@ -63,6 +63,10 @@ launch() {
   elif [[ -f $cache ]]; then
     jvm_options+=(-XX:AOTCache="$cache")
   fi
+  case ${1:-} in
+    # These end before the optimising compiler could repay its work.
+    history | statement | operations | key | asset | pair | account | reverse) jvm_options+=(-XX:TieredStopAtLevel=1) ;;
+  esac
   if [[ -f $cache ]]; then jvm_options+=(-Dkestrel.cache="$cache"); fi
   read -r -a extra_options <<<"${KESTREL_JAVA_OPTIONS:-}"
   # The JVM's own warnings would otherwise land among the results, on standard output.

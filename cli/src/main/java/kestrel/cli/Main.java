@@ -33,7 +33,7 @@ public final class Main {
     private static final int MISUSED = 2;
 
     /** In the order in which help lists them. */
-    private static List<Class<?>> commands() {
+    static List<Class<?>> commands() {
         List<Class<?>> commands = new ArrayList<>();
         commands.add(DemoCommand.class);
         commands.add(UpCommand.class);
@@ -125,7 +125,11 @@ public final class Main {
 
     private static int misused(ParameterException e) {
         String command = e.getCommandLine().getCommandSpec().qualifiedName();
-        System.err.println("kestrel: " + e.getMessage() + " (see " + command + " --help)");
+String problem = String.valueOf(e.getMessage()).replaceAll("is not (a long|an int)", "is not a whole number in range");
+if (e instanceof CommandLine.UnmatchedArgumentException unknown && !unknown.getSuggestions().isEmpty()) {
+problem += "; did you mean " + unknown.getSuggestions().getFirst() + "?";
+}
+        System.err.println("kestrel: " + problem + " (see " + command + " --help)");
         return MISUSED;
     }
 

@@ -14,11 +14,15 @@ final class PlanOptions {
     @Option(names = "--layout", paramLabel = "L", description = "small (the default) or venue.")
     Layout layout = Layout.SMALL;
 
-    @Option(names = "--pairs", paramLabel = "FILE", description = "CSV of pairs. Default: 400, such as BTC-USD.")
+    @Option(
+            names = "--pairs",
+            paramLabel = "FILE",
+            description =
+                    "CSV: pair,base,quote,tick_size,lot_size, and optionally fees. Default: 400, such as BTC-USD.")
     @Nullable
     Path pairs;
 
-    @Option(names = "--assets", paramLabel = "FILE", description = "CSV of assets' decimals. Default: 8 each.")
+    @Option(names = "--assets", paramLabel = "FILE", description = "CSV: asset,decimals. Default: 8 decimals each.")
     @Nullable
     Path assets;
 

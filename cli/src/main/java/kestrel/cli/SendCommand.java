@@ -29,7 +29,12 @@ final class SendCommand implements Runnable {
     @Mixin
     KeyOption keyFile = new KeyOption();
 
-    @Option(names = "--file", required = true, paramLabel = "FILE", description = "The requests, as CSV.")
+    @Option(
+            names = "--file",
+            required = true,
+            paramLabel = "FILE",
+            description =
+                    "CSV with the columns time_us, account, action, client_order_id, pair, side, type, tif, price, quantity and target_client_order_id.")
     Path file = Path.of("");
 
     @Option(names = "--reports", paramLabel = "FILE", description = "Where to write every event, as CSV.")

@@ -27,13 +27,16 @@ final class ShapeOptions {
     @Nullable
     Integer matching;
 
-    @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
+    @Option(names = "--gateways", paramLabel = "N", description = "Gateway processes. Default: 2.")
     int gateways = 2;
 
     @Option(names = "--spin", description = "Keep a core busy for each process and sending thread, for lower latency.")
     boolean spin;
 
-    @Option(names = "--set", paramLabel = "NAME=N", description = "Changes a setting. May be repeated.")
+    @Option(
+            names = "--set",
+            paramLabel = "NAME=N",
+            description = "Changes a setting of docs/storage.md. May be repeated.")
     Map<String, Long> settings = new LinkedHashMap<>();
 
     @Option(

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +17,15 @@ import java.util.stream.IntStream;
  */
 public record Listing(int partitions, int shards, List<Asset> assets, List<Pair> pairs, List<Integer> splits) {
     public static final long FEE_ACCOUNT = 0;
+    public static final String NAME_RULE =
+            "up to 32 letters, digits and . _ - / :, with a letter or digit first and last";
+
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9]([A-Za-z0-9._/:-]{0,30}[A-Za-z0-9])?");
+
+    /** Of an asset or a pair: nothing that a spreadsheet would take for a formula, or that CSV would have to quote. */
+    public static boolean isName(String text) {
+        return NAME.matcher(text).matches();
+    }
 
     /** A new venue's. */
     public Listing(int partitions, int shards, List<Asset> assets, List<Pair> pairs) {

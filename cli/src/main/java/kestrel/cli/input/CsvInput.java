@@ -86,7 +86,10 @@ final class CsvInput {
     long integer(int column, long min, long max) {
         long value = amount(column).count(Step.ONE);
         if (value < min || value > max || (value == 0 && amount.value().signum() != 0)) {
-            throw badValue(column, "is not a whole number from " + min + " to " + max);
+            throw badValue(
+                    column,
+                    "is not a whole number from " + min + " to " + max
+                            + (text(column).matches(".*[.,][0-9]{3}") ? "; leave out any thousands separator" : ""));
         }
         return value;
     }

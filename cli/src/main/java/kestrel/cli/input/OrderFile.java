@@ -102,7 +102,7 @@ public final class OrderFile {
         int pair = allPairs ? Request.ALL_PAIRS : pairIds.find(row.text(PAIR));
         if (!allPairs && pair == Names.UNKNOWN) {
             reject(Reason.UNKNOWN_PAIR);
-            order.unknownPair = Names.isAllowed(row.text(PAIR)) ? row.text(PAIR) : "";
+            order.unknownPair = Listing.isName(row.text(PAIR)) ? row.text(PAIR) : "";
             // The other cells are still checked, on any grid.
             pair = 0;
         }

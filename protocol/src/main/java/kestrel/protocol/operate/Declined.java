@@ -1,13 +1,10 @@
 package kestrel.protocol.operate;
 
-import java.util.regex.Pattern;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 
 /** An operation does not fit the venue, and changes nothing. The message is for the operator. */
 public final class Declined extends RuntimeException {
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._/:-]{0,31}");
-
     public Declined(String why) {
         super(why);
     }
@@ -18,11 +15,8 @@ public final class Declined extends RuntimeException {
         }
     }
 
-    /** Such a name is plain text in a file, a page and a spreadsheet. */
     static void unlessName(String name) {
-        unless(
-                NAME.matcher(name).matches(),
-                "a name has up to 32 letters, digits and . _ / : -, and starts with a letter or digit");
+        unless(Listing.isName(name), "a name has " + Listing.NAME_RULE);
     }
 
     static Pair unlessListed(Listing listing, int pair) {

@@ -24,7 +24,7 @@ public record RevokeKey(String keyId) implements Operation {
 
     @Override
     public Venue applyTo(Venue venue) {
-        Declined.unlessName(keyId);
+        Declined.unless(Key.isId(keyId), Key.ID_RULE);
         Declined.unless(venue.key(keyId) != null, "there is no key named " + keyId);
         return venue.withKeys(venue.keys().stream()
                 .map(key -> key.id().equals(keyId) ? key.revoke() : key)

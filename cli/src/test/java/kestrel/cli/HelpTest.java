@@ -1,0 +1,50 @@
+package kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+
+class HelpTest {
+    @Test
+    void everyCommandAndArgumentIsDescribed() {
+        assertThat(commands().toList()).hasSizeGreaterThan(30).allSatisfy(command -> {
+            Invocation help = Invocation.of((command.qualifiedName() + " --help").split(" ", -1));
+            assertThat(help.code()).isZero();
+            assertThat(help.out()).startsWith("Usage: kestrel " + command.qualifiedName());
+            assertThat(command.usageMessage().description())
+                    .as(command.qualifiedName())
+                    .isNotEmpty();
+            assertThat(command.args()).allMatch(argument -> argument.description().length > 0);
+        });
+    }
+
+    @Test
+    void aMissingArgumentIsNamedInOneLine() {
+        commands()
+                .filter(command -> !command.subcommands().isEmpty()
+                        || command.args().stream().anyMatch(ArgSpec::required))
+                .forEach(command -> {
+                    Invocation misuse = Invocation.of(command.qualifiedName().split(" ", -1));
+                    assertThat(misuse.code()).as(command.qualifiedName()).isEqualTo(2);
+                    assertThat(misuse.err())
+                            .hasLineCount(1)
+                            .contains("Missing", "kestrel " + command.qualifiedName() + " --help");
+                });
+    }
+
+@Test
+void aMisspeltCommandGetsASuggestion() {
+assertThat(Invocation.of("statment").err()).hasLineCount(1).contains("did you mean statement?");
+}
+
+    private static Stream<CommandSpec> commands() {
+        return Main.commands().stream()
+                .map(CommandLine::new)
+                .flatMap(command -> Stream.concat(Stream.of(command), command.getSubcommands().values().stream()))
+                .map(CommandLine::getCommandSpec);
+    }
+}

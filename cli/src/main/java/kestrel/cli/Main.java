@@ -125,10 +125,12 @@ public final class Main {
 
     private static int misused(ParameterException e) {
         String command = e.getCommandLine().getCommandSpec().qualifiedName();
-String problem = String.valueOf(e.getMessage()).replaceAll("is not (a long|an int)", "is not a whole number in range");
-if (e instanceof CommandLine.UnmatchedArgumentException unknown && !unknown.getSuggestions().isEmpty()) {
-problem += "; did you mean " + unknown.getSuggestions().getFirst() + "?";
-}
+        String problem =
+                String.valueOf(e.getMessage()).replaceAll("is not (a long|an int)", "is not a whole number in range");
+        if (e instanceof CommandLine.UnmatchedArgumentException unknown
+                && !unknown.getSuggestions().isEmpty()) {
+            problem += "; did you mean " + unknown.getSuggestions().getFirst() + "?";
+        }
         System.err.println("kestrel: " + problem + " (see " + command + " --help)");
         return MISUSED;
     }

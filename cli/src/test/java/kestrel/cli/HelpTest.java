@@ -36,10 +36,10 @@ class HelpTest {
                 });
     }
 
-@Test
-void aMisspeltCommandGetsASuggestion() {
-assertThat(Invocation.of("statment").err()).hasLineCount(1).contains("did you mean statement?");
-}
+    @Test
+    void aMisspeltCommandGetsASuggestion() {
+        assertThat(Invocation.of("statment").err()).hasLineCount(1).contains("did you mean statement?");
+    }
 
     private static Stream<CommandSpec> commands() {
         return Main.commands().stream()

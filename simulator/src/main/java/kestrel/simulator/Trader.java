@@ -16,7 +16,6 @@ import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
-import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -27,10 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Trader {
     private static final int MOST_BURST = 30;
     private static final long TIMER = 1;
-    private static final Duration SHORTEST_TIMER = Duration.ofMillis(AccountCall.CancelAfter.MIN_MILLIS);
-
-    /** Long enough for the shortest timer to fire, so that setting it again does not just put it off. */
-    private static final long TIMER_GAP_NANOS = 1_500_000_000;
 
     private final World world;
     private final Host host;
@@ -49,7 +44,10 @@ final class Trader {
     /** The account that is cancelled on disconnect, or zero. */
     private final long guarded;
 
-    private long timerSetNanos = -TIMER_GAP_NANOS;
+    /** When it stops for good, leaving that account's orders to a timer that is set once and must outlive any fault. */
+    private long leaveAtNanos = Long.MAX_VALUE;
+
+    private boolean timerLeft;
     private @Nullable Life life;
     private @Nullable Checkpoint checkpoint;
     private boolean trading;
@@ -77,6 +75,10 @@ final class Trader {
         guarded = controls.used() && controlRandom.nextInt(3) == 0 ? firstAccount : 0;
         if (guarded != 0) {
             evidence.timerStarted(guarded);
+            // The first trader stays, to show that the cluster makes progress.
+            leaveAtNanos = index == 0
+                    ? leaveAtNanos
+                    : controlRandom.nextLong(scenario.storm().toNanos());
         }
         requestGap = scenario.requestGap();
         start();
@@ -114,10 +116,7 @@ final class Trader {
         }
         Life running = Objects.requireNonNull(life);
         if (order.account() == guarded) {
-            if (world.nanos() - timerSetNanos > TIMER_GAP_NANOS) {
-                timerSetNanos = world.nanos();
-                var _ = running.client.cancelAfter(guarded, TIMER, SHORTEST_TIMER);
-            }
+            leaveAtNanos = 0;
         } else if (controlMix != null && controlRandom.nextInt(4) == 0) {
             running.send(new Request().massCancel(order.account(), mix.nextId(), Request.ALL_PAIRS));
         } else {
@@ -163,6 +162,7 @@ final class Trader {
         final Client client;
         final Client reader;
         boolean guarding;
+        boolean leaving;
         boolean wasReady = checkpoint != null;
         long sendAtNanos;
 
@@ -178,11 +178,19 @@ final class Trader {
         @Override
         public long step(long nowNanos) {
             wasReady |= client.isReady();
-            if (trading && guarded != 0 && !guarding) {
-                guarding = true;
-                var _ = client.cancelOnDisconnect(guarded, TIMER, Dice.millis(controlRandom, 110, 1000));
+            boolean sends = trading && world.nanos() < leaveAtNanos;
+            if (world.nanos() >= leaveAtNanos && !timerLeft && !leaving && isIdle()) {
+                leaving = true;
+                var _ = client.cancelAfter(guarded, TIMER, timeout()).whenComplete((_, failure) -> {
+                    leaving = false;
+                    timerLeft = failure == null;
+                });
             }
-            if (trading && nowNanos >= sendAtNanos) {
+            if (sends && guarded != 0 && !guarding) {
+                guarding = true;
+                var _ = client.cancelOnDisconnect(guarded, TIMER, timeout());
+            }
+            if (sends && nowNanos >= sendAtNanos) {
                 sendAtNanos = nowNanos + Dice.gapNanos(random, requestGap);
                 int burst = 1 + random.nextInt(random.nextInt(8) == 0 ? MOST_BURST : 3);
                 for (int i = 0; i < burst && client.isReady(); i++) {
@@ -190,7 +198,7 @@ final class Trader {
                 }
             }
             long dueNanos = Math.min(client.step(nowNanos), reader.step(nowNanos));
-            return trading ? Math.min(dueNanos, sendAtNanos) : dueNanos;
+            return sends ? Math.min(dueNanos, sendAtNanos) : dueNanos;
         }
 
         @Override
@@ -223,6 +231,10 @@ final class Trader {
                 stop(false);
                 start();
             });
+        }
+
+        private Duration timeout() {
+            return Dice.millis(controlRandom, 110, 1000);
         }
 
         void send(Request request) {

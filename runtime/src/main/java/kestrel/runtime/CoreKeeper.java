@@ -1,6 +1,5 @@
 package kestrel.runtime;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -10,7 +9,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,9 +119,7 @@ final class CoreKeeper {
     /** A new thread starts on its parent's cores, so all are looked at each time. */
     private void confineThreads(BitSet free) {
         Map<Integer, BitSet> wanted = new HashMap<>();
-        for (String name : Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0])) {
-            wanted.put(Integer.valueOf(name), free);
-        }
+        Linux.threadIds().forEach(id -> wanted.put(id, free));
         for (Loop loop : loops) {
             if (loop.core != null) {
                 BitSet own = new BitSet();

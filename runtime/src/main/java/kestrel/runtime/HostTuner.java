@@ -3,6 +3,7 @@ package kestrel.runtime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -13,6 +14,10 @@ public final class HostTuner {
     private static final long START_NANOS = 1_500_000_000;
 
     private static final long STEP_NANOS = 400_000_000;
+    private static final long SLICE_NANOS = 300_000;
+
+    /** Every acknowledgement waits for its syncs. */
+    private static final String URGENT_WORKER = "log-writer";
 
     private final Queue<CoreKeeper.Loop> newLoops = new ConcurrentLinkedQueue<>();
     private final boolean warmsHeap;
@@ -52,14 +57,20 @@ public final class HostTuner {
             CoreKeeper cores = keepsCores && allowed.cardinality() >= CoreKeeper.LEAST_CORES
                     ? new CoreKeeper(linux, allowed, new CoreLocks(lockFile()))
                     : null;
-            while (heap != null || cores != null) {
+            for (int writer : threadsNamed(URGENT_WORKER)) {
+                linux.shortenSlice(writer, SLICE_NANOS);
+            }
+            while (true) {
+                for (CoreKeeper.Loop loop = newLoops.poll(); loop != null; loop = newLoops.poll()) {
+                    linux.shortenSlice(loop.threadId, SLICE_NANOS);
+                    if (cores != null) {
+                        cores.watch(loop);
+                    }
+                }
                 if (heap != null) {
                     heap.step();
                 }
                 if (cores != null) {
-                    for (CoreKeeper.Loop loop = newLoops.poll(); loop != null; loop = newLoops.poll()) {
-                        cores.watch(loop);
-                    }
                     cores.step(System.nanoTime());
                 }
                 LockSupport.parkNanos(STEP_NANOS);
@@ -67,6 +78,12 @@ public final class HostTuner {
         } catch (IOException | RuntimeException _) {
             // Elsewhere the system's own choices stand, which costs only speed.
         }
+    }
+
+    private static List<Integer> threadsNamed(String name) {
+        return Linux.threadIds().stream()
+                .filter(id -> name.equals(Linux.threadName(id)))
+                .toList();
     }
 
     private static Path lockFile() {

@@ -47,13 +47,4 @@ Those runs had 6 s of warm-up, and the compiler was still using half a core in e
 within the noise. The gap is a setting, and the pacing was a one-line change to `Pacer`. Huge pages for funds showed no
 gain on the shared machine.
 
-## What limits it now
-
-- Most of the median is the sync: three members share the one disk, and a batch waits for the sync in progress and then its own.
-- The p99 is the bursts. 3,000 requests arrive in a millisecond, and the leader needs about 0.3 µs for each and a matching
-  process 0.5 to 0.7 µs, one after the other.
-- Loops never rest, since whatever time is free goes on smaller packets. The leader, the gateways and the senders run at
-  85 to 99% of a core.
-
-Not tried: matching ahead of the commit, shared memory between processes on one host, decoding on another thread, and
-compiling the leader's code before a member needs it.
+That left a p99 of 6.5 to 7.0 ms. [Bursts](bursts.md) and [cores](cores.md) go on from there.

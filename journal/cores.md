@@ -1,0 +1,36 @@
+# Cores and memory for the loops
+
+## The problem
+
+After the [work on bursts](bursts.md), turns of the leader still spent 230 µs in a few sends, and `schedstat` showed the loops
+waiting for a core 7 to 10% of the time, beside idle ones. Linux likes to wake a thread on its waker's core.
+
+## Options
+
+Single runs of 8 to 20 s at 300,000 a second, on 17 cores of a host whose others were busy. Result p50 / p99 in ms.
+
+| Option | |
+|---|---|
+| Left to Linux | 1.0 / 5.2; 1.2 / 5.7 |
+| Each loop pinned, other threads free | 0.9 / 4.7 |
+| Spinning, nothing pinned | 0.8 / 3.9 |
+| Each loop pinned, and all other threads kept off those cores | 0.8 / 2.6 by hand; 0.9 / 3.7 to 1.0 / 4.5 by `CoreKeeper`, under more load |
+| The same, polling for 0.4 ms before blocking (kept) | 0.8 / 3.7; 0.7 / 2.7, alternating with 1.0 / 4.2; 1.0 / 4.5 |
+| Then a slice of 0.3 ms for the log's writer (kept) | A sync's p99 0.78 and 0.77, alternating with 1.11 and 1.02 |
+
+Polling also cut the time that the virtual cores waited for the host's, from 0.5 and 1.1 s to 0.07 and 0.17 s in a run. Its
+cost is that ten loops use a whole core each at this rate, where they used half to all of one. A quiet loop gives its core
+back and does not poll.
+
+Fixed pinning in the cluster file was rejected: two clusters on one host would choose the same cores, and an idle cluster
+would hold them. Claims are file locks, so they need no coordinator and end with their process.
+
+**Wrong guess: every loop should give its core back when the host is full.** That is right for 40 shards that replay at once. But in
+`venue` on too few cores it put the leader among 40 matching processes, and the median rose to 4.6 ms. Only matching yields now.
+
+## Huge pages
+
+They cut the leader's time for a request from 495 to 400 ns, but the first touch of each one stopped a loop for 5 ms, four
+times a second, while the funds log's cache filled. A background thread now touches the heap just ahead of its use. A killed
+leader's sockets close only after the kernel has freed its memory, so failover probably gained too: 231 ms before, 63 ms after
+all of these changes.

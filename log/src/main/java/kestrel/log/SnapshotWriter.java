@@ -71,10 +71,6 @@ public final class SnapshotWriter {
         return job != null && job.sweep();
     }
 
-    public boolean isCopying() {
-        return job != null && !job.swept;
-    }
-
     /** Whether the machine changes pages faster than the worker takes them, so that their copies pile up. */
     public boolean isSwamped() {
         return queuedGroups >= SWAMPED_GROUPS;

@@ -45,7 +45,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     private final Store<DerivedMachine> store;
     private final Set<String> retiredPeers = new LinkedHashSet<>();
     private final Digests digests = new Digests();
-    private final SnapshotTurn turn;
     private Wiring wiring;
     private boolean retired;
     private List<String> consumers;
@@ -54,7 +53,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     public DerivedService(
             Host host, Wiring wiring, int index, Function<Memory, DerivedMachine> machines, @Nullable Archive archive) {
         this.host = host;
-        turn = new SnapshotTurn(host);
         this.wiring = wiring;
         this.index = index;
         this.machines = machines;
@@ -160,11 +158,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     @Override
-    public boolean isBusy() {
-        return turn.isAnnounced();
-    }
-
-    @Override
     public long regeneratedBytes() {
         return run == null ? 0 : run.regeneratedBytes;
     }
@@ -194,10 +187,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     @Override
     public @Nullable Restored<DerivedMachine> state() {
         if (run == null || run.halt != null) {
-            return null;
-        }
-        if (host.tuning().get(Setting.SNAPSHOT_BY_TURNS) == 1
-                && !turn.mayBegin(wiring.twins(index).indexOf(host.mesh().self()))) {
             return null;
         }
         List<Cursor> cursors = run.inputs.stream().map(Upstream::cursor).toList();
@@ -298,7 +287,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long step(long nowNanos, long inputBytes) {
             long limit = appliedBytes + inputBytes;
             // A replay could copy pages for a snapshot faster than they are written, and so double the memory.
-            boolean held = turn.isStopped() || (!live && host.snapshotWriter.isSwamped());
+            boolean held = !live && host.snapshotWriter.isSwamped();
             while (!held && halt == null && appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {
                 long next = merge.nextStamp();
                 if (next == Merge.NOT_YET) {

@@ -41,8 +41,6 @@ public enum Setting {
     ARCHIVE_FUNDS_LOG(0, 0),
     /** The time between background checks of each log and its snapshots. */
     SCRUB_INTERVAL_MS(600_000, 1),
-    /** If 1, twins take turns to stop for their snapshots, instead of copying pages as they run. For comparison. */
-    SNAPSHOT_BY_TURNS(0, 0),
     /** The most that a process writes of snapshots each second, unless requests change pages faster than that. */
     SNAPSHOT_BYTES_PER_SECOND(32 << 20, 1 << 20),
     /** What a process reads each second for routine checks. One that something waits for goes up to 16 times as fast. */

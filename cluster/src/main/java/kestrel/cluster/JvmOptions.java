@@ -50,10 +50,10 @@ final class JvmOptions {
                 # then send the hottest code back to the interpreter for a few hundred milliseconds.
                 -XX:PerMethodTrapLimit=0
                 -XX:PerBytecodeTrapLimit=0
-                -XX:CICompilerCount=2
+                -XX:CICompilerCount=%d
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "22g" : "6g");
+                """.formatted(holdsAccounts ? "22g" : "6g", role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
     }
 }

@@ -146,7 +146,8 @@ final class Subscription {
         if (active && position < visible && !reading && sentBytes < grantedBytes) {
             if (link.unsentBytes() > LINK_BACKLOG_BYTES) {
                 deadline = nowNanos + 1_000_000;
-            } else if (entryGate.isOpen(nowNanos)) {
+            } else if (fromDisk != null || entryGate.isOpen(nowNanos)) {
+                // A replay is not paced, or it would wait after each read for the gate that its own progress had shut.
                 collect(visible, maxEntries, entries);
                 deadline = position < visible && !reading && !ended ? nowNanos : deadline;
             } else {

@@ -12,9 +12,26 @@ final class BlockCache {
     private final ArrayDeque<Block> unused = new ArrayDeque<>();
     private long capacity;
 
-    BlockCache(LogOptions options, Cursor end) {
+    private BlockCache(LogOptions options) {
         this.options = options;
-        blocks.add(new Block(0).reset(end.position(), end.chain()));
+    }
+
+    /** Reads the valid entries after a cursor. It keeps the last of them, which a restart is about to replay. */
+    static BlockCache load(LogOptions options, Segments segments, Cursor from) {
+        BlockCache cache = new BlockCache(options);
+        Cursor end = from;
+        Block block = cache.newBlock(0);
+        while (segments.readAfter(end, Long.MAX_VALUE, options.blockBytes(), block)) {
+            end = block.endCursor();
+            cache.add(block);
+            cache.evict(end.position());
+            block = cache.newBlock(0);
+        }
+        if (block.capacity() == options.blockBytes()) {
+            cache.unused.push(block);
+        }
+        cache.blocks.add(new Block(0).reset(end.position(), end.chain()));
+        return cache;
     }
 
     Block last() {
@@ -44,18 +61,8 @@ final class BlockCache {
     Block extend(int bytes, long stored) {
         long end = last().end();
         int chain = last().chainAt(end);
-        while (capacity > options.cacheBytes()
-                && !blocks.isEmpty()
-                && blocks.getFirst().end() <= stored) {
-            release(blocks.removeFirst());
-        }
-        Block block = bytes <= options.blockBytes() ? unused.poll() : null;
-        if (block == null) {
-            block = new Block(Math.max(bytes, options.blockBytes()));
-        }
-        capacity += block.capacity();
-        blocks.add(block.reset(end, chain));
-        return block;
+        evict(stored);
+        return add(newBlock(bytes).reset(end, chain));
     }
 
     void cut(Cursor end) {
@@ -67,6 +74,25 @@ final class BlockCache {
         } else {
             last().cut(end.position());
         }
+    }
+
+    private void evict(long stored) {
+        while (capacity > options.cacheBytes()
+                && !blocks.isEmpty()
+                && blocks.getFirst().end() <= stored) {
+            release(blocks.removeFirst());
+        }
+    }
+
+    private Block newBlock(int bytes) {
+        Block block = bytes <= options.blockBytes() ? unused.poll() : null;
+        return block != null ? block : new Block(Math.max(bytes, options.blockBytes()));
+    }
+
+    private Block add(Block block) {
+        capacity += block.capacity();
+        blocks.add(block);
+        return block;
     }
 
     private void release(Block block) {

@@ -47,17 +47,17 @@ public final class Log {
     /** Raised when the end moves back, so that a write in flight is not taken for the new entries. */
     private int generation;
 
-    private Log(Segments segments, LogOptions options, Cursor tail, Worker writeWorker, Worker upkeepWorker) {
+    private Log(Segments segments, LogOptions options, BlockCache cache, Worker writeWorker, Worker upkeepWorker) {
         this.segments = segments;
         this.options = options;
         this.writeWorker = writeWorker;
         this.upkeepWorker = upkeepWorker;
         spares = new Spares(segments.folder(), options);
         writer = new SegmentWriter(segments, spares);
-        cache = new BlockCache(options, tail);
+        this.cache = cache;
         recent = new Block(0);
         start = segments.starts().first();
-        end = tail.position();
+        end = cache.last().end();
         written = end;
         stored = end;
         durable = end;
@@ -71,11 +71,12 @@ public final class Log {
      * verify. This blocks, and may run on any thread.
      */
     public static Log open(Segments segments, Cursor from, LogOptions options, Worker writeWorker, Worker upkeep) {
-        Block scratch = new Block(options.blockBytes());
+        Block scratch = new Block(0);
         if (segments.starts().floor(from.position()) == null) {
             segments.beginDurably(Cursor.START);
         }
-        Cursor tail = segments.scan(from, Long.MAX_VALUE, scratch);
+        BlockCache cache = BlockCache.load(options, segments, from);
+        Cursor tail = cache.last().endCursor();
         segments.removeAfter(tail.position());
         long position = tail.position();
         if (!segments.read(position, position, 0, scratch) || scratch.chainAt(position) != tail.chain()) {
@@ -88,7 +89,7 @@ public final class Log {
             }
         }
         segments.folder().sync();
-        return new Log(segments, options, tail, writeWorker, upkeep);
+        return new Log(segments, options, cache, writeWorker, upkeep);
     }
 
     /** Starts a log whose earlier entries are elsewhere, for {@link #open} at the same cursor. */
@@ -131,7 +132,7 @@ public final class Log {
     }
 
     public long diskBytes() {
-        return end - start + (spares.count() + 1L) * options.segmentBytes() * Integer.signum(options.spareSegments());
+        return end - start + (spares.count() + (options.prewrites() ? 1L : 0)) * options.segmentBytes();
     }
 
     public LogOptions options() {

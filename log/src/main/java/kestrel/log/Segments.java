@@ -121,7 +121,7 @@ public final class Segments {
     void remove(long start, @Nullable String spare) {
         starts.remove(start);
         if (spare == null) {
-            folder.disk().delete(path(start));
+            folder.disk().discard(path(start));
         } else {
             folder.disk().rename(path(start), spare);
         }

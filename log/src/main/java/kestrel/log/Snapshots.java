@@ -109,7 +109,7 @@ public final class Snapshots {
         }
         int surplus = Math.max(0, all.size() - KEPT);
         kept = List.copyOf(all.subList(surplus, all.size()));
-        all.subList(0, surplus).forEach(old -> folder.disk().delete(path(old.number())));
+        all.subList(0, surplus).forEach(old -> folder.disk().discard(path(old.number())));
     }
 
     /**

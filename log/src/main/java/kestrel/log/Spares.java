@@ -37,7 +37,7 @@ final class Spares {
     }
 
     boolean needsOne() {
-        return options.spareSegments() > 0 && ready.isEmpty();
+        return options.prewrites() && ready.isEmpty();
     }
 
     /** Takes over a segment's file, or deletes it if there are enough. */

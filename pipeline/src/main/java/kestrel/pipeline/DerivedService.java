@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class DerivedService implements Agent, Source, Store.Owner<DerivedMachine> {
     private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
     private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
+    private static final int SPARE_SEGMENTS = 2;
     private static final long SPILL_BYTES = 48 * 1024;
     private static final long TICK_NANOS = 50_000_000;
     private static final long FLUSH_NANOS = 2_000_000_000L;
@@ -61,8 +62,10 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         consumers = wiring.consumers(index);
         retired = !wiring.twins(index).contains(host.mesh().self());
         Tuning tuning = host.tuning();
-        LogOptions options =
-                new LogOptions((int) tuning.get(Setting.SEGMENT_BYTES), (int) tuning.get(Setting.CACHE_BYTES), 0);
+        int segmentBytes = (int) tuning.get(Setting.SEGMENT_BYTES);
+        // A process may hold dozens of logs, whose spares together must stay a small part of its budget.
+        int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 256 / segmentBytes);
+        LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.CACHE_BYTES), spares, false);
         long grace = index < wiring.shards() ? tuning.nanos(Setting.RESUME_GRACE_MS) : 0;
         store = new Store<>(host, name, options, grace, archive, this);
         if (index < wiring.shards()) {

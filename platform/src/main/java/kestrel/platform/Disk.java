@@ -45,6 +45,11 @@ public interface Disk {
     /** Deletes a file or an empty folder, if it exists. An open file stays readable. */
     void delete(String path);
 
+    /** As {@link #delete}, for a large file that nobody needs to go on reading. Its space may be freed bit by bit. */
+    default void discard(String path) {
+        delete(path);
+    }
+
     /** The empty string names the top folder. */
     void syncFolder(String folder);
 

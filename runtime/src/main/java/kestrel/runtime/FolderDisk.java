@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A disk that is a folder of the file system. The folder is created with the first file. */
 public final class FolderDisk implements Disk {
     private final Path root;
+    private final Shredder shredder = new Shredder();
     private final Set<OpenOption> openOptions;
     private volatile @Nullable Boolean directWritesFit;
 
@@ -119,6 +120,15 @@ public final class FolderDisk implements Disk {
     public void delete(String path) {
         try {
             Files.deleteIfExists(resolve(path));
+        } catch (IOException e) {
+            throw failed("delete", resolve(path), e);
+        }
+    }
+
+    @Override
+    public void discard(String path) {
+        try {
+            shredder.delete(resolve(path));
         } catch (IOException e) {
             throw failed("delete", resolve(path), e);
         }

@@ -7,7 +7,6 @@ import kestrel.protocol.Encoder;
 /** Gateways' messages that a leader has read and not yet decided, oldest first. */
 final class Inbox {
     private static final int PAGE_BYTES = 64 * 1024;
-    private static final int SPARE_PAGES = 4;
 
     private final ArrayDeque<Encoder> pages = new ArrayDeque<>();
     private final ArrayDeque<Encoder> spares = new ArrayDeque<>();
@@ -46,9 +45,8 @@ final class Inbox {
         if (taken == page.size()) {
             taken = 0;
             pages.removeFirst();
-            if (spares.size() < SPARE_PAGES) {
-                spares.push(page.clear());
-            }
+            // A dropped page would be garbage too large for any routine collection, after every burst.
+            spares.push(page.clear());
         }
         return message;
     }

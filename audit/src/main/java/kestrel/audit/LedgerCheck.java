@@ -1,8 +1,6 @@
 package kestrel.audit;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
@@ -22,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the whole ledger, archive included, checks each record against those before it, and adds the postings up. */
 final class LedgerCheck {
-    /** A pair's terms. A batch that changes them may also hold trades under any of the earlier ones. */
-    private record Listed(Pair terms, long stamp, List<Pair> inBatch) {}
+    /** A pair's terms from a stamp on, and those before them. */
+    private record Listed(Pair terms, long stamp, @Nullable Listed before) {}
 
     private final Findings findings;
     private final OperationCheck operations;
@@ -93,11 +91,7 @@ final class LedgerCheck {
     }
 
     private void list(long stamp, Pair terms) {
-        Listed old = pairs.get(terms.id());
-        List<Pair> inBatch =
-                new ArrayList<>(old == null ? List.of() : old.stamp == stamp ? old.inBatch : List.of(old.terms));
-        inBatch.add(terms);
-        pairs.put(terms.id(), new Listed(terms, stamp, inBatch));
+        pairs.put(terms.id(), new Listed(terms, stamp, pairs.get(terms.id())));
     }
 
     private @Nullable Pair terms(int pair) {
@@ -132,19 +126,33 @@ final class LedgerCheck {
             report(listed, trade, "follows trade " + last);
         }
         lastTradeSeqs.set(trade.pair, trade.tradeSeq);
-        if (!hasAmountsOf(listed.terms, trade)
-                && !(stamp == listed.stamp && listed.inBatch.stream().anyMatch(terms -> hasAmountsOf(terms, trade)))) {
+        long earliest = operations.earliestInput(listed.terms.shard(), stamp);
+        if (!hadAmountsSince(listed, earliest, trade)) {
             report(listed, trade, "has other amounts or fees than the pair's terms give");
         }
-        if (listed.terms.state() != PairState.OPEN && stamp > listed.stamp && Stamp.partition(stamp) == 0) {
+        // A shard that was set aside matches orders that were accepted long before.
+        if (earliest == stamp
+                && listed.terms.state() != PairState.OPEN
+                && stamp > listed.stamp
+                && Stamp.partition(stamp) == 0) {
             report(listed, trade, "was made while the pair was " + Words.of(listed.terms.state()));
         }
-        if (operations.isFrozen(trade.takerAccount, stamp)) {
+        if (earliest == stamp && operations.isFrozen(trade.takerAccount, stamp)) {
             report(listed, trade, "was made by a frozen account");
         }
         if (!isWithinItsOrders(trade)) {
             report(listed, trade, "breaks the terms of its orders");
         }
+    }
+
+    /** A batch that changes a pair's terms may also hold trades under the earlier ones. */
+    private static boolean hadAmountsSince(Listed latest, long stamp, LedgerTrade trade) {
+        for (Listed listed = latest; listed != null; listed = listed.stamp < stamp ? null : listed.before) {
+            if (hasAmountsOf(listed.terms, trade)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasAmountsOf(Pair terms, LedgerTrade trade) {

@@ -16,9 +16,11 @@ import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
@@ -36,6 +38,10 @@ final class OperationCheck {
     private final Map<Long, Long> frozen = new HashMap<>();
 
     private final Map<TradeId, Reversal> reversals = new LinkedHashMap<>();
+    /** By shard, the stamp from which it was first set aside, and that at which it was last brought back. */
+    private final Map<Integer, Long> heldFrom = new HashMap<>();
+
+    private final Map<Integer, Long> broughtBack = new HashMap<>();
     private long version;
 
     OperationCheck(Findings findings) {
@@ -66,8 +72,17 @@ final class OperationCheck {
                     report(done, "reverses a trade for the second time");
                 }
             }
+            case SetAside(int shard, long from) -> heldFrom.merge(shard, from, Math::min);
+            case BringBack(int shard) -> broughtBack.put(shard, stamp);
             default -> {}
         }
+    }
+
+    /** No input that a shard matched at this stamp was accepted before the one returned. */
+    long earliestInput(int shard, long stamp) {
+        return broughtBack.isEmpty() || broughtBack.getOrDefault(shard, 0L) != stamp
+                ? stamp
+                : heldFrom.getOrDefault(shard, stamp);
     }
 
     /** Other partitions hear of a freeze a moment later, so only partition 0 is held to its stamp. */

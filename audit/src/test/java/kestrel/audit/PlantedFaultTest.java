@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
@@ -14,19 +15,23 @@ import kestrel.pipeline.Setting;
 import kestrel.pipeline.Tuning;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.LedgerWriter;
+import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.replication.FeedbackCursors;
@@ -254,6 +259,36 @@ class PlantedFaultTest {
         assertThat(Audit.run(evidence, Replay.Reach.OLDEST).violations())
                 .anyMatch(found -> found.endsWith("was made while the pair was halted"))
                 .anyMatch(found -> found.endsWith("was made by a frozen account"));
+    }
+
+    @Test
+    void aShardThatComesBackMayMatchUnderTermsThatHaveChangedSince() {
+        Pair pair = TestVenue.LISTING.pairs().getFirst();
+        Function<Operation, List<String>> violations = last -> {
+            Doctored evidence = ledger(log -> {
+                log.removeIf(entry -> new Decoder().wrap(entry.payload()).count() == 1);
+                int at = firstTrades(log);
+                Doctored.Entry real = log.get(at);
+                // In partition 0, whose trades are held to a halt.
+                Doctored.Entry trades =
+                        new Doctored.Entry(Stamp.next(real.stamp(), 0, 0), real.payload(), real.cursor());
+                Encoder terms = new Encoder();
+                new LedgerWriter()
+                        .wrap(terms, SHARDS)
+                        .pair(pair.withFees(999, 999).withState(PairState.HALTED));
+                log.subList(at, log.size()).clear();
+                log.add(new Doctored.Entry(trades.stamp() - 1, terms, trades.cursor()));
+                log.addAll(List.of(operations(trades, new SetAside(pair.shard(), trades.stamp() - 2), last), trades));
+            });
+            Findings findings = new Findings();
+            LedgerCheck.run(Cut.settled(evidence), findings);
+            return findings.report(0, List.of()).violations();
+        };
+
+        assertThat(violations.apply(new BringBack(pair.shard()))).isEmpty();
+        assertThat(violations.apply(new BringBack(pair.shard() + 1)))
+                .anyMatch(found -> found.contains("halted"))
+                .anyMatch(found -> found.contains("fees"));
     }
 
     private static Doctored.Entry operations(Doctored.Entry after, Operation... operations) {

@@ -3,6 +3,7 @@ package kestrel.cli.doors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +110,7 @@ class AccessTest {
 
     private final TestVenue venue = new TestVenue(true);
     private final long account = venue.newAccount();
-    private final List<Way> ways = List.of(new Binary(), new Http(), new Socket());
+    private final List<Way> ways = List.of(new Binary(), new Http(), new Socket(), new Fix());
     private long lastId = 1;
 
     @AfterAll
@@ -269,6 +270,45 @@ class AccessTest {
                 socket.abort();
                 return verdict(answer.at(answer.has("reports") ? "/reports/0/reason" : "/error")
                         .asString(""));
+            }
+        }
+    }
+
+    private final class Fix implements Way {
+        private static final Map<Op, String> MESSAGES = Map.of(
+                Op.NEW, "35=D|1=@|11=#|55=BTC-USD|54=1|40=2|44=1|38=1",
+                Op.CANCEL, "35=F|1=@|11=#|55=BTC-USD|41=1",
+                Op.REPLACE, "35=G|1=@|11=#|55=BTC-USD|41=1|40=2|44=2|38=1",
+                Op.MASS_CANCEL, "35=q|1=@|11=#|530=7",
+                Op.CANCEL_ON_DISCONNECT, "35=D|1=@|11=#|55=BTC-USD|54=1|40=2|44=1|38=1",
+                Op.STATUS, "35=H|1=@|11=1",
+                Op.ORDERS, "35=AF|1=@|584=q|585=7",
+                Op.STREAM, "35=1|112=sync");
+
+        @Override
+        public boolean has(Op op) {
+            return MESSAGES.containsKey(op);
+        }
+
+        @Override
+        public Verdict attempt(Op op, Credential key) throws IOException {
+            String more = op == Op.STREAM ? "|9002=" + account : op == Op.CANCEL_ON_DISCONNECT ? "|9001=3600000" : "";
+            try (FixPeer peer = new FixPeer(venue, key, "S" + ++lastId, op == Op.STREAM ? "KESTREL-COPY" : "KESTREL")) {
+                Map<Integer, String> answer = peer.tryLogOn(0, more);
+                if ("A".equals(answer.get(35))) {
+                    peer.send(MESSAGES.getOrDefault(op, "")
+                            .replace("@", "" + account)
+                            .replace("#", "" + lastId));
+                    answer = peer.next();
+                }
+                String word = answer.getOrDefault(58, "").split("[: =]", -1)[0];
+                assertThat(answer.get(35))
+                        .isIn(word.equals("bad_key") ? List.of("5") : List.of("5", "0", "8", "9", "r", "j"));
+                return verdict(
+                        List.of("locked", "cancelled", "too_late", "unknown", "none")
+                                        .contains(word)
+                                ? ""
+                                : word);
             }
         }
     }

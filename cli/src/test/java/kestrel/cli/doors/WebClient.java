@@ -101,7 +101,7 @@ final class WebClient implements AutoCloseable {
         return new Answer(answer.statusCode(), Jsons.parse(answer.body()));
     }
 
-    private static SSLContext trusting(Tls tls) {
+    static SSLContext trusting(Tls tls) {
         try {
             KeyStore store = KeyStore.getInstance("PKCS12");
             store.load(null, null);

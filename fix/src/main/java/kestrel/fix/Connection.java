@@ -36,7 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final Channel channel;
     final DoorLoop loop;
     final Wire wire;
-    private final Semaphore seats;
+    private final Room room;
     private final Framer framer = new Framer();
     private final Future<?> ticker;
     private @Nullable Session session;
@@ -44,11 +44,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private int garbled;
     private boolean deaf;
 
-    Connection(Channel channel, DoorLoop loop, Wire wire, Semaphore seats) {
+    Connection(Channel channel, DoorLoop loop, Wire wire, Room room) {
         this.channel = channel;
         this.loop = loop;
         this.wire = wire;
-        this.seats = seats;
+        this.room = room;
         deadlineNanos = loop.platform().nanos() + PATIENCE_NANOS;
         ticker = channel.eventLoop()
                 .scheduleWithFixedDelay(
@@ -78,12 +78,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        ticker.cancel(false);
-        Session ended = session;
-        if (ended != null) {
-            seats.release();
-            loop.atEndOfTurn(ended::onDisconnected);
-        }
+        if (session != null) {
+loop.atEndOfTurn(session::onDisconnected);
+}
     }
 
     /** A reset, or a failed handshake. Sessions work at the end of a turn, where a bug stops the gateway. */
@@ -163,10 +160,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             Logon logon = Logon.read(
                     message, loop.doors().directory(), loop.platform().wallMicros());
-            if (!seats.tryAcquire()) {
+            Room.Seat seat = room.tryEnter();
+if (seat == null) {
                 throw new Logon.Refused("too_many_connections: this gateway is full");
             }
-            session = new Session(this, logon);
+            session = new Session(this, logon, seat);
         } catch (InvalidField | Logon.Refused e) {
             turnAway(venue, firm, 1, String.valueOf(e.getMessage()));
         }
@@ -189,8 +187,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else if (nowNanos > deadlineNanos && (session == null || session.isListening())) {
             refuse("a message took too long to arrive");
         }
-        if (session != null) {
-            session.tick(nowNanos);
-        }
+        if (session != null && !session.isOver()) {
+session.tick(nowNanos);
+} else if (!channel.isOpen()) {
+ticker.cancel(false);
+}
     }
 }

@@ -10,14 +10,13 @@ import kestrel.fix.wire.Wire;
 
 /** Serves FIX 4.4: trading sessions and drop copies. */
 public final class FixDoor implements Door {
-    /** Of one gateway. Each takes a few MiB, and two connections of the binary protocol. */
-    static final int MAX_SESSIONS = 1024;
+    
 
     private final Map<DoorLoop, Wire> wires = new ConcurrentHashMap<>();
-    private final Semaphore seats = new Semaphore(MAX_SESSIONS);
+    private final Room room = new Room();
 
     @Override
     public void accept(Channel channel, DoorLoop loop) {
-        channel.pipeline().addLast(new Connection(channel, loop, wires.computeIfAbsent(loop, _ -> new Wire()), seats));
+        channel.pipeline().addLast(new Connection(channel, loop, wires.computeIfAbsent(loop, _ -> new Wire()), room));
     }
 }

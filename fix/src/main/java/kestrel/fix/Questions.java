@@ -80,7 +80,10 @@ final class Questions {
             ticket.symbol =
                     message.choice(FIX44Tags.MassStatusReqType, "17") == '1' ? message.text(FIX44Tags.Symbol) : "";
         }
-        ticket.account = account(message);
+        if (ticket.questionId.length() > RequestOptions.MAX_LABEL_CHARS) {
+throw new Denied(Reason.BAD_ID);
+}
+ticket.account = account(message);
         if (!logon.accounts().contains(ticket.account)) {
             throw new Denied(Reason.FORBIDDEN);
         }

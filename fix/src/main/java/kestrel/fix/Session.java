@@ -35,7 +35,10 @@ final class Session implements Host, Inbound.Listener {
     /** Of tape that the client has not confirmed. Beyond it the client is too slow. */
     private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
-    private static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
+    /** While more than this waits for funds, the client is not read. */
+private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
+
+private static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
 
     private static final String CONFIRM_PREFIX = "confirm-";
     /** Keeps the recorded cursor well within the shard logs. */
@@ -47,7 +50,7 @@ final class Session implements Host, Inbound.Listener {
         /** Loading the tape, and then catching up. Nothing has been sent. */
         OPENING,
         OPEN,
-        /** The client has logged out, and its last requests are getting their reports. */
+        /** The client has logged out or gone, and its last requests are getting their reports. */
         DRAINING,
         /** Trading has stopped, and the last block is being written and sent. */
         ENDING,
@@ -57,7 +60,8 @@ final class Session implements Host, Inbound.Listener {
     private final Connection connection;
     private final DoorLoop loop;
     private final Logon logon;
-    private final Client keeper;
+    private final Room.Seat seat;
+private final Client keeper;
     private final long heartbeatNanos;
     private final Runnable turn = this::work;
     private Stage stage = Stage.OPENING;
@@ -75,8 +79,7 @@ final class Session implements Host, Inbound.Listener {
     private record Parts(
             Journal journal, Outbound outbound, @Nullable Inbound inbound, Desk desk) {}
 
-    Session(Connection connection, Logon logon) {
-        this.connection = connection;
+    Session(Connection connection, Logon logon, Room.Seat seat) { this.seat = seat; this.connection = connection;
         this.loop = connection.loop;
         this.logon = logon;
         heartbeatNanos = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
@@ -97,10 +100,14 @@ final class Session implements Host, Inbound.Listener {
         then(keeper.openTape(logon.name()), remote -> Tape.load(this, remote, this::onLoaded));
     }
 
-    /** Whether another message can be taken now. */
+    boolean isOver() {
+return stage == Stage.OVER;
+}
+
+/** Whether another message can be taken now. */
     boolean isListening() {
         return stage == Stage.ENDING
-                || (stage == Stage.OPEN && parts != null && parts.outbound.sentSeq() > 0 && parts.desk.hasRoom());
+                || (stage == Stage.OPEN && parts != null && parts.outbound.sentSeq() > 0 && parts.journal.tape.end() - parts.journal.tape.durable() < MAX_UNWRITTEN_BYTES && parts.desk.hasRoom());
     }
 
     @Nullable
@@ -161,7 +168,9 @@ final class Session implements Host, Inbound.Listener {
             abort();
         } else if (stage.compareTo(Stage.ENDING) < 0) {
             parts.desk.stop();
-            parts.journal.send(new Notice(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
+            if (connection.channel.isActive()) {
+parts.journal.send(new Notice(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
+}
             enter(Stage.ENDING);
         }
     }
@@ -169,11 +178,10 @@ final class Session implements Host, Inbound.Listener {
     void onDisconnected() {
         if (parts == null || stage == Stage.OPENING) {
             abort();
-        } else if (stage.compareTo(Stage.ENDING) < 0) {
+        } else if (stage == Stage.OPEN) {
             // What a client wrote just before it closed still counts.
             connection.read();
-            parts.desk.stop();
-            enter(Stage.ENDING);
+            enter(stage == Stage.OPEN ? Stage.DRAINING : stage);
         }
         wake();
     }
@@ -233,9 +241,6 @@ final class Session implements Host, Inbound.Listener {
 
     void tick(long nowNanos) {
         long inStageNanos = nowNanos - stageNanos;
-        if (stage == Stage.OVER) {
-            return;
-        }
         if (!loop.doors().directory().isCurrent(logon.login())) {
             turnAway("bad_key: the key has been revoked or changed");
         } else if (stage == Stage.OPEN && parts != null) {
@@ -344,7 +349,9 @@ final class Session implements Host, Inbound.Listener {
 
     private void checkRoom(Journal journal) {
         Tape tape = journal.tape;
-        if (tape.length() > Math.max(leastRoomBytes, MAX_BACKLOG_BYTES + 3 * journal.restatedBytes())) {
+        if (!seat.hold(tape.heldBytes())) {
+logOut("overloaded: the gateway is short of memory for unconfirmed messages");
+} else if (tape.length() > Math.max(leastRoomBytes, MAX_BACKLOG_BYTES + 3 * journal.restatedBytes())) {
             logOut("too_slow: too many messages are unread, or a TestRequest is unanswered");
         } else if (journal.orders.size() > OrderTable.MAX_ROWS) {
             logOut("at_capacity: a session follows at most " + OrderTable.MAX_ROWS + " orders; name fewer accounts");
@@ -394,8 +401,11 @@ final class Session implements Host, Inbound.Listener {
     }
 
     private void finish() {
-        stage = Stage.OVER;
-        keeper.endSession();
+        if (stage != Stage.OVER) {
+seat.leave();
+}
+stage = Stage.OVER;
+keeper.endSession();
         if (parts != null) {
             parts.desk.stop();
         }

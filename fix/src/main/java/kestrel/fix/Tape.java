@@ -52,7 +52,11 @@ final class Tape {
         return end() - start;
     }
 
-    /** No gateway can take over the session without all that lies before this. */
+    int heldBytes() {
+return bytes.array().length;
+}
+
+/** No gateway can take over the session without all that lies before this. */
     long durable() {
         return durable;
     }

@@ -96,7 +96,7 @@ class FixSessionTest extends FixStory {
     void aSilentClientGetsHeartbeatsThenATestRequestThenALogout() throws IOException {
         FixPeer quiet = peer(annKey, "QUIET", "KESTREL").logOn(0, "|108=1");
         StringBuilder types = new StringBuilder();
-        for (Map<Integer, String> message; !(message = quiet.next()).isEmpty(); ) {
+        for (Map<Integer, String> message = quiet.next(); !message.isEmpty(); message = quiet.next()) {
             types.append(message.get(35));
         }
         assertThat(types).matches("0*10*5").contains("0");

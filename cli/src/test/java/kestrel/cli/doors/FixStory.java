@@ -1,5 +1,7 @@
 package kestrel.cli.doors;
 
+import kestrel.pipeline.Tuning;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(300)
 abstract class FixStory {
-    final TestVenue venue = new TestVenue(false);
+    final TestVenue venue;
     private final List<FixPeer> peers = new ArrayList<>();
     Pair pair;
     long annAccount;
@@ -26,7 +28,15 @@ abstract class FixStory {
     FixPeer ann;
     FixPeer bob;
 
-    @BeforeEach
+    FixStory() {
+this(Tuning.DEFAULT);
+}
+
+FixStory(Tuning tuning) {
+venue = new TestVenue(false, tuning);
+}
+
+@BeforeEach
     void logOn() throws Exception {
         pair = venue.newPair();
         annAccount = venue.newAccount();

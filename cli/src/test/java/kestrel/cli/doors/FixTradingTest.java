@@ -140,6 +140,12 @@ class FixTradingTest extends FixStory {
 
         ann.close();
         TestVenue.await(() -> annsOrders().isEmpty());
-        ann.logOn(0, "").expect("150=4|11=a|58=disconnect");
+        ann.logOn(0, "").expect("150=4|11=a|58=disconnect"); }
+
+    @Test
+    void aCancelWrittenJustBeforeHangingUpCounts() throws Exception {
+        ann.send(buy("a", "1", "10")).expect("150=0");
+        ann.send(cancel("c", "a")).close();
+        TestVenue.await(() -> annsOrders().isEmpty());
     }
 }

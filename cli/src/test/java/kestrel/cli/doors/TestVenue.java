@@ -1,5 +1,7 @@
 package kestrel.cli.doors;
 
+import kestrel.pipeline.Tuning;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -51,11 +53,15 @@ final class TestVenue implements AutoCloseable {
     private int lastKey;
 
     TestVenue(boolean tls) {
+this(tls, Tuning.DEFAULT);
+}
+
+TestVenue(boolean tls, Tuning tuning) {
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
         plan.matching = 2;
         plan.spares = 0;
         plan.tls = tls;
-        plan.tuning = plan.tuning.with(Setting.DISK_RESERVE_BYTES, 0);
+        plan.tuning = tuning.with(Setting.DISK_RESERVE_BYTES, 0);
         scratch = new ScratchCluster(plan, LISTING);
         cluster().up(PATIENCE);
         operator = BlockingClient.connect(

@@ -1,0 +1,47 @@
+# FIX through stateless gateways
+
+**The problem.** A stock initiator that fails over keeps both sequence numbers, and expects the other side to know them. Its
+ResendRequest names a number, not a place in the shard logs. The order in which 40 shards' reports were numbered was a race
+on a gateway that is now dead.
+
+| Option | Outcome |
+|---|---|
+| Require a reset on each Logon | Loses whatever was in flight. |
+| Number reports in a fixed merge of the shards | Every report would wait for all 40 shards' watermarks, which idle shards send every 20 ms, and one dead shard would stop them all. |
+| A checkpoint now and then, and `PossResend` after a failover | No fill is lost, but some come twice, and a resend differs from the original. |
+| Record only the interleaving, and regenerate reports from the logs | Fewer bytes, but resends fail once the logs are trimmed. |
+| **Write each message to funds before sending it** | Exact. Costs a second commit on each report's way, and its bytes in the funds log. |
+
+Funds does not read these *tapes*; it only appends, trims and fences. A block holds messages together with the cursor and the
+incoming number that they stand for, so there is no state in which one has moved without the other. One block is in flight
+at a time, which batches by load.
+
+Three things had to be so for that to be enough:
+
+- An order's acknowledgement comes from its first event in the shard's log, never from funds' answer. Otherwise a gateway
+  that died between the two would leave its successor unable to tell whether it had been sent.
+- A refusal is not remembered by id, so a paused gateway's copy could be accepted after the client had been told no. The new
+  gateway therefore takes over the same session in funds, which fences the old one.
+- Rejects cannot wait their turn behind an undecided request, since a dead shard would then hold back the very refusals that
+  say so. The tape lists the numbers that were answered early.
+
+**The engine.** One thread parsed a NewOrderSingle and wrote a 17-field ExecutionReport, 500,000 times a round, on a busy
+32-core AMD EPYC machine. These are the last three rounds' ranges, by thread CPU time, without either session layer.
+
+| Engine | Time | Allocated |
+|---|---|---|
+| Philadelphia 2.0.0 | 0.9 to 1.0 µs | 144 bytes |
+| QuickFIX/J 2.3.1 | 2.6 to 3.2 µs | 7,103 bytes |
+
+Either is fast enough, but the door shares a heap with the gateway's loop. At 100,000 messages a second QuickFIX/J would fill
+the 24 MiB young generation about 30 times a second, and each collection stops the binary protocol too. Artio was not
+measured: it keeps sequence numbers and messages on its own machine's disk, which is the state that a gateway must not have.
+
+Philadelphia parses, builds and frames the messages. Its session layer is not used: it answers every ResendRequest with a gap
+fill, and sends heartbeats under numbers that no tape would hold. Reading its source also showed that the parser trusts
+BodyLength, negative ones included, that integers wrap, and that timestamps may not have microseconds. Hence `Framer` and
+`Fields`.
+
+**A bug.** A resent order that was too old to be sure of came back as *Rejected*, which is false if its first copy traded and
+has been forgotten. The door asked for the request's fate to tell the cases apart, but funds had just remembered the `stale`
+rejection of this very copy. A session test found it. It is now a BusinessMessageReject, which says nothing about the order.

@@ -36,7 +36,10 @@ final class RunOptions {
                     + " sweeps, cancel-waves or last-unit.")
     String workload = "default";
 
-    @Option(names = "--door", paramLabel = "D", description = "binary (the default), http, websocket, or all at once.")
+    @Option(
+            names = "--door",
+            paramLabel = "D",
+            description = "binary (the default), http, websocket, fix, or all at once.")
     Door door = Door.BINARY;
 
     @Option(

@@ -263,11 +263,11 @@ public final class Client implements Agent {
         return attachments.stream().map(Attachment::shortSession).toList();
     }
 
-    /** Takes over one of the key's tapes, or starts it. */
-    public CompletableFuture<RemoteTape> openTape(long name) {
+    /** For the venue's own doors: takes over one of the key's tapes, or starts it. */
+    public CompletableFuture<RemoteTape> openTape(long name, long pass) {
         long writer = platform.random().nextLong();
         return whenReady.thenCompose(
-                first -> RemoteTape.open(calls, first.listing().partitions(), name, writer));
+                first -> RemoteTape.open(calls, first.listing().partitions(), name, writer, pass));
     }
 
     public long reconnects() {

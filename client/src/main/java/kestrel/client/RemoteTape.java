@@ -19,9 +19,9 @@ public final class RemoteTape {
         this.opened = opened;
     }
 
-    static CompletableFuture<RemoteTape> open(Calls calls, int partitions, long name, long writer) {
+    static CompletableFuture<RemoteTape> open(Calls calls, int partitions, long name, long writer, long pass) {
         int partition = Math.floorMod(name, partitions);
-        return calls.make(partition, id -> new TapeCall.Open(id, name, writer), TapeReply.Opened.class)
+        return calls.make(partition, id -> new TapeCall.Open(id, name, writer, pass), TapeReply.Opened.class)
                 .thenApply(opened -> {
                     if (opened.generation() == 0) {
                         throw new ClientException("at_capacity", "there is no room for another session of this key");

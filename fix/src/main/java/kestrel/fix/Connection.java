@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Doors;
@@ -79,8 +78,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (session != null) {
-loop.atEndOfTurn(session::onDisconnected);
-}
+            loop.atEndOfTurn(session::onDisconnected);
+        }
     }
 
     /** A reset, or a failed handshake. Sessions work at the end of a turn, where a bug stops the gateway. */
@@ -161,7 +160,7 @@ loop.atEndOfTurn(session::onDisconnected);
             Logon logon = Logon.read(
                     message, loop.doors().directory(), loop.platform().wallMicros());
             Room.Seat seat = room.tryEnter();
-if (seat == null) {
+            if (seat == null) {
                 throw new Logon.Refused("too_many_connections: this gateway is full");
             }
             session = new Session(this, logon, seat);
@@ -188,9 +187,9 @@ if (seat == null) {
             refuse("a message took too long to arrive");
         }
         if (session != null && !session.isOver()) {
-session.tick(nowNanos);
-} else if (!channel.isOpen()) {
-ticker.cancel(false);
-}
+            session.tick(nowNanos);
+        } else if (!channel.isOpen()) {
+            ticker.cancel(false);
+        }
     }
 }

@@ -3,14 +3,12 @@ package kestrel.fix;
 import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import kestrel.doors.Door;
 import kestrel.doors.DoorLoop;
 import kestrel.fix.wire.Wire;
 
 /** Serves FIX 4.4: trading sessions and drop copies. */
 public final class FixDoor implements Door {
-    
 
     private final Map<DoorLoop, Wire> wires = new ConcurrentHashMap<>();
     private final Room room = new Room();

@@ -51,7 +51,7 @@ final class Journal {
     private long restatedBytes;
     private boolean changed;
 
-    /** Throws {@link MalformedException} if something else wrote the tape. */
+    /** Throws {@link MalformedException} if the tape has another format. */
     Journal(Host host, Tape tape, long salt) {
         this.host = host;
         this.tape = tape;

@@ -81,9 +81,9 @@ final class Questions {
                     message.choice(FIX44Tags.MassStatusReqType, "17") == '1' ? message.text(FIX44Tags.Symbol) : "";
         }
         if (ticket.questionId.length() > RequestOptions.MAX_LABEL_CHARS) {
-throw new Denied(Reason.BAD_ID);
-}
-ticket.account = account(message);
+            throw new Denied(Reason.BAD_ID);
+        }
+        ticket.account = account(message);
         if (!logon.accounts().contains(ticket.account)) {
             throw new Denied(Reason.FORBIDDEN);
         }

@@ -36,14 +36,15 @@ final class Session implements Host, Inbound.Listener {
     private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
     /** While more than this waits for funds, the client is not read. */
-private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
+    private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
 
-private static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
+    private static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
 
     private static final String CONFIRM_PREFIX = "confirm-";
     /** Keeps the recorded cursor well within the shard logs. */
     private static final long PROGRESS_NANOS = 2_000_000_000L;
 
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long DRAIN_NANOS = 1_000_000_000;
 
     private enum Stage {
@@ -61,7 +62,7 @@ private static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
     private final DoorLoop loop;
     private final Logon logon;
     private final Room.Seat seat;
-private final Client keeper;
+    private final Client keeper;
     private final long heartbeatNanos;
     private final Runnable turn = this::work;
     private Stage stage = Stage.OPENING;
@@ -79,7 +80,9 @@ private final Client keeper;
     private record Parts(
             Journal journal, Outbound outbound, @Nullable Inbound inbound, Desk desk) {}
 
-    Session(Connection connection, Logon logon, Room.Seat seat) { this.seat = seat; this.connection = connection;
+    Session(Connection connection, Logon logon, Room.Seat seat) {
+        this.seat = seat;
+        this.connection = connection;
         this.loop = connection.loop;
         this.logon = logon;
         heartbeatNanos = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
@@ -97,17 +100,21 @@ private final Client keeper;
                 loop.atEndOfTurn(() -> Session.this.onFailure(failure));
             }
         });
-        then(keeper.openTape(logon.name()), remote -> Tape.load(this, remote, this::onLoaded));
+        openTape();
     }
 
     boolean isOver() {
-return stage == Stage.OVER;
-}
+        return stage == Stage.OVER;
+    }
 
-/** Whether another message can be taken now. */
+    /** Whether another message can be taken now. */
     boolean isListening() {
         return stage == Stage.ENDING
-                || (stage == Stage.OPEN && parts != null && parts.outbound.sentSeq() > 0 && parts.journal.tape.end() - parts.journal.tape.durable() < MAX_UNWRITTEN_BYTES && parts.desk.hasRoom());
+                || (stage == Stage.OPEN
+                        && parts != null
+                        && parts.outbound.sentSeq() > 0
+                        && parts.journal.tape.end() - parts.journal.tape.durable() < MAX_UNWRITTEN_BYTES
+                        && parts.desk.hasRoom());
     }
 
     @Nullable
@@ -169,8 +176,8 @@ return stage == Stage.OVER;
         } else if (stage.compareTo(Stage.ENDING) < 0) {
             parts.desk.stop();
             if (connection.channel.isActive()) {
-parts.journal.send(new Notice(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
-}
+                parts.journal.send(new Notice(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
+            }
             enter(Stage.ENDING);
         }
     }
@@ -253,12 +260,24 @@ parts.journal.send(new Notice(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
         wake();
     }
 
+    /** The pass changes with the keys, so it is turned down while this gateway and funds differ about those. */
+    private void openTape() {
+        long pass = loop.doors().directory().venue().digestOfKeys();
+        then(Answer.of(keeper.openTape(logon.name(), pass)), answer -> {
+            if (answer.value() == null) {
+                after(RETRY_DELAY, this::openTape);
+            } else {
+                Tape.load(this, answer.value(), this::onLoaded);
+            }
+        });
+    }
+
     private void onLoaded(Tape tape) {
         Journal journal;
         try {
             journal = new Journal(this, tape, loop.platform().random().nextLong());
-        } catch (MalformedException | IndexOutOfBoundsException | IllegalArgumentException _) {
-            turnAway("malformed: this session's tape was written by something else; use another SenderCompID");
+        } catch (MalformedException _) {
+            turnAway("unsupported_version: another release recorded this session; use another gateway or SenderCompID");
             return;
         }
         if (logon.reset() || journal.isNew()) {
@@ -350,8 +369,8 @@ parts.journal.send(new Notice(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
     private void checkRoom(Journal journal) {
         Tape tape = journal.tape;
         if (!seat.hold(tape.heldBytes())) {
-logOut("overloaded: the gateway is short of memory for unconfirmed messages");
-} else if (tape.length() > Math.max(leastRoomBytes, MAX_BACKLOG_BYTES + 3 * journal.restatedBytes())) {
+            logOut("overloaded: the gateway is short of memory for unconfirmed messages");
+        } else if (tape.length() > Math.max(leastRoomBytes, MAX_BACKLOG_BYTES + 3 * journal.restatedBytes())) {
             logOut("too_slow: too many messages are unread, or a TestRequest is unanswered");
         } else if (journal.orders.size() > OrderTable.MAX_ROWS) {
             logOut("at_capacity: a session follows at most " + OrderTable.MAX_ROWS + " orders; name fewer accounts");
@@ -402,10 +421,10 @@ logOut("overloaded: the gateway is short of memory for unconfirmed messages");
 
     private void finish() {
         if (stage != Stage.OVER) {
-seat.leave();
-}
-stage = Stage.OVER;
-keeper.endSession();
+            seat.leave();
+        }
+        stage = Stage.OVER;
+        keeper.endSession();
         if (parts != null) {
             parts.desk.stop();
         }

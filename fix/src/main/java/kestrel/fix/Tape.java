@@ -53,10 +53,10 @@ final class Tape {
     }
 
     int heldBytes() {
-return bytes.array().length;
-}
+        return bytes.array().length;
+    }
 
-/** No gateway can take over the session without all that lies before this. */
+    /** No gateway can take over the session without all that lies before this. */
     long durable() {
         return durable;
     }

@@ -143,7 +143,7 @@ final class FundsLeader implements Leadership {
             timers.restartAll();
         }
         if (state.partition == 0) {
-            long salt = FundsState.saltOf(venue);
+            long salt = venue.digestOfKeys();
             for (Pair pair : venue.listing().pairs()) {
                 if (pair.id() >= known.size() || !pair.equals(known.get(pair.id()))) {
                     recorder.announce(pair, salt);

@@ -2,10 +2,7 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
-import java.util.HexFormat;
-import java.util.stream.Collectors;
 import kestrel.protocol.Action;
-import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -110,12 +107,6 @@ final class FundsState {
         return pairs[orders.pair(order)];
     }
 
-    /** The same on every copy, and unknown to anyone who does not hold all of the venue's keys. */
-    static long saltOf(Venue venue) {
-        String secrets = venue.keys().stream().map(Key::secretHash).collect(Collectors.joining());
-        return HexFormat.fromHexDigitsToLong(Key.hash(secrets), 0, 16);
-    }
-
     /** Leaves the memory alone, as a load must. */
     void setVenue(Venue next) {
         venue = next;
@@ -127,7 +118,7 @@ final class FundsState {
 
     void configure(Venue next) {
         if (venue == null) {
-            memory.salt(saltOf(next));
+            memory.salt(next.digestOfKeys());
         }
         boolean grown =
                 venue != null && next.listing().partitions() > venue.listing().partitions();

@@ -17,7 +17,7 @@ import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Lets each key write its own tapes, within its share of the room. A tape lasts as long as its key. */
+/** Lets the doors write tapes for each key, within its share of the room. A tape lasts as long as its key. */
 final class TapeDesk {
     static final int MAX_TAPES_OF_KEY = 4096;
     private static final int MAX_TAPES = 1 << 16;
@@ -36,7 +36,8 @@ final class TapeDesk {
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap bytesByKey = new Long2LongHashMap(0);
     private long reserveUsedBytes;
-    private long tidiedVersion = -1;
+    private long venueVersion = -1;
+    private long pass;
 
     TapeDesk(FundsState state, LeaderContext context, Recorder recorder, Limits limits) {
         this.state = state;
@@ -51,7 +52,7 @@ final class TapeDesk {
     }
 
     Reply answer(long keyTag, TapeCall call) {
-        removeThoseOfRevokedKeys();
+        followKeys();
         int tape = tapes.find(keyTag, call.name());
         long before = tapes.length(tape);
         Reply reply = switch (call) {
@@ -64,6 +65,9 @@ final class TapeDesk {
     }
 
     private Reply open(long keyTag, int found, TapeCall.Open call) {
+        if (call.pass() != pass) {
+            return new Reply.Failed(call.callId(), Reason.FORBIDDEN);
+        }
         int tape = found;
         if (tape == NONE
                 && (tapes.size() >= MAX_TAPES
@@ -135,12 +139,13 @@ final class TapeDesk {
         return tape == NONE || tapes.generation(tape) != generation;
     }
 
-    private void removeThoseOfRevokedKeys() {
+    private void followKeys() {
         Venue venue = state.venue();
-        if (venue == null || venue.version() == tidiedVersion) {
+        if (venue == null || venue.version() == venueVersion) {
             return;
         }
-        tidiedVersion = venue.version();
+        venueVersion = venue.version();
+        pass = venue.digestOfKeys();
         Set<Long> revoked = venue.keys().stream()
                 .filter(Key::revoked)
                 .map(Envelope::keyTagOf)

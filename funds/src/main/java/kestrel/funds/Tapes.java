@@ -75,7 +75,7 @@ final class Tapes {
     int open(long keyTag, long name, long writer) {
         int tape = tapes.findOrInsert(keyTag, name);
         tapes.set(tape, WRITER, writer);
-        tapes.add(tape, GENERATION, 1);
+        tapes.set(tape, GENERATION, generation(tape) + (writer | 1));
         long sealed = tapes.get(tape, SEALED);
         removeBlocks(tape, Math.ceilDiv(sealed, BLOCK_BYTES), Math.ceilDiv(end(tape), BLOCK_BYTES));
         tapes.set(tape, END, sealed);

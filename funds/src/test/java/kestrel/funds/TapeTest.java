@@ -3,6 +3,7 @@ package kestrel.funds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Random;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -28,46 +29,56 @@ class TapeTest extends Story {
 
     @Test
     void aNewWriterGetsWhatWasSealedAndFencesTheOldOneAcrossAFailover() {
-        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 1, 0, 0));
-        assertThat(append(1, 0, 1000, true, 0)).isEqualTo(APPENDED);
-        assertThat(append(1, 1000, 2008, true, 600)).isEqualTo(APPENDED);
-        assertThat(append(1, 2008, 4000, false, 0)).isEqualTo(APPENDED);
+        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 11, 0, 0));
+        assertThat(append(11, 0, 1000, true, 0)).isEqualTo(APPENDED);
+        assertThat(append(11, 1000, 2008, true, 600)).isEqualTo(APPENDED);
+        assertThat(append(11, 2008, 4000, false, 0)).isEqualTo(APPENDED);
         group.failOver();
 
-        assertThat(open(12)).isEqualTo(new TapeReply.Opened(1, 2, 600, 2008));
-        assertThat(append(1, 2008, 2016, true, 0)).isEqualTo(STALE);
-        assertThat(append(2, 2008, 3000, true, 0)).isEqualTo(APPENDED);
-        assertThat(read(2, 600)).isEqualTo(Arrays.copyOfRange(bytes, 600, 3000));
-        assertThat(client.ask(new TapeCall.Read(1, NAME, 2, 592))).isEqualTo(STALE);
+        assertThat(open(13)).isEqualTo(new TapeReply.Opened(1, 24, 600, 2008));
+        assertThat(append(11, 2008, 2016, true, 0)).isEqualTo(STALE);
+        assertThat(append(24, 2008, 3000, true, 0)).isEqualTo(APPENDED);
+        assertThat(read(24, 600)).isEqualTo(Arrays.copyOfRange(bytes, 600, 3000));
+        assertThat(client.ask(new TapeCall.Read(1, NAME, 24, 592))).isEqualTo(STALE);
     }
 
     @Test
     void resentCallsChangeNothingAndAGapIsTurnedDown() {
         open(11);
-        append(1, 0, 512, false, 0);
-        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 1, 0, 512));
-        assertThat(append(1, 0, 512, false, 0)).isEqualTo(APPENDED);
-        assertThat(append(1, 520, 528, true, 0)).isEqualTo(STALE);
-        assertThat(read(1, 0)).isEqualTo(Arrays.copyOf(bytes, 512));
+        append(11, 0, 512, false, 0);
+        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 11, 0, 512));
+        assertThat(append(11, 0, 512, false, 0)).isEqualTo(APPENDED);
+        assertThat(append(11, 520, 528, true, 0)).isEqualTo(STALE);
+        assertThat(read(11, 0)).isEqualTo(Arrays.copyOf(bytes, 512));
     }
 
     @Test
     void aKeyThatFillsItsShareLeavesRoomForOthersAndSeesOnlyItsOwnTapes() {
         int share = (int) SMALL.tapeBytes() / 4 / 8 * 8;
         open(11);
-        assertThat(append(1, 0, share, true, 0)).isEqualTo(APPENDED);
-        assertThat(append(1, share, share + 8, true, 0)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
-        assertThat(append(1, share, share + 8, true, 8)).isEqualTo(new TapeReply.Appended(1, true));
+        assertThat(append(11, 0, share, true, 0)).isEqualTo(APPENDED);
+        assertThat(append(11, share, share + 8, true, 0)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
+        assertThat(append(11, share, share + 8, true, 8)).isEqualTo(new TapeReply.Appended(1, true));
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
-        assertThat(other.ask(new TapeCall.Read(1, NAME, 1, 8))).isEqualTo(STALE);
-        assertThat(other.ask(new TapeCall.Open(1, NAME, 5))).isEqualTo(new TapeReply.Opened(1, 1, 0, 0));
-        assertThat(other.ask(new TapeCall.Append(1, NAME, 1, 0, true, 0, new Decoder().wrap(bytes, 0, 64))))
+        assertThat(other.ask(new TapeCall.Read(1, NAME, 11, 8))).isEqualTo(STALE);
+        assertThat(other.ask(new TapeCall.Open(1, NAME, 11, pass()))).isEqualTo(new TapeReply.Opened(1, 11, 0, 0));
+        assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, new Decoder().wrap(bytes, 0, 64))))
                 .isEqualTo(APPENDED);
     }
 
+    @Test
+    void aClientCannotOpenATapeOfItsOwnKey() {
+        assertThat(client.ask(new TapeCall.Open(1, NAME, 11, 0))).isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
+        assertThat(append(0, 0, 8, true, 0)).isEqualTo(STALE);
+    }
+
+    private long pass() {
+        return Objects.requireNonNull(group.machine().venue()).digestOfKeys();
+    }
+
     private Reply open(long writer) {
-        return client.ask(new TapeCall.Open(1, NAME, writer));
+        return client.ask(new TapeCall.Open(1, NAME, writer, pass()));
     }
 
     private Reply append(long generation, int from, int to, boolean seal, long start) {

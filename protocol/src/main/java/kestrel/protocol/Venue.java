@@ -1,6 +1,8 @@
 package kestrel.protocol;
 
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,12 @@ public record Venue(long version, Listing listing, List<Key> keys, Placement pla
 
     public Venue withListing(Listing next) {
         return new Venue(version, next, keys, placement, frozen);
+    }
+
+    /** The same on every process, and unknown to anyone who does not hold all of the venue's keys. */
+    public long digestOfKeys() {
+        String secrets = keys.stream().map(Key::secretHash).collect(Collectors.joining());
+        return HexFormat.fromHexDigitsToLong(Key.hash(secrets), 0, 16);
     }
 
     public Venue withKeys(List<Key> next) {

@@ -1,6 +1,7 @@
 package kestrel.cli.doors;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.pipeline.ServiceNames;

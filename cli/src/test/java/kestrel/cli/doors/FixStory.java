@@ -1,11 +1,10 @@
 package kestrel.cli.doors;
 
-import kestrel.pipeline.Tuning;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.cluster.Credential;
+import kestrel.pipeline.Tuning;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -29,14 +28,14 @@ abstract class FixStory {
     FixPeer bob;
 
     FixStory() {
-this(Tuning.DEFAULT);
-}
+        this(Tuning.DEFAULT);
+    }
 
-FixStory(Tuning tuning) {
-venue = new TestVenue(false, tuning);
-}
+    FixStory(Tuning tuning) {
+        venue = new TestVenue(false, tuning);
+    }
 
-@BeforeEach
+    @BeforeEach
     void logOn() throws Exception {
         pair = venue.newPair();
         annAccount = venue.newAccount();

@@ -132,15 +132,16 @@ class FixTradingTest extends FixStory {
     @Test
     void ordersOutliveAQuickMoveToTheOtherGatewayButNotAnAbsence() throws Exception {
         ann.logOut();
-        ann.logOn(0, "|9001=3600000").send(buy("a", "1", "10")).expect("150=0");
+        ann.logOn(0, "|9001=3000").send(buy("a", "1", "10")).expect("150=0");
         ann.logOut();
-        ann.logOn(1, "|9001=2000");
-        Thread.sleep(3000);
+        ann.logOn(1, "|9001=3000");
+        Thread.sleep(4000);
         assertThat(annsOrders()).hasSize(1);
 
         ann.close();
         TestVenue.await(() -> annsOrders().isEmpty());
-        ann.logOn(0, "").expect("150=4|11=a|58=disconnect"); }
+        ann.logOn(0, "").expect("150=4|11=a|58=disconnect");
+    }
 
     @Test
     void aCancelWrittenJustBeforeHangingUpCounts() throws Exception {

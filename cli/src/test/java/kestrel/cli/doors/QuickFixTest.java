@@ -3,8 +3,12 @@ package kestrel.cli.doors;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +47,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import quickfix.ApplicationAdapter;
+import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
@@ -276,27 +281,20 @@ class QuickFixTest extends ApplicationAdapter {
                 .name();
     }
 
-    private SessionSettings settings() {
-        SessionSettings settings = new SessionSettings();
+    /** The manual's, once for each session. */
+    private SessionSettings settings() throws IOException, ConfigError {
+        String manual = Files.readString(Path.of("../docs/fix.md"));
         Credential key = venue.folder().operator();
-        Map<String, String> values = new HashMap<>(Map.of(
-                "ConnectionType", "initiator",
-                "NonStopSession", "Y",
-                "HeartBtInt", "30",
-                "ReconnectInterval", "1",
-                "UseDataDictionary", "Y",
-                "DataDictionary", "FIX44.xml",
-                "LogonTag", "553=" + key.id(),
-                "LogonTag1", "554=" + key.secret()));
+        String session = manual.substring(manual.indexOf("[SESSION]"), manual.indexOf("```\n"))
+                .replace("KEY_ID", key.id())
+                .replace("SECRET", key.secret());
         for (int gateway = 0; gateway < 2; gateway++) {
             Address address = requireNonNull(
                     venue.folder().member("gateway-" + gateway).endpoints().fix());
-            values.put("SocketConnectHost" + (gateway == 0 ? "" : "1"), address.host());
-            values.put("SocketConnectPort" + (gateway == 0 ? "" : "1"), "" + address.port());
+            session = session.replace("FIX_PORT_OF_GATEWAY_" + gateway, "" + address.port());
         }
-        List.of(TRADING, COPY)
-                .forEach(session -> values.forEach((name, value) -> settings.setString(session, name, value)));
-        return settings;
+        String both = session + session.replace("=KESTREL", "=KESTREL-COPY");
+        return new SessionSettings(new ByteArrayInputStream(both.getBytes(StandardCharsets.UTF_8)));
     }
 
     private static void send(SessionID session, String fields) {

@@ -1,7 +1,5 @@
 package kestrel.cli.doors;
 
-import kestrel.pipeline.Tuning;
-
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +15,7 @@ import kestrel.cluster.Credential;
 import kestrel.cluster.Layout;
 import kestrel.cluster.ScratchCluster;
 import kestrel.pipeline.Setting;
+import kestrel.pipeline.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Asset;
@@ -53,10 +52,10 @@ final class TestVenue implements AutoCloseable {
     private int lastKey;
 
     TestVenue(boolean tls) {
-this(tls, Tuning.DEFAULT);
-}
+        this(tls, Tuning.DEFAULT);
+    }
 
-TestVenue(boolean tls, Tuning tuning) {
+    TestVenue(boolean tls, Tuning tuning) {
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
         plan.matching = 2;
         plan.spares = 0;

@@ -42,7 +42,7 @@ public sealed interface Call
             case AccountCall.ReadFills.TYPE -> new AccountCall.ReadFills(in.varint(), in.varint(), in.count());
             case AccountCall.CancelAfter.TYPE ->
                 new AccountCall.CancelAfter(in.varint(), in.varint(), in.i64(), in.varint());
-            case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64());
+            case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64());
             case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Append.TYPE -> TapeCall.Append.read(in);
             default -> throw new MalformedException("unknown call " + type);

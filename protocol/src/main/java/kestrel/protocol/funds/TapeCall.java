@@ -21,14 +21,16 @@ public sealed interface TapeCall extends Call {
      * Makes the tape if need be, fences its earlier writers, and drops what they left unsealed. Answered by {@link
      * TapeReply.Opened}.
      *
-     * @param writer a random number, so that a resend changes nothing
+     * @param writer a random number, so that a resend changes nothing and nobody can guess the generation
+     * @param pass the venue's {@link kestrel.protocol.Venue#digestOfKeys}. Only the venue's own processes know it, so a
+     *     door can trust what it reads from a tape
      */
-    record Open(long callId, long name, long writer) implements TapeCall {
+    record Open(long callId, long name, long writer, long pass) implements TapeCall {
         static final int TYPE = 48;
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).i64(name).i64(writer);
+            out.u8(TYPE).varint(callId).i64(name).i64(writer).i64(pass);
         }
     }
 

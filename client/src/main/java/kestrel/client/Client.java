@@ -267,7 +267,7 @@ public final class Client implements Agent {
     public CompletableFuture<RemoteTape> openTape(long name, long pass) {
         long writer = platform.random().nextLong();
         return whenReady.thenCompose(
-                first -> RemoteTape.open(calls, first.listing().partitions(), name, writer, pass));
+                first -> RemoteTape.open(calls, first.listing().firstPartitions(), name, writer, pass));
     }
 
     public long reconnects() {

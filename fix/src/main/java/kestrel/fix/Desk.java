@@ -39,6 +39,7 @@ final class Desk implements ReportListener {
     private int syncs;
     private boolean caughtUp;
     private boolean stopped;
+    private int knownPartitions;
 
     Desk(Host host, DoorLoop loop, Logon logon, Journal journal) {
         this.host = host;
@@ -130,7 +131,18 @@ final class Desk implements ReportListener {
         host.then(CompletableFuture.completedFuture(failure), this::recover);
     }
 
+    /** A partition may be added while the client runs. It attaches there before it sends anything. */
+    private void followPartitions() {
+        if (client().isReady()
+                && client().markets().listing().partitions() > knownPartitions
+                && !client().shortSessions().contains(-1)) {
+            journal.addSenders(client().shortSessions());
+            knownPartitions = client().shortSessions().size();
+        }
+    }
+
     private void onEvent(Report event) {
+        followPartitions();
         executions.onEvent(event);
         questions.onEvent(event);
     }
@@ -147,7 +159,8 @@ final class Desk implements ReportListener {
         fresh = start;
         caughtUp = false;
         then(client.whenReady(), _ -> {
-            journal.addSenders(client().shortSessions());
+            knownPartitions = 0;
+            followPartitions();
             entry.guards.start();
             if (start == null) {
                 catchUp();

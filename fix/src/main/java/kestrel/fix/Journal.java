@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Request;
 import kestrel.protocol.Stamp;
@@ -100,7 +101,14 @@ final class Journal {
     }
 
     boolean isOwn(Request accepted) {
-        return senders.contains(sender(host.markets().listing().partitionOf(accepted.account), accepted.session));
+        Listing listing = host.markets().listing();
+        // The request may be from before its account moved to a new partition.
+        for (int splits = listing.splits().size(); splits >= 0; splits--) {
+            if (senders.contains(sender(splits, listing.partitionOf(accepted.account, splits), accepted.session))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isAnswered(long seq) {
@@ -140,7 +148,10 @@ final class Journal {
 
     void addSenders(List<Integer> shortSessions) {
         for (int partition = 0; partition < shortSessions.size(); partition++) {
-            long sender = sender(partition, shortSessions.get(partition));
+            long sender = sender(
+                    shortSessions.size() - host.markets().listing().firstPartitions(),
+                    partition,
+                    shortSessions.get(partition));
             if (!senders.contains(sender)) {
                 logNumber(Kind.SENDER, sender);
             }
@@ -295,7 +306,7 @@ final class Journal {
         return IntStream.range(0, recorded.shards()).anyMatch(this::isStarted);
     }
 
-    private static long sender(int partition, int shortSession) {
-        return (long) partition << Integer.SIZE | shortSession;
+    private static long sender(int splits, int partition, int shortSession) {
+        return ((long) splits * Stamp.MAX_PARTITIONS + partition) << Integer.SIZE | shortSession;
     }
 }

@@ -12,13 +12,15 @@ final class HeldInput {
     private final Encoder slices = new Encoder(0);
     private final SliceReader reader = new SliceReader();
     private List<Long> fromStamps = List.of();
+    private long lastFromStamp;
 
     void setAside(List<Long> stamps) {
         fromStamps = stamps;
+        lastFromStamp = stamps.stream().mapToLong(Long::longValue).max().orElse(0);
     }
 
     boolean holds(long stamp) {
-        return !slices.isEmpty() || (!fromStamps.isEmpty() && fromStamps.contains(stamp));
+        return !slices.isEmpty() || (stamp <= lastFromStamp && fromStamps.contains(stamp));
     }
 
     /** Keeps a slice. If it brings the shard back, {@code match} gets it and all before it, in order. */

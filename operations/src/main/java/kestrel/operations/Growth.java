@@ -68,6 +68,10 @@ public final class Growth {
         if (site.folder.members(Role.GATEWAY).equals(List.of(process))) {
             throw new CommandException(name + " is the only gateway");
         }
+        if (process.role() == Role.MATCHING
+                && site.folder.members(Role.MATCHING).size() <= Placement.TWINS) {
+            throw new CommandException("a cluster keeps two matching processes; add one first");
+        }
         Survey survey = awaitMoves();
         List<List<String>> twins =
                 new ArrayList<>(survey.wiring().venue().placement().twins());

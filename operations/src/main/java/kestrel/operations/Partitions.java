@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import kestrel.audit.Survey;
 import kestrel.client.BlockingClient;
@@ -75,7 +76,7 @@ public final class Partitions {
                 throw new CommandException(
                         "the cluster file already has the new partition; run the command again without --abort");
             }
-            site.operate(new SetPaused(false));
+            endPause(site, folder.spec().partitions());
         }
     }
 
@@ -179,22 +180,24 @@ public final class Partitions {
                     }
                     site.operate(new SplitPartition(source.count(), added));
                 }
-                // Neither half may see a trade before it knows which accounts are its own. This waits for every
-                // partition that the client knows.
-                site.await(
-                        "the gateways",
-                        () -> Site.unless(
-                                site.withClient(
-                                        client -> client.markets().listing().partitions() > added
-                                                && client.operate(new Remark(
-                                                                        "check that every partition has the split"))
-                                                                .version()
-                                                        > 0),
-                                "they have not heard of the split"));
-                site.operate(new SetPaused(false));
+                endPause(site, added + 1);
             }
         }
         root().disk().delete(SOURCE_FILE);
+    }
+
+    /** Neither half may see a trade before it has the split. An action waits for every partition that its client knows of. */
+    private static void endPause(Site site, int partitions) {
+        site.await(
+                "the gateways",
+                () -> site.withClient(client -> {
+                    if (client.markets().listing().partitions() < partitions) {
+                        return Optional.of("they have not heard of the split");
+                    }
+                    client.operate(new Remark("check that every partition is up to date"));
+                    return Optional.empty();
+                }));
+        site.operate(new SetPaused(false));
     }
 
     private boolean isUnfinished() {

@@ -33,13 +33,20 @@ public record Listing(int partitions, int shards, List<Asset> assets, List<Pair>
     }
 
     public int partitionOf(long account) {
-        if (partitions == 1) {
-            return 0;
-        }
-        int first = partitions - splits.size();
+        return partitions == 1 ? 0 : partitionOf(account, splits.size());
+    }
+
+    /** How many partitions the venue began with. */
+    public int firstPartitions() {
+        return partitions - splits.size();
+    }
+
+    /** Where the account was after so many splits. */
+    public int partitionOf(long account, int splitCount) {
+        int first = firstPartitions();
         int partition = Math.floorMod(account, first);
         // Each split of the account's partition is decided by the next bit.
-        for (int split = 0, bit = 0; split < splits.size(); split++) {
+        for (int split = 0, bit = 0; split < splitCount; split++) {
             if (splits.get(split) == partition && (Math.floorDiv(account, first) >> bit++ & 1) == 1) {
                 partition = first + split;
             }
@@ -49,7 +56,7 @@ public record Listing(int partitions, int shards, List<Asset> assets, List<Pair>
 
     /** The partition holds one account in every so many. */
     public long dilution(int partition) {
-        int first = partitions - splits.size();
+        int first = firstPartitions();
         long dilution = partition < first
                 ? first
                 : 2 * withFirstSplits(partition - first).dilution(splits.get(partition - first));
@@ -96,7 +103,7 @@ public record Listing(int partitions, int shards, List<Asset> assets, List<Pair>
     }
 
     private Listing withFirstSplits(int count) {
-        return new Listing(partitions - splits.size() + count, shards, assets, pairs, splits.subList(0, count));
+        return new Listing(firstPartitions() + count, shards, assets, pairs, splits.subList(0, count));
     }
 
     private static <T> List<T> put(List<T> items, int index, T item) {

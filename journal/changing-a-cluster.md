@@ -57,6 +57,10 @@ The third was built. Lanes learn of the new input by a restart inside a logged p
 while it runs. The split and the end of the pause are two entries, since a half that had not yet adopted the split would apply a
 fill to the wrong accounts.
 
+Rows of a batch of transfers were numbered within their partition, so a split renumbered them. The first answer was to make every
+earlier batch a mismatch, which is safe but invites a second deposit under a new id. Rows are now numbered within the partition
+that the venue began with, and each half turns down the other's. FIX tapes are placed the same way.
+
 ## A bug found on the way
 
 A funds snapshot of an unknown format version counted as damaged, and was deleted. It now stops the process.

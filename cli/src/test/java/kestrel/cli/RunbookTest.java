@@ -145,6 +145,26 @@ class RunbookTest {
         assertThat(succeed("audit --dir " + restored)).contains("6 trades", "audit passed");
     }
 
+    @Test
+    void aNewPartitionKeepsOrdersAndBatchesFromBeforeIt() throws IOException {
+        Path dir = folder("grown");
+        succeed("up --dir " + dir + SHAPE);
+        String rows = "1,BTC,100\n2,USD,1000000\n3,USD,5";
+        deposit(dir, "first", rows);
+        send(dir, "0,1,new,1,BTC-USD,sell,limit,gtc,100,2,\n");
+        List<String> before = succeed("balances --dir " + dir).lines().sorted().toList();
+
+        succeed("partition add --dir " + dir);
+        deposit(dir, "first", rows);
+        assertThat(succeed("balances --dir " + dir).lines().sorted()).isEqualTo(before);
+
+        deposit(dir, "second", "3,USD,1\n4,USD,2");
+        send(dir, "0,2,new,1,BTC-USD,buy,limit,ioc,100,1,\n");
+        assertThat(succeed("orders --dir " + dir).lines().skip(1)).containsExactly("1,1,BTC-USD,sell,100,1");
+        assertThat(succeed("balances --dir " + dir)).contains("\n1,BTC,99,98,1,", "\n3,USD,6,", "\n4,USD,2,");
+        assertThat(succeed("audit --dir " + dir)).contains("1 trades and 5 transfers", "audit passed");
+    }
+
     private Path folder(String name) {
         clusters.add(files.resolve(name));
         return clusters.getLast();
@@ -167,6 +187,10 @@ class RunbookTest {
                 .mapToObj(i -> "0,1,new,%d,BTC-USD,sell,limit,gtc,100,1,%n0,2,new,%d,BTC-USD,buy,limit,ioc,100,1,%n"
                         .formatted(i + 1, i + 1))
                 .collect(Collectors.joining());
+        send(dir, rows);
+    }
+
+    private void send(Path dir, String rows) throws IOException {
         succeed("send --dir " + dir + " --file " + Files.writeString(files.resolve("orders.csv"), ORDERS + rows));
     }
 

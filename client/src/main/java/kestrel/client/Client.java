@@ -206,7 +206,8 @@ public final class Client implements Agent {
 
     /** Needs an operator's key. {@code progress} hears how many rows are decided so far. */
     public CompletableFuture<TransferBatch.Result> transfer(TransferBatch batch, LongConsumer progress) {
-        return whenReady.thenCompose(_ -> new TransferSender(calls, markets().listing(), batch, progress).start());
+        return whenReady.thenCompose(
+                _ -> new TransferSender(calls, () -> markets().listing(), batch, progress).start());
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import kestrel.protocol.Listing;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
@@ -12,9 +13,13 @@ import kestrel.protocol.funds.Reply;
 /**
  * Sends a batch in pipelined chunks. Partitions take turns, so that the first finds a reused batch id before any other
  * moves money.
+ *
+ * <p>A partition is sent every row of the one that it was split from, and turns down those that are not its own. So a row
+ * keeps its number when a partition is added, and a batch from before can still be repeated or finished.
  */
 final class TransferSender {
     private final Calls calls;
+    private final Supplier<Listing> listings;
     private final Listing listing;
     private final TransferBatch batch;
     private final LongConsumer progress;
@@ -27,16 +32,20 @@ final class TransferSender {
     private long decided;
     private long repeated;
 
-    TransferSender(Calls calls, Listing listing, TransferBatch batch, LongConsumer progress) {
+    TransferSender(Calls calls, Supplier<Listing> listings, TransferBatch batch, LongConsumer progress) {
         this.calls = calls;
-        this.listing = listing;
+        this.listings = listings;
+        listing = listings.get();
         this.batch = batch;
         this.progress = progress;
     }
 
     CompletableFuture<TransferBatch.Result> start() {
         sendChunk();
-        return result;
+        // Rows may have gone to a partition that no longer had their accounts, so the batch is sent again.
+        return result.thenCompose(all -> listings.get().partitions() == listing.partitions()
+                ? CompletableFuture.completedFuture(all)
+                : new TransferSender(calls, listings, batch, progress).start());
     }
 
     private void sendChunk() {
@@ -44,7 +53,7 @@ final class TransferSender {
         int[] indexes = new int[Math.min(Call.Transfers.MAX_ROWS, batch.rows.size())];
         for (; nextIndex < batch.rows.size() && rows.size() < indexes.length; nextIndex++) {
             Call.Transfers.Row row = batch.rows.get(nextIndex);
-            if (listing.partitionOf(row.account()) == partition) {
+            if (listing.partitionOf(row.account(), 0) == listing.founder(partition)) {
                 indexes[rows.size()] = nextIndex;
                 rows.add(row);
             }
@@ -57,11 +66,17 @@ final class TransferSender {
                         id -> new Call.Transfers(id, batch.id, batch.contentHash, firstRow, rows),
                         Reply.Transferred.class)
                 .thenAccept(reply -> {
-                    reply.failures()
-                            .forEach(failure -> failures.add(new Reply.Transferred.Failure(
-                                    indexes[(int) (failure.row() - firstRow)], failure.reason())));
-                    repeated += reply.repeated();
-                    decided += rows.size();
+                    for (Reply.Transferred.Failure failure : reply.failures()) {
+                        int index = (int) (failure.row() - firstRow);
+                        if (isOwn(rows.get(index))) {
+                            failures.add(new Reply.Transferred.Failure(indexes[index], failure.reason()));
+                        }
+                    }
+                    repeated += rows.stream()
+                            .limit(reply.repeated())
+                            .filter(this::isOwn)
+                            .count();
+                    decided += rows.stream().filter(this::isOwn).count();
                     progress.accept(decided);
                     onChunkDecided();
                 })
@@ -69,6 +84,10 @@ final class TransferSender {
                     result.completeExceptionally(failure);
                     return null;
                 });
+    }
+
+    private boolean isOwn(Call.Transfers.Row row) {
+        return listing.partitionOf(row.account()) == partition;
     }
 
     private void onChunkDecided() {

@@ -268,7 +268,6 @@ final class FundsState {
             }
         }
         listing().assets().forEach(asset -> balances.halveNetDeposits(asset.id(), partition == from));
-        batches.closeAll();
     }
 
     private void keepOptions(Request request, int order) {

@@ -59,13 +59,6 @@ final class TransferBatches {
         return Digest.of(contentHash).equals(new Digest(batches.get(slot, HASH_HIGH), batches.get(slot, HASH_LOW)));
     }
 
-    /** Makes every batch so far a mismatch. Its rows were numbered within partitions that have since changed. */
-    void closeAll() {
-        for (int slot = 1; slot < batches.slotLimit(); slot++) {
-            batches.set(slot, HASH_HIGH, 0);
-        }
-    }
-
     long nextRow(int slot) {
         return slot == NONE ? 0 : batches.get(slot, NEXT_ROW);
     }

@@ -54,6 +54,11 @@ public record Listing(int partitions, int shards, List<Asset> assets, List<Pair>
         return partition;
     }
 
+    /** The partition, among those that the venue began with, that this one is or was split from. */
+    public int founder(int partition) {
+        return partition < firstPartitions() ? partition : founder(splits.get(partition - firstPartitions()));
+    }
+
     /** The partition holds one account in every so many. */
     public long dilution(int partition) {
         int first = firstPartitions();

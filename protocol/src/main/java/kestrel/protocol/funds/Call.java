@@ -120,7 +120,7 @@ public sealed interface Call
      * should get a chunk, even an empty one, so that each knows the batch's hash.
      *
      * @param contentHash any digest of the whole batch. The same {@code batchId} with another is a mismatch
-     * @param firstRow counts from zero over the batch's rows that belong to this partition
+     * @param firstRow counts from zero over the batch's rows that belong to this partition's {@code Listing.founder}
      */
     record Transfers(long callId, String batchId, String contentHash, long firstRow, List<Row> rows) implements Call {
         public static final int MAX_ROWS = 4096;

@@ -54,7 +54,11 @@ final class Desk implements ReportListener {
 
     void start(Runnable whenOpen) {
         onOpen = whenOpen;
-        connect(journal.accounts().equals(logon.accounts()) ? journal.cursor() : null);
+        if (journal.accounts().equals(logon.accounts())) {
+            connect(journal.cursor());
+        } else {
+            skipToPresent();
+        }
     }
 
     Client client() {
@@ -170,6 +174,19 @@ final class Desk implements ReportListener {
         });
     }
 
+    /** A gap is never silent. */
+    private void skipToPresent() {
+        if (journal.cursor() != null && !journal.isIdle()) {
+            journal.send(new Notice(FIX44MsgTypes.News)
+                    .put(FIX44Tags.Headline, "cursor_expired")
+                    .put(FIX44Tags.NoLinesOfText, 1L)
+                    .put(
+                            FIX44Tags.Text,
+                            "reports since the last session are gone; reconcile from order status and trades"));
+        }
+        connect(null);
+    }
+
     private void catchUp() {
         CompletableFuture<Boolean> synced = client().sync().handle((_, failure) -> failure == null);
         then(synced, done -> caughtUp = done);
@@ -191,16 +208,8 @@ final class Desk implements ReportListener {
         }
         if (!failure.code().equals("cursor_expired")) {
             host.onFailure(failure);
-        } else if (onOpen != null && journal.isIdle()) {
-            connect(null);
-        } else if (onOpen != null && logon.reset()) {
-            journal.send(new Notice(FIX44MsgTypes.News)
-                    .put(FIX44Tags.Headline, "cursor_expired")
-                    .put(FIX44Tags.NoLinesOfText, 1L)
-                    .put(
-                            FIX44Tags.Text,
-                            "reports since the last session are gone; reconcile from order status and trades"));
-            connect(null);
+        } else if (onOpen != null && (journal.isIdle() || logon.reset())) {
+            skipToPresent();
         } else {
             host.logOut("cursor_expired: the logs no longer reach back to this session's last report;"
                     + " log on with ResetSeqNumFlag=Y, and reconcile from order status and trades");

@@ -40,6 +40,9 @@ final class Inbound {
     /** A ResendRequest is out until this number has been passed. */
     private long askedThrough;
 
+    private long expectedAtTick;
+    private long movedNanos;
+
     /** Takes the Logon's own number, which must not be too low. */
     Inbound(Host host, Logon logon, Journal journal, Outbound outbound, Listener listener) {
         this.host = host;
@@ -76,6 +79,18 @@ final class Inbound {
         }
         askForGap();
         return null;
+    }
+
+    /** Asks again for a gap that has stopped closing, as when a resent message was itself garbled. */
+    void tick(long nowNanos) {
+        if (expected != expectedAtTick || expected > highestSeen) {
+            expectedAtTick = expected;
+            movedNanos = nowNanos;
+        } else if (nowNanos - movedNanos > Connection.PATIENCE_NANOS) {
+            movedNanos = nowNanos;
+            askedThrough = 0;
+            askForGap();
+        }
     }
 
     void onMessage(Fields message, ByteBuffer frame) {

@@ -251,6 +251,7 @@ final class Session implements Host, Inbound.Listener {
         if (!loop.doors().directory().isCurrent(logon.login())) {
             turnAway("bad_key: the key has been revoked or changed");
         } else if (stage == Stage.OPEN && parts != null) {
+            requireNonNull(parts.inbound).tick(nowNanos);
             keepAlive(parts.journal, nowNanos);
         } else if (stage == Stage.DRAINING && inStageNanos > DRAIN_NANOS) {
             logOut("");

@@ -1,7 +1,9 @@
 package kestrel.cli.doors;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.pipeline.ServiceNames;
@@ -37,6 +39,15 @@ class FixExpiryTest extends FixStory {
         bobSells("2", "1", "10");
         ann.expect("150=F|11=b|14=2|151=1");
         ann.send(cancel("c", "b")).expect("150=4|41=b");
+    }
+
+    @Test
+    void otherAccountsNeedAResetAndTheGapIsAnnounced() throws IOException {
+        FixPeer copy = peer(venue.folder().operator(), "RISK", "KESTREL-COPY").logOn(0, "|9002=1");
+        copy.logOut();
+        assertThat(copy.tryLogOn(0, "|9002=1-9%2=1").get(58)).contains("ResetSeqNumFlag");
+        copy.nextOut = 1;
+        copy.logOn(1, "|141=Y|9002=1-9%2=1").expect("35=B|148=cursor_expired");
     }
 
     private void trimAllSoFar() throws InterruptedException {

@@ -184,9 +184,11 @@ class FixSessionTest extends FixStory {
     }
 
     @Test
-    void aLogonOrAMessageThatNeverArrivesWholeIsGivenUpOn() throws IOException {
+    void aLogonOrAMessageThatNeverArrivesWholeIsGivenUpOnAndAGapIsAskedForAgain() throws IOException {
         FixPeer mute = peer(annKey, "X", "KESTREL").connect(0);
+        bob.sendAs(3, "35=0").expect("35=2|7=2");
         ann.write("8=FIX.4.4|9=100|35=D|").expectLogout("malformed: a message took too long*");
+        bob.expect("35=2|7=2");
         assertThat(mute.next()).isEmpty();
     }
 

@@ -66,3 +66,10 @@ header again by itself, and the simulator is unchanged.
 
 It does not yet mend the copy of the chain in a header's last four bytes, the newest segment's header, or two damaged
 headers in a row. On both twins at once, those still leave neither whole.
+
+## Power loss while taking a peer's snapshot
+
+With controls in the traffic, seed 25 left a funds group down with "2 members have lost their logs", though only one disk
+had gone bad. The second member was merely behind the trimmed point. It deleted its files, and lost power before the fetched
+snapshot had its final name. The fetched file is now renamed and synced first, and a restart finishes the job.
+`StoreTest` cuts the power after each of 20 disk calls; 10 of them failed before the change.

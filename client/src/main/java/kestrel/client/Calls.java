@@ -12,6 +12,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Frames;
+import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.OpenOrder;
@@ -39,6 +40,15 @@ final class Calls {
 
         @Nullable
         Reason lastRefusal;
+
+        /** A timer's renewal goes first, and however many reads are waiting for their replies. */
+        boolean isUrgent() {
+            return call instanceof AccountCall.CancelAfter;
+        }
+
+        long place() {
+            return isUrgent() ? Long.MIN_VALUE + id : id;
+        }
 
         Open(long id, int partition, Call call, long deadlineNanos) {
             this.id = id;
@@ -79,7 +89,7 @@ final class Calls {
         long id = ++lastId;
         Open made = new Open(id, partition, call.apply(id), platform.nanos() + timeoutNanos);
         open.put(id, made);
-        unsent.put(id, made);
+        unsent.put(made.place(), made);
         wake.run();
         return made.reply.thenApply(replyType::cast);
     }
@@ -88,7 +98,7 @@ final class Calls {
         for (Open call : open.values()) {
             if (call.partition == partition && call.inFlight) {
                 call.inFlight = false;
-                unsent.put(call.id, call);
+                unsent.put(call.place(), call);
             }
         }
     }
@@ -120,7 +130,7 @@ final class Calls {
             call.inFlight = false;
             call.lastRefusal = reason;
             call.retryNanos = platform.nanos() + RETRY_NANOS;
-            unsent.put(id, call);
+            unsent.put(call.place(), call);
         } else {
             remove(call).completeExceptionally(new ClientException(reason, "funds rejected the call"));
         }
@@ -137,8 +147,11 @@ final class Calls {
         }
         long due = open.firstEntry().getValue().deadlineNanos;
         Iterator<Open> waiting = unsent.values().iterator();
-        while (gateway.isConnected() && waiting.hasNext() && open.size() - unsent.size() < MAX_IN_FLIGHT) {
+        while (gateway.isConnected() && waiting.hasNext()) {
             Open call = waiting.next();
+            if (!call.isUrgent() && open.size() - unsent.size() >= MAX_IN_FLIGHT) {
+                break;
+            }
             if (call.retryNanos > nowNanos) {
                 due = Math.min(due, call.retryNanos);
             } else {
@@ -160,7 +173,7 @@ final class Calls {
 
     private CompletableFuture<Reply> remove(Open call) {
         open.remove(call.id);
-        unsent.remove(call.id);
+        unsent.remove(call.place());
         return call.reply;
     }
 }

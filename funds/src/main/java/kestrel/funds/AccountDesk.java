@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the calls with which a trader reconciles and guards one account. */
 final class AccountDesk {
-    /** Keeps a part well within a message. */
-    private static final int ROWS_PER_PART = 4096;
+    private static final int ROWS_PER_PART = ReadDesk.ORDERS_PER_PAGE;
 
     private final FundsState state;
     private final LeaderContext context;

@@ -19,6 +19,9 @@ final class ReadDesk {
     /** Rows in a page, and slots looked at for one. */
     private static final int PAGE = 16_384;
 
+    /** A row with a label can take 125 bytes, and a page must fit in a message. */
+    static final int ORDERS_PER_PAGE = 4096;
+
     private final FundsState state;
     private final Outbox outbox;
     private final Barriers barriers;
@@ -112,7 +115,7 @@ final class ReadDesk {
         List<OpenOrder> rows = new ArrayList<>();
         int limit = state.orders.slotLimit();
         int slot = Math.max(1, call.cursor());
-        for (int seen = 0; slot < limit && seen < PAGE; slot++, seen++) {
+        for (int seen = 0; slot < limit && seen < PAGE && rows.size() < ORDERS_PER_PAGE; slot++, seen++) {
             if (state.isResting(slot) && caller.covers(state.orders.account(slot))) {
                 rows.add(state.describe(slot));
             }

@@ -5,6 +5,7 @@ import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -14,7 +15,9 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +86,18 @@ class RemovalTest extends Story {
         assertThat(other.replies)
                 .filteredOn(AccountReply.OrdersPart.class::isInstance)
                 .hasSize(5);
+    }
+
+    @Test
+    void aPageOfLabelledOrdersFitsInAMessage() {
+        transfer("more", new Row(ANN, FakeVenue.USD, 1_000_000));
+        RequestOptions labelled = NO_OPTIONS.withLabel("x".repeat(RequestOptions.MAX_LABEL_CHARS));
+        for (long id = 1; id <= 17_000; id++) {
+            client.send(buy(Long.MAX_VALUE - id, BTC_USD, 1, 1).with(labelled));
+        }
+        Encoder page = new Encoder();
+        client.ask(new Call.ListOrders(1, 0)).write(page);
+        assertThat(page.size()).isBetween(100_000, Envelope.MAX_MESSAGE_BYTES - 100);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -141,6 +142,16 @@ class FixTradingTest extends FixStory {
         ann.close();
         TestVenue.await(() -> annsOrders().isEmpty());
         ann.logOn(0, "").expect("150=4|11=a|58=disconnect");
+    }
+
+    @Test
+    void theTimerFiresAlthoughItsGatewayIsDead() throws Exception {
+        ann.logOut();
+        ann.logOn(0, "|9001=2000").send(buy("a", "1", "10")).expect("150=0");
+        venue.cluster().processes().kill(List.of("gateway-0"));
+        TestVenue.await(() -> annsOrders().isEmpty());
+        venue.cluster().up(TestVenue.PATIENCE);
+        ann.logOn(1, "").expect("150=4|11=a|58=disconnect");
     }
 
     @Test

@@ -43,6 +43,7 @@ final class Desk {
         Request earlierCopy = request.once ? lastUnanswered(request.account, request.id) : null;
         if (earlierCopy != null) {
             earlierCopy.sendOrder = Request.ORDER_UNKNOWN;
+            earlierCopy.overtakenBy = 0;
             request.sendOrder = Request.ORDER_UNKNOWN;
         }
         if (request.action == Action.MASS_CANCEL || request.action == Action.TIMER) {

@@ -118,6 +118,16 @@ class ControlPromisesTest {
                 .isEmpty();
     }
 
+    @Test
+    void aCopySentAfterACancelMayBeTheOneThatIsAccepted() {
+        String order = "options once CANCEL_TAKER 0 0\nlimit 1 1 0 SELL GTC 100 1\n";
+        String cancelled = "funded 1 1 1000\n" + order + "cancel 1 2 0 1\naccepted 1 2 0 0 0\ndone 1 2 0 1 TOO_LATE\n";
+        String rests = "accepted 1 1 0 0 100\nresting 1 1 0 2 SELL 100 1\n";
+        assertThat(Script.check(cancelled + order + "refused 1 1 0\n" + rests).examples())
+                .isEmpty();
+        assertThat(Script.check(cancelled + rests).counts()).containsOnlyKeys(Promise.CANCEL_ORDER);
+    }
+
     @ParameterizedTest
     @MethodSource("faults")
     void aDoctoredHistoryIsCaught(Fault fault) {

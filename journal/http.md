@@ -53,3 +53,9 @@ several more reports. A POST is answered when funds has saved it; `status` waits
   request. A stream's operations, replies and errors have a share of a turn for the same reason.
 - The load generator reused client order ids from run to run, which these doors answer as repeats. Runs through a door now
   start their ids from the clock.
+
+## Cost to a gateway's start
+
+From a gateway's first note to "open to clients", 15 restarts took a median of 93 ms with the ports in the cluster file
+and 90 ms without, in ranges that overlap (85 to 107, and 81 to 126). The door's classes are left out of the
+ahead-of-time cache, which every process loads.

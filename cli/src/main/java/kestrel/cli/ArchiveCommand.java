@@ -11,6 +11,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.platform.Address;
+import kestrel.protocol.Key;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -47,7 +48,7 @@ final class ArchiveCommand implements Runnable {
         @Option(
                 names = "--prefix",
                 paramLabel = "PATH",
-                description = "The folder in the bucket. Default: the cluster's id.")
+                description = "The folder in the bucket. Default: one of this cluster's own.")
         @Nullable
         String prefix;
 
@@ -67,7 +68,10 @@ final class ArchiveCommand implements Runnable {
         ClusterFolder folder = dir.open();
         ArchivePlace place = new ArchivePlace(folder);
         if (options != null) {
-            place.use(spec(options, HexFormat.of().toHexDigits(folder.file().id())));
+            // The id alone would not do, since a restore keeps it. It does change the secret.
+            String own = HexFormat.of().toHexDigits(folder.file().id()) + "-"
+                    + Key.hash(folder.spec().secret()).substring(0, 8);
+            place.use(spec(options, place.bucket().map(BucketSpec::prefix).orElse(own)));
             Progress.say("copy " + place.file() + " to every host; each process uses the bucket from its next start");
         }
         Optional<BucketSpec> bucket = place.bucket();

@@ -137,6 +137,13 @@ class BucketArchiveTest {
             assertThat(cluster.succeed("statement", "--account=7")).contains("BTC-USD");
             assertThat(folder.list("")).containsExactly("staging");
 
+            assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY).code())
+                    .isZero();
+            try (TestCluster other = new TestCluster(scratch.resolve("other"))) {
+                assertThat(useBucket(other, Seaweed.BUCKET, Seaweed.SECRET_KEY).err())
+                        .contains("already holds an archive");
+            }
+
             long trimmed = cluster.logOf("funds-0", "funds-0").start();
             Segments funds = new Segments(new Folder(
                     disk("venue", "reader"), "funds-0", cluster.folder.file().id()));

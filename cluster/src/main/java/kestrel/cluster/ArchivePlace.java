@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.UUID;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
+import kestrel.pipeline.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 import kestrel.runtime.FolderDisk;
@@ -49,7 +50,16 @@ public final class ArchivePlace {
                     throw new CommandException(
                             "the archive is already in " + old + "; to move it, copy its objects and edit " + file);
                 });
-        probe(disk(spec));
+        BucketDisk disk = disk(spec);
+        probe(disk);
+        // A restored cluster has its original's id, and would take that one's later segments for damage and replace
+        // them.
+        if (bucket().isEmpty()
+                && !(disk.list("ledger").isEmpty()
+                        && disk.list(ServiceNames.funds(0)).isEmpty())) {
+            throw new CommandException(spec + " already holds an archive; choose another prefix or, if it is this"
+                    + " cluster's, copy credentials/archive.toml from the host that has it");
+        }
         Path next = Path.of(file + ".new");
         try {
             ClusterFolder.writeDurably(next, toml(spec), "rw-------");

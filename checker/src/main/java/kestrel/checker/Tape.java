@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One thread's history as bytes, for a checker on another machine to read through a {@link TapeMerger}.
@@ -29,8 +30,11 @@ public final class Tape {
     private final History history;
     private final LongSupplier clockMicros;
     private final long maxChunks;
-    private final ArrayDeque<byte[]> sealed = new ArrayDeque<>();
-    private final ByteBuffer open = ByteBuffer.allocate(CHUNK_BYTES).position(Long.BYTES);
+    private final ArrayDeque<ByteBuffer> sealed = new ArrayDeque<>();
+    /** Chunks are reused, since allocating large arrays stalled every sender for a tenth of a second. */
+    private final ArrayDeque<ByteBuffer> free = new ArrayDeque<>();
+
+    private ByteBuffer open = ByteBuffer.allocate(CHUNK_BYTES).position(Long.BYTES);
     private final long[] previous = new long[CONTEXTS];
     private long recordMicros;
     private long sealedMicros;
@@ -57,12 +61,19 @@ public final class Tape {
         return history;
     }
 
-    /** The next chunk, which may be empty. Any thread may call it. */
-    public synchronized byte[] take() {
-        if (sealed.isEmpty()) {
-            seal(ended ? ENDED : nowMicros());
+    /** Gives the next chunk and its length. The bytes are valid only during the call. Any one thread may call it. */
+    public void take(ObjIntConsumer<byte[]> taker) {
+        ByteBuffer chunk;
+        synchronized (this) {
+            if (sealed.isEmpty()) {
+                seal(ended ? ENDED : nowMicros());
+            }
+            chunk = sealed.remove();
         }
-        return sealed.remove();
+        taker.accept(chunk.array(), chunk.position());
+        synchronized (this) {
+            free.add(chunk);
+        }
     }
 
     /** Nothing more is recorded. */
@@ -110,8 +121,8 @@ public final class Tape {
 
     private void seal(long throughMicros) {
         sealedMicros = throughMicros;
-        sealed.add(Arrays.copyOf(open.putLong(0, throughMicros).array(), open.position()));
-        open.position(Long.BYTES);
+        sealed.add(open.putLong(0, throughMicros));
+        open = (free.isEmpty() ? ByteBuffer.allocate(CHUNK_BYTES) : free.removeLast()).position(Long.BYTES);
     }
 
     private void put(long value) {

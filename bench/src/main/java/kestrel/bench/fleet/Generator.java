@@ -97,7 +97,7 @@ public final class Generator {
                     answer.i64(System.nanoTime());
                     shortenPatience(record);
                 } else {
-                    answer.raw(Decoder.of(tapes.get(question.count()).take()));
+                    tapes.get(question.count()).take((chunk, length) -> answer.raw(chunk, 0, length));
                 }
             });
         } catch (IOException _) {

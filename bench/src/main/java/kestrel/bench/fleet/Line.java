@@ -97,10 +97,11 @@ final class Line implements AutoCloseable {
 
     /** Returns when told to leave. A handler's failure is passed to the director. */
     void serve(Handler handler) throws IOException {
+        Encoder answer = new Encoder();
         for (Command command = null; command != Command.LEAVE; ) {
             Decoder question = receive(MAX_FRAME_BYTES);
             command = question.code(COMMANDS);
-            Encoder answer = new Encoder().flag(true);
+            answer.clear().flag(true);
             try {
                 handler.answer(command, question, answer);
             } catch (RuntimeException e) {

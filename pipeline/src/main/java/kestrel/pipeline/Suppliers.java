@@ -26,8 +26,9 @@ final class Suppliers {
                 open.computeIfAbsent(process, _ -> new LinkedHashSet<>()).add(log);
             }
         }
-        while (!open.isEmpty()) {
-            String supplier = next(open, twins, turn);
+        // The first log is likely the busiest, so its twins take turns whatever else they hold.
+        for (boolean first = true; !open.isEmpty(); first = false) {
+            String supplier = first ? open.keySet().iterator().next() : next(open, twins, turn);
             for (Integer log : List.copyOf(open.getOrDefault(supplier, Set.of()))) {
                 List<String> holders = twins.get(log);
                 chosen.set(log, Upstreams.preferring(holders, holders.indexOf(supplier)));

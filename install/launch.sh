@@ -60,6 +60,8 @@ launch() {
   if [[ ${1:-} == bench || ${1:-} == generate || ${1:-} == chaos ]]; then
     # A pause in the load generator would count as the cluster's latency. This collector cannot use the cache.
     jvm_options[0]=-XX:+UseZGC
+    # On a virtual machine, growing the heap holds up every thread for a tenth of a second.
+    if [[ $1 == generate ]]; then jvm_options+=(-Xms2g -XX:+AlwaysPreTouch); fi
   elif [[ -f $cache ]]; then
     jvm_options+=(-XX:AOTCache="$cache")
   fi

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -89,11 +90,11 @@ public final class Fleet implements Generators {
         ask(Command.TELL_ORIGIN).forEach(origin::include);
         long epochNanos = System.nanoTime();
         askEach(Command.RECORD, (_, out) -> origin.write(out).i64(epochNanos));
-        long bytesEach = Runtime.getRuntime().maxMemory() / 4 / plan.threads();
+        AtomicLong roomBytes = new AtomicLong(Runtime.getRuntime().maxMemory() / 5 * 2);
         List<Supplier<byte[]>> tapes = new ArrayList<>();
         for (Member member : members) {
             for (int i = 0; i < threadsEach; i++) {
-                tapes.add(member.fetchTape(bytesEach));
+                tapes.add(member.fetchTape(roomBytes));
             }
         }
         TapeMerger merger = checker.newMerger();

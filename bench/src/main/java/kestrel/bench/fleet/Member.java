@@ -50,8 +50,8 @@ final class Member implements AutoCloseable {
     }
 
     /** Starts to fetch the next tape. The supplier waits for a chunk, and throws if the generator is lost. */
-    Supplier<byte[]> fetchTape(long maxBytes) {
-        Spool spool = new Spool(maxBytes);
+    Supplier<byte[]> fetchTape(AtomicLong roomBytes) {
+        Spool spool = new Spool(roomBytes);
         spools.add(spool);
         return spool;
     }
@@ -92,26 +92,26 @@ final class Member implements AutoCloseable {
         }
     }
 
-    /** The chunks of one tape that the checker has yet to take. Past its bound they wait on the generator. */
+    /** The chunks of one tape that the checker has yet to take. Once the shared room is full, they wait on the generator. */
     private final class Spool implements Supplier<byte[]> {
         private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
-        private final AtomicLong bytes = new AtomicLong();
-        private final long maxBytes;
+        private final AtomicLong roomBytes;
         private boolean ended;
 
-        Spool(long maxBytes) {
-            this.maxBytes = maxBytes;
+        Spool(AtomicLong roomBytes) {
+            this.roomBytes = roomBytes;
         }
 
         /** Returns whether more is likely to be waiting. */
         boolean fetch(int tape) {
-            if (ended || bytes.get() > maxBytes) {
+            // The checker may be waiting for this tape in order to make room.
+            if (ended || (roomBytes.get() < 0 && !chunks.isEmpty())) {
                 return false;
             }
             Decoder answer = record.ask(Command.TAKE_CHUNK, out -> out.varint(tape));
             byte[] chunk = Arrays.copyOfRange(answer.array(), answer.offset(), answer.offset() + answer.remaining());
             ended = Tape.isLast(chunk);
-            bytes.addAndGet(chunk.length);
+            roomBytes.addAndGet(-chunk.length);
             chunks.add(chunk);
             return chunk.length > Tape.CHUNK_BYTES / 2;
         }
@@ -125,7 +125,7 @@ final class Member implements AutoCloseable {
                 LockSupport.parkNanos(POLL_NANOS / 4);
             }
             byte[] chunk = chunks.remove();
-            bytes.addAndGet(-chunk.length);
+            roomBytes.addAndGet(chunk.length);
             return chunk;
         }
     }

@@ -14,6 +14,8 @@ import kestrel.protocol.Placement;
 
 /** Chooses where a new cluster's twins run. */
 final class Placer {
+    private static final int ROOM_FOR_FIRST_ALONE = 8;
+
     private Placer() {}
 
     /**
@@ -23,11 +25,22 @@ final class Placer {
      */
     static Placement place(List<ProcessSpec> members, int lanes) {
         List<ProcessSpec> matching = withRole(members, Role.MATCHING);
-        int count = matching.size();
         List<List<String>> twins = new ArrayList<>();
-        for (int lane = 0; lane < lanes; lane++) {
-            int first = count >= 2 * lanes ? 2 * lane : lane % count;
-            int skipped = count >= 2 * lanes ? 0 : lane / count + (count - 1) / 3;
+        // With several partitions the first shard, which has the first pair listed, is likely to set the highest rate.
+        if (withRole(members, Role.FUNDS).size() > ClusterSpec.MEMBERS
+                && matching.size() >= ROOM_FOR_FIRST_ALONE
+                && matching.size() < 2 * lanes) {
+            List<ProcessSpec> alone = List.of(matching.getFirst(), twin(matching, 0, 0));
+            twins.add(alone.stream().map(ProcessSpec::name).toList());
+            matching = matching.stream()
+                    .filter(process -> !alone.contains(process))
+                    .toList();
+        }
+        int count = matching.size();
+        int others = lanes - twins.size();
+        for (int lane = 0; lane < others; lane++) {
+            int first = count >= 2 * others ? 2 * lane : lane % count;
+            int skipped = count >= 2 * others ? 0 : lane / count + (count - 1) / 3;
             twins.add(List.of(
                     matching.get(first).name(), twin(matching, first, skipped).name()));
         }

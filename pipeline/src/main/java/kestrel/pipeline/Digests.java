@@ -14,16 +14,20 @@ import org.jspecify.annotations.Nullable;
  * requests that traded, or touched another account. That is a few in a hundred, and the same for every consumer.
  */
 final class Digests {
-    /** Enough for the entries between the earliest and the latest live consumer. */
-    private static final int CACHED = 512;
+    /** Consumers that fall behind must still share the work, or they would slow the shard and fall further. */
+    private static final int CACHED = 4096;
 
     private final ResultReader results = new ResultReader();
     private final ResultWriter writer = new ResultWriter();
-    private final long[] stamps = new long[CACHED];
-    private final @Nullable Encoder[] digests = new Encoder[CACHED];
+    private long[] stamps = {};
+    private @Nullable Encoder[] digests = {};
 
     /** Points {@code entry} at its digest, which is a well-formed entry, often empty, and valid until the next call. */
     void narrow(Listing listing, long stamp, Decoder entry) {
+        if (stamps.length == 0) {
+            stamps = new long[CACHED];
+            digests = new Encoder[CACHED];
+        }
         int slot = (int) ((Stamp.micros(stamp) * 31 + Stamp.partition(stamp)) % CACHED);
         Encoder digest = digests[slot];
         if (digest == null) {

@@ -22,8 +22,6 @@ public enum Setting {
     RELAYS(0, 0),
     /** Unless it is 0, a busy process on a host with 16 cores or more takes one for itself. */
     OWN_CORES(1, 0),
-    /** If 1, shards read from both followers and gateways from both twins. For comparison. */
-    TWO_PATHS(0, 0),
     FUNDS_SEGMENT_BYTES(64 << 20, 512),
     FUNDS_CACHE_BYTES(256 << 20, 512),
     /** For the logs of shards and settlement. */

@@ -51,25 +51,11 @@ final class StreamBuffer {
 
     /** Returns the bytes that count against the window. */
     int receive(Decoder message) {
-        long had = receivedPosition;
-        long reached = message.varint();
-        int reachedChain = message.i32();
-        if (reached >= had) {
-            receivedPosition = reached;
-            receivedChain = reachedChain;
-        }
+        receivedPosition = message.varint();
+        receivedChain = message.i32();
         receivedWatermark = Math.max(receivedWatermark, message.i64());
         hasCursor = true;
         int bytes = message.remaining();
-        // The other path may have brought the first entries already.
-        while (message.hasRemaining()
-                && reader.wrap(message.array(), message.offset(), message.remaining())
-                                .varint()
-                        <= had) {
-            message.varint();
-            message.skip(Integer.BYTES + Long.BYTES);
-            message.skip(message.count());
-        }
         if (taken > waiting.size() / 2) {
             System.arraycopy(waiting.array(), taken, waiting.array(), 0, size());
             waiting.rewind(size());

@@ -28,9 +28,6 @@ public final class Upstream {
     private StreamBuffer buffer;
     private List<UpstreamCopy> copies = List.of();
     private @Nullable UpstreamCopy active;
-    private @Nullable UpstreamCopy second;
-    private long secondReceivedBytes;
-    private long secondGrantedBytes;
     private long receivedBytes;
     private long grantedBytes;
     private long servedAt;
@@ -189,10 +186,6 @@ public final class Upstream {
     }
 
     void onEntries(UpstreamCopy from, Decoder message) {
-        if (from.equals(second)) {
-            secondReceivedBytes += buffer.receive(message);
-            return;
-        }
         Invariant.check(from.equals(active), "entries come from the copy in use");
         receivedBytes += buffer.receive(message);
     }
@@ -225,42 +218,10 @@ public final class Upstream {
             grantedBytes = receivedBytes + WINDOW_BYTES;
             active.grant(grantedBytes);
         }
-        if (spec.paceNanos() == 0 && all.mesh().spec().tuning().get(Setting.TWO_PATHS) == 1) {
-            tendSecond();
-        }
         if (nowNanos >= reviewAt) {
             review(nowNanos, active);
         }
         return Math.min(deadline, watchRivals(nowNanos, Objects.requireNonNull(active)));
-    }
-
-    /** Takes the same entries from another copy too. Whichever brings an entry first wins. */
-    private void tendSecond() {
-        if (second != null && (!second.isSubscribed() || second.busy)) {
-            dropSecond();
-        }
-        for (int i = 0; second == null && hasCursor() && i < copies.size(); i++) {
-            UpstreamCopy copy = copies.get(i);
-            if (!copy.equals(active) && copy.isServing() && copy.live && !copy.busy) {
-                second = copy;
-                secondReceivedBytes = 0;
-                secondGrantedBytes = WINDOW_BYTES;
-                copy.subscribe(all.nextSerial(), spec, buffer.received(), secondGrantedBytes);
-            }
-        }
-        if (second != null
-                && buffer.size() < WINDOW_BYTES / 2
-                && secondGrantedBytes - secondReceivedBytes < WINDOW_BYTES / 2) {
-            secondGrantedBytes = secondReceivedBytes + WINDOW_BYTES;
-            second.grant(secondGrantedBytes);
-        }
-    }
-
-    private void dropSecond() {
-        if (second != null && second.isSubscribed()) {
-            second.subscribe(all.nextSerial(), spec, buffer.received(), 0);
-        }
-        second = null;
     }
 
     private long watchRivals(long nowNanos, UpstreamCopy current) {
@@ -349,7 +310,6 @@ public final class Upstream {
         if (copy == null) {
             return;
         }
-        dropSecond();
         if (active != null) {
             active.subscribe(all.nextSerial(), spec, buffer.received(), 0);
         }

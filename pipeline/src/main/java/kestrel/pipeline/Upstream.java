@@ -21,9 +21,15 @@ public final class Upstream {
     private static final int WINDOW_BYTES = 512 * 1024;
     private static final long OVERTAKEN_NANOS = 2 * StreamSpec.TIP_NANOS;
     private static final long REVIEW_NANOS = 500_000_000;
+    /** A copy that brings entries this long after another has them, so many times in a row, is left for a while. */
+    private static final long LATE_NANOS = 8_000_000;
+
+    private static final int LATE_TIMES = 4;
+    private static final long SHUNNED_NANOS = 30_000_000_000L;
     private static final long NONE = -1;
 
     private final Upstreams all;
+    private final boolean isSpread;
     private StreamSpec spec;
     private StreamBuffer buffer;
     private List<UpstreamCopy> copies = List.of();
@@ -38,9 +44,12 @@ public final class Upstream {
     private long overtakenAt = NONE;
     private long rivalPosition;
     private long rivalWatermark;
+    private boolean rivalHasEntries;
+    private int lateTimes;
 
     Upstream(Upstreams all, StreamSpec spec, @Nullable Cursor from) {
         this.all = all;
+        isSpread = all.mesh().spec().isSpread();
         this.spec = spec;
         buffer = new StreamBuffer(from);
         servedAt = all.mesh().platform().nanos();
@@ -226,7 +235,13 @@ public final class Upstream {
 
     private long watchRivals(long nowNanos, UpstreamCopy current) {
         if (overtakenAt != NONE && !isAhead(rivalPosition, rivalWatermark, current)) {
+            if (rivalHasEntries) {
+                lateTimes = nowNanos - overtakenAt > LATE_NANOS ? lateTimes + 1 : 0;
+            }
             overtakenAt = NONE;
+            if (lateTimes >= LATE_TIMES && leaveSlowCopy(nowNanos, current)) {
+                return nowNanos;
+            }
         }
         if (overtakenAt != NONE && nowNanos < overtakenAt + OVERTAKEN_NANOS) {
             return overtakenAt + OVERTAKEN_NANOS;
@@ -249,9 +264,26 @@ public final class Upstream {
             return nowNanos;
         }
         overtakenAt = nowNanos;
+        rivalHasEntries = rival.tipPosition > current.tipPosition;
         rivalPosition = rival.tipPosition;
         rivalWatermark = rival.tipWatermark;
         return overtakenAt + OVERTAKEN_NANOS;
+    }
+
+    /** Only where a client waits, and where one machine can be slower than another. */
+    private boolean leaveSlowCopy(long nowNanos, UpstreamCopy current) {
+        lateTimes = 0;
+        if (!isSpread || spec.paceNanos() > 0 || slowedNanos > 0) {
+            return false;
+        }
+        for (UpstreamCopy copy : copies) {
+            if (!copy.equals(current) && copy.isServing() && copy.live && !copy.busy && nowNanos >= copy.shunnedUntil) {
+                current.shunnedUntil = nowNanos + SHUNNED_NANOS;
+                activate(copy);
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isAhead(long position, long watermark, UpstreamCopy of) {
@@ -274,6 +306,7 @@ public final class Upstream {
                         && !copy.busy
                         && copy.ended == null
                         && keepsUp
+                        && (nowNanos >= copy.shunnedUntil || copy.equals(current))
                         && copy.link.silentNanos(nowNanos) < REVIEW_NANOS) {
                     preferred = copy;
                 }
@@ -315,6 +348,7 @@ public final class Upstream {
         }
         active = copy;
         overtakenAt = NONE;
+        lateTimes = 0;
         receivedBytes = 0;
         grantedBytes = Math.max(1, WINDOW_BYTES - buffer.size());
         copy.subscribe(all.nextSerial(), spec.slowedTo(slowedNanos), buffer.received(), grantedBytes);

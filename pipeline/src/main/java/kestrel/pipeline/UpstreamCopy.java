@@ -15,6 +15,9 @@ final class UpstreamCopy {
     long tipPosition;
 
     long tipWatermark;
+    /** Until when it is not preferred, because it was slow. */
+    long shunnedUntil = Long.MIN_VALUE;
+
     boolean answered;
     boolean live;
     boolean busy;

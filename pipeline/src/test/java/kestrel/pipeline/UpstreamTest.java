@@ -42,6 +42,24 @@ class UpstreamTest {
     }
 
     @Test
+    void leavesACopyThatIsOnlySlowAndStaysAway() {
+        Twins twins = new Twins(1);
+        twins.recordAndTake(10);
+        twins.rig.runMillis(1000);
+        int late = 0;
+        for (int round = 0; round < 100; round++) {
+            twins.rig.world.network().stall(twins.rig.world.host("a"), 1, Duration.ofMillis(25));
+            twins.record(twins.recorded + 1);
+            List.of("a", "b").forEach(copy -> twins.rig.world.host(copy).post(() -> {}));
+            twins.rig.runMillis(15);
+            late += twins.taken.size() < twins.recorded ? 1 : 0;
+            twins.rig.runMillis(25);
+        }
+
+        assertThat(late).isBetween(1, 20);
+    }
+
+    @Test
     void stopsWhenAStandbyHasAnotherHistory() {
         Twins twins = new Twins(1);
         twins.a.record(rangeClosed(1, 5));

@@ -115,6 +115,7 @@ final class Attachment {
             new Call.Attach(session, ++epoch, known).write(Frames.startFunds(partition, out));
             gateway.send(out);
         }
+        window.releaseOptions();
         long mark = window.answeredUpTo();
         nextToSend = Math.max(nextToSend, mark + 1);
         while (nextToSend < window.nextNumber()) {

@@ -11,6 +11,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,8 @@ final class Window {
     private long next = 1;
     private long answeredUpTo;
     private int open;
+    /** No closed slot up to this number holds options. Negative until a request has had some. */
+    private long releasedUpTo = -1;
 
     Window(int size) {
         maxCapacity = Math.min(RequestRun.WINDOW, Integer.highestOneBit(size * 4 - 1));
@@ -77,10 +80,25 @@ final class Window {
 
     /** Gives the request the next number, or returns false if the oldest unanswered one is too far back. */
     boolean add(Request request, long tag) {
+        if (releasedUpTo < 0 && !request.isPlain()) {
+            releasedUpTo = next - 1;
+        }
         if (next - answeredUpTo > RequestRun.WINDOW && next - answeredUpTo() > RequestRun.WINDOW) {
             return false;
         }
         return put(request, next, tag, State.UNANSWERED, maxCapacity);
+    }
+
+    /** A closed slot would keep its options alive until it is reused, for every young collection to copy. */
+    void releaseOptions() {
+        for (; releasedUpTo >= 0 && releasedUpTo + 1 < next; releasedUpTo++) {
+            Slot slot = ring[index(releasedUpTo + 1)];
+            if (slot.state == State.CLOSED) {
+                slot.request.with(RequestOptions.NONE);
+            } else if (slot.request.number == releasedUpTo + 1) {
+                return;
+            }
+        }
     }
 
     /** Leaves numbers that an earlier run of the session used. */

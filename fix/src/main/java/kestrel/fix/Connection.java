@@ -131,7 +131,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void onFrame(ByteBuffer frame) {
-        ByteBuffer whole = frame.duplicate();
+        int start = frame.position();
         Fields message = wire.parse(frame);
         if (message == null) {
             // The standard has a garbled message ignored, so that the gap brings it again.
@@ -142,7 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             logOn(message);
         } else {
             garbled = 0;
-            session.onMessage(message, whole);
+            session.onMessage(message, frame.position(start));
         }
     }
 

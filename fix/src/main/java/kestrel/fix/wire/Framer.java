@@ -19,9 +19,9 @@ public final class Framer {
     private static final int MAX_LENGTH_DIGITS = 9;
 
     private final Encoder bytes = new Encoder();
+    private ByteBuffer view = ByteBuffer.wrap(bytes.array());
     private int start;
 
-    /** Ends the validity of earlier frames. */
     public void add(ByteBuf more) {
         int left = waitingBytes();
         System.arraycopy(bytes.array(), start, bytes.array(), 0, left);
@@ -37,7 +37,7 @@ public final class Framer {
     }
 
     /**
-     * The next whole message, or null for now.
+     * The next whole message, valid until the next call of any method, or null for now.
      *
      * @throws MalformedException as soon as the bytes cannot be the start of one
      */
@@ -71,8 +71,11 @@ public final class Framer {
                 || array[end - 1] != SOH) {
             throw new MalformedException("CheckSum is not where BodyLength puts it");
         }
-        ByteBuffer frame = ByteBuffer.wrap(array, start, end - start);
+        if (view.capacity() != array.length) {
+            view = ByteBuffer.wrap(array);
+        }
+        view.limit(end).position(start);
         start = end;
-        return frame;
+        return view;
     }
 }

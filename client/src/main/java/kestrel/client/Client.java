@@ -459,8 +459,9 @@ public final class Client implements Agent {
                     }
                     listener.onCursor(cursor);
                 }
-                case GatewayMessage.Reattach(int partition) ->
-                    attachment(partition).attachAgain();
+                // The listing with a new partition may come just after news of its leader.
+                case GatewayMessage.Reattach(int partition)
+                when partition < attachments.size() -> attachment(partition).attachAgain();
                 case GatewayMessage.Synced(long id) -> syncs.onSynced(id);
                 default -> {}
             }

@@ -48,6 +48,11 @@ interface Backend extends Agent {
 
     boolean reachesFunds(int partition);
 
+    /** Whether the cluster file has the partition, which the listing may not have yet. */
+    default boolean knowsPartition(int partition) {
+        return false;
+    }
+
     /** Drops the message unless {@link #reachesFunds}. */
     void send(int partition, Encoder message);
 

@@ -37,7 +37,8 @@ final class Forwarder implements Backend.Listener {
          * @throws MalformedException if funds could not read the message
          */
         boolean forward(int partition, Decoder message) {
-            if (partition >= partitions) {
+            // A client may have heard of a new partition, through another gateway, before this one has.
+            if (partition >= partitions && !backend.knowsPartition(partition)) {
                 throw new MalformedException("there is no partition " + partition);
             }
             int requests = check.checkMessage(view.wrap(message.array(), message.offset(), message.remaining()));
@@ -125,6 +126,10 @@ final class Forwarder implements Backend.Listener {
 
     @Override
     public void onLeader(int partition) {
+        // A partition that is being added has a leader before clients are told of it.
+        if (partition >= partitions) {
+            return;
+        }
         List.copyOf(routes.values()).forEach(route -> route.caller.onReattach(partition));
     }
 }

@@ -67,6 +67,11 @@ final class MeshBackend implements Backend {
     }
 
     @Override
+    public boolean knowsPartition(int partition) {
+        return partition < tenures.length;
+    }
+
+    @Override
     public boolean reachesFunds(int partition) {
         Link leader = leaders.leader(partition);
         return leader != null && pulse(leader).isBeating();

@@ -304,4 +304,18 @@ class FailoverTest {
         assertThat(user.story()).containsExactly("1 accepted", "1 resting", "2 accepted", "2 resting");
         return (rig.world.nanos() - startNanos) / 1_000_000;
     }
+
+    @Test
+    void aClientOutlivesTheElectionOfAPartitionThatIsStillBeingAdded() {
+        Rig growing = new Rig();
+        Rig.User user = growing.connect(Rig.optionsFor(0));
+        growing.backends[0].partitionsWithLeaders++;
+        growing.backends[0].changeLeader();
+        growing.run(50);
+
+        assertThat(user.client.failure()).isNull();
+        user.send(Rig.buy(1, 1, 0));
+        user.finish();
+        assertThat(user.story()).contains("1 accepted");
+    }
 }

@@ -20,6 +20,7 @@ final class FakeBackend implements Backend {
     boolean reportsHeld;
     long unsentBytes;
     int catchUpStreams;
+    int partitionsWithLeaders = FakeVenue.PARTITIONS;
 
     private final FakeVenue venue;
     private final ArrayDeque<Parcel> replies = new ArrayDeque<>();
@@ -78,7 +79,7 @@ final class FakeBackend implements Backend {
 
     @Override
     public long step(long nowNanos) {
-        for (int partition = 0; listener != null && leaderChanged && partition < FakeVenue.PARTITIONS; partition++) {
+        for (int partition = 0; listener != null && leaderChanged && partition < partitionsWithLeaders; partition++) {
             listener.onLeader(partition);
         }
         leaderChanged = false;

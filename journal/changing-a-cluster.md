@@ -61,6 +61,9 @@ Rows of a batch of transfers were numbered within their partition, so a split re
 earlier batch a mismatch, which is safe but invites a second deposit under a new id. Rows are now numbered within the partition
 that the venue began with, and each half turns down the other's. FIX tapes are placed the same way.
 
-## A bug found on the way
+## Bugs found on the way
 
 A funds snapshot of an unknown format version counted as damaged, and was deleted. It now stops the process.
+
+Another showed only with 2 million accounts, where the new partition was slow to start: its first election came after clients had
+reconnected and before the split, and the gateway's `Reattach` for a partition that they did not know stopped them.

@@ -45,12 +45,16 @@ The figures are thread CPU time for the tenth percentile of 10,000 batches, as t
 
 ## On real processes
 
-Eight clients sent the simulator's mix to a `small` cluster while a funds leader, a gateway and a matching process were killed
-and a leader was paused for a second. Five runs of 0.6 to 2.6 million requests, on a machine with more work than cores, had one or
-two partitions. The four that finished passed the checker and `Statements`, and all five passed `audit`. No timer of 1.5 s fired
-while its client was renewing it. With the leader and a gateway killed just after the last renewal, timers fired after 2.05 s.
+Eight clients on one thread sent the simulator's mix to a `small` cluster while a funds leader, a gateway and a matching process
+were killed and a leader was paused for a second. There were seven runs of 0.6 to 2.6 million requests, with one or two
+partitions, on a machine with several times more work than cores. The six that finished passed the checker and `Statements`, and
+all seven passed `audit`.
 
-Each run ended by leaving one order to each client's timer. The first run waited for ever for three of them and did not record
-why; later runs showed that such orders are often filled first. In one later run a single order's end was not seen within 6 s,
-and the run did not record whether it was still open. Two more runs, which recorded everything, accounted for all 16. The
+Each client renewed a timer of 1.5 s. In two runs some fired during trading. The second of those timed the clients' thread, and
+both firings followed stalls of 1.3 and 1.7 s in it. With the leader and a gateway killed just after the last renewal, timers
+fired after 2.05 s in one run and 2.9 s in another.
+
+Each run ended by leaving one order to each timer. The first run waited for ever for three of them and did not record why;
+later runs showed that such orders are often filled first. In one later run a single order's end was not seen within 6 s, and
+the run did not record whether it was still open. Four more runs, which recorded everything, accounted for all 32. The
 simulator has since required timers that are set once, and left behind during faults, to clear their accounts.

@@ -70,7 +70,8 @@ public final class Tape {
             }
             chunk = sealed.remove();
         }
-        taker.accept(chunk.array(), chunk.position());
+        int end = chunk.arrayOffset() + chunk.position();
+        taker.accept(chunk.array(), end);
         synchronized (this) {
             free.add(chunk);
         }

@@ -62,6 +62,7 @@ public final class Tape {
     }
 
     /** Gives the next chunk and its length. The bytes are valid only during the call. Any one thread may call it. */
+    @SuppressWarnings("ByteBufferBackingArray") // every chunk has an array of its own
     public void take(ObjIntConsumer<byte[]> taker) {
         ByteBuffer chunk;
         synchronized (this) {

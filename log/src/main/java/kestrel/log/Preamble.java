@@ -8,7 +8,7 @@ import kestrel.protocol.Encoder;
 final class Preamble {
     static final int BYTES = 20;
     private static final int MAGIC = 0x5254_534B;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private Preamble() {}
 

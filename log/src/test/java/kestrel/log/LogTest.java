@@ -158,13 +158,13 @@ class LogTest {
     void refusesAFutureFormat() {
         test.fill(1);
         byte[] bytes = test.disk.readAll(test.segment(0));
-        Bytes.putInt(bytes, 4, 2);
+        Bytes.putInt(bytes, 4, 99);
         Bytes.putInt(bytes, 16, Bytes.crc32c(bytes, 0, 16));
         test.disk.overwrite(test.segment(0), 0, bytes);
 
         assertThatThrownBy(() -> test.reopen(Cursor.START))
                 .isInstanceOf(ForeignDataException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 99");
     }
 
     /** Does what the scrubber does, and then proves that the repairs were synced. */

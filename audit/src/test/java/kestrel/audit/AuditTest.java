@@ -131,8 +131,8 @@ class AuditTest {
     }
 
     /** The byte is within the file's first entry. */
-    private static void flipAByteInTheFirstFile(Path folder) throws IOException {
-        try (Stream<Path> files = Files.walk(folder)) {
+    private static void flipAByteInTheFirstFile(Path archive) throws IOException {
+        try (Stream<Path> files = Files.walk(archive.resolve("ledger"))) {
             Path first = files.filter(file -> file.getFileName().toString().startsWith("0000"))
                     .min(Comparator.naturalOrder())
                     .orElseThrow();

@@ -42,7 +42,7 @@ Settlement's is 33 MB, and the deep shard's 5 MB. Real balances vary more than `
 The first rule allowed replay of a third of the state's size. After 10 million deposits no funds member had a snapshot
 at all, and a restart owed over 10 s. It is now an eighth, and a quarter of that after a second's lull. So that a flood
 does not mean snapshots back to back, a service rests for six times as long as its last one took. At ordinary rates that rest
-turned out to set the cycle, and a funds member owed 188 MB where the limit was 104, so it is now at most 8 s. Shards have a lower limit of
+turned out to set the cycle, and a funds member owed 188 MB where the limit was 104, so it now ends 10 s after the snapshot began. Shards have a lower limit of
 their own, since their input is denser and their snapshots are cheap.
 
 ## Wrong guesses

@@ -34,6 +34,44 @@ final class BlockCache {
         return cache;
     }
 
+    /** The entries from a segment's start up to a position, or none if any is damaged. It blocks. */
+    static List<Block> read(LogOptions options, Segments segments, long segment, long end) {
+        List<Block> read = new ArrayList<>();
+        for (Cursor at = segments.startCursor(segment);
+                at != null;
+                at = read.getLast().endCursor()) {
+            if (at.position() == end) {
+                return read;
+            }
+            read.add(new Block(options.blockBytes()));
+            if (!segments.readAfter(at, end, options.blockBytes(), read.getLast())) {
+                break;
+            }
+        }
+        return List.of();
+    }
+
+    long start() {
+        return blocks.getFirst().start();
+    }
+
+    boolean hasRoomFor(long bytes) {
+        return capacity + bytes <= options.cacheBytes();
+    }
+
+    /** Returns false, and changes nothing, unless they end where the cache starts. */
+    boolean prepend(List<Block> earlier) {
+        if (earlier.isEmpty()
+                || !earlier.getLast()
+                        .endCursor()
+                        .equals(new Cursor(start(), blocks.getFirst().chainAt(start())))) {
+            return false;
+        }
+        blocks.addAll(0, earlier);
+        earlier.forEach(block -> capacity += block.capacity());
+        return true;
+    }
+
     Block last() {
         return blocks.getLast();
     }

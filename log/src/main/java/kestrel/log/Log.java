@@ -43,6 +43,8 @@ public final class Log {
     private long syncing;
 
     private boolean preparing;
+    private boolean extending;
+    private boolean mayExtend = true;
     private long preparedAt;
     /** Raised when the end moves back, so that a write in flight is not taken for the new entries. */
     private int generation;
@@ -195,6 +197,23 @@ public final class Log {
     /** The block in memory that holds this position or ends at it, or null if it is only on disk. */
     public @Nullable Block cached(long position) {
         return cache.find(position);
+    }
+
+    /**
+     * While the cache has room, as after a start, reads the segment before it into it, so that many readers share one
+     * read. Returns whether the worker is at that; if so, look again after it.
+     */
+    public boolean extendCacheBack(Worker reader) {
+        long cachedFrom = cache.start();
+        Long segment = segments.starts().lower(cachedFrom);
+        if (!extending && mayExtend && segment != null && segment >= start && cache.hasRoomFor(cachedFrom - segment)) {
+            extending = true;
+            reader.submit(() -> BlockCache.read(options, segments, segment, cachedFrom), blocks -> {
+                extending = false;
+                mayExtend = cache.prepend(blocks);
+            });
+        }
+        return extending;
     }
 
     /**

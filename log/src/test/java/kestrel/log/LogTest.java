@@ -38,6 +38,37 @@ class LogTest {
     }
 
     @Test
+    void openingKeepsWhatItReadAndTheCacheThenGrowsBackwardsAsFarAsItHasRoom() {
+        List<Item> items = test.fill(28);
+        test.reopen(items.get(23).end());
+        assertThat(test.log.cached(3 * 512)).isNotNull();
+        assertThat(test.log.cached(2 * 512)).isNull();
+
+        ManualWorker reader = new ManualWorker();
+        while (test.log.extendCacheBack(reader)) {
+            reader.finish();
+        }
+
+        assertThat(test.log.cached(2 * 512)).isNotNull();
+        assertThat(test.log.cached(512)).isNull();
+        assertThat(test.read(Cursor.START)).isEqualTo(items);
+    }
+
+    @Test
+    void aDamagedSegmentNeverEntersTheCache() {
+        List<Item> items = test.fill(28);
+        test.disk.flipBit(test.segment(2 * 512), 400, 0);
+        test.reopen(items.get(23).end());
+
+        ManualWorker reader = new ManualWorker();
+        assertThat(test.log.extendCacheBack(reader)).isTrue();
+        reader.finish();
+
+        assertThat(test.log.extendCacheBack(reader)).isFalse();
+        assertThat(test.log.cached(2 * 512)).isNull();
+    }
+
+    @Test
     void entriesThatWereCutDoNotFollowOnFromTheirReplacement() {
         List<Item> items = test.fill(5);
         test.log.truncate(items.get(1).end());

@@ -12,7 +12,7 @@ final class SnapshotSchedule {
 
     private static final double MOST_OWED = 8;
     /** A slow snapshot must not stretch the replay owed at ordinary rates. */
-    private static final long LONGEST_REST_NANOS = 8_000_000_000L;
+    private static final long LONGEST_CYCLE_NANOS = 10_000_000_000L;
     /** A lull, as after a large deposit, is a cheap time to snapshot. */
     private static final long QUIET_NANOS = 1_000_000_000;
 
@@ -97,7 +97,7 @@ final class SnapshotSchedule {
 
     /** A snapshot that began at the last {@link #restart} is complete. */
     void finished(long nowNanos) {
-        restUntil = nowNanos + Math.min(REST_FACTOR * (nowNanos - takenAt), LONGEST_REST_NANOS);
+        restUntil = Math.min(nowNanos + REST_FACTOR * (nowNanos - takenAt), takenAt + LONGEST_CYCLE_NANOS);
     }
 
     /** The services of a process share one writer, and take it in the order in which their snapshots fell due. */

@@ -219,6 +219,11 @@ final class Subscription {
             end(StreamEnd.TRIMMED);
             return;
         }
+        if (position >= log.start() && log.extendCacheBack(host.readWorker)) {
+            reading = true;
+            host.readWorker.submit(() -> {}, () -> reading = false);
+            return;
+        }
         host.platform().reached(RarePath.STREAM_SERVED_FROM_DISK);
         Block block = fromDisk != null
                 ? fromDisk

@@ -35,7 +35,7 @@ snapshot, three times what the compressor takes. They are 512 bytes.
 Snapshots share a disk with the funds log, and five copies of 2 million accounts wrote more than all the logs together. Most of
 a compressed snapshot was the hash indexes, which look random. They are now left out and built again on loading, and rows are
 stored as differences. With `bench`'s accounts, a snapshot of funds fell from 182 MB to 79 MB even with 3 million more orders in it.
-Settlement's is 33 MB, and the deep shard's 5 MB. Real balances vary more than `bench`'s, and compress less.
+Settlement's is 33 MB, and the deep shard's 5 MB. With random balances and orders the three are 182, 87 and 59 MB.
 
 ## When to take one
 

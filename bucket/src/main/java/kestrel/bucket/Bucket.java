@@ -1,5 +1,6 @@
 package kestrel.bucket;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
@@ -24,9 +25,11 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -40,6 +43,7 @@ final class Bucket {
     /** A socket's writes have no timeout, so an upload slower than this is cut off. */
     private static final long LEAST_BYTES_PER_SECOND = 256 * 1024;
 
+    private static final int UPLOAD_ATTEMPTS = 3;
     private static final int MAX_ERROR_BYTES = 4096;
     private static final int MAX_LISTING_BYTES = 16 << 20;
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,80})</Code>");
@@ -93,19 +97,24 @@ final class Bucket {
     List<String> list(String folder, String after) {
         String start = key(folder.isEmpty() ? "" : folder + "/");
         List<String> names = new ArrayList<>();
+        // A page may be empty without being the last, so only the server's token can say where the next one starts.
+        Set<String> tokens = new HashSet<>();
+        String token = "";
         for (boolean more = true; more; ) {
             Request request = client.path(spec.bucket()).query("list-type", "2").query("prefix", start);
-            String last = names.isEmpty() ? after : names.getLast();
-            if (!last.isEmpty()) {
-                request.query("start-after", start + last);
+            if (!token.isEmpty()) {
+                request.query("continuation-token", token);
+            } else if (!after.isEmpty()) {
+                request.query("start-after", start + after);
             }
             try (ResponseInputStream answer = request.responseInputStream()) {
                 expect(HTTP_OK, answer);
                 XmlElement page = XmlElement.parse(new String(answer.readNBytes(MAX_LISTING_BYTES), UTF_8));
-                List<XmlElement> found = page.childrenWithName("Contents");
-                found.forEach(object -> names.add(object.content("Key").substring(start.length())));
+                page.childrenWithName("Contents")
+                        .forEach(object -> names.add(object.content("Key").substring(start.length())));
                 more = page.content("IsTruncated").equals("true");
-                if (more && (found.isEmpty() || names.getLast().compareTo(last) <= 0)) {
+                token = more ? page.content("NextContinuationToken") : "";
+                if (more && (token.isEmpty() || !tokens.add(token))) {
                     throw new IOException("the server's pages do not advance");
                 }
             } catch (IOException | RuntimeException e) {
@@ -135,13 +144,24 @@ final class Bucket {
             // The library leaves the semicolons between signed headers unescaped, and servers written in Go drop those.
             URL url = URI.create(request.presignedUrl(15, TimeUnit.MINUTES).replace(";", "%3B"))
                     .toURL();
-            return upload(connect(url, "PUT", headers), file);
+            // Of two uploads that overlap, one is told to try again, and learns only then whether the other was stored.
+            for (int attempt = 1; ; attempt++) {
+                try (ResponseInputStream answer = upload(connect(url, "PUT", headers), file)) {
+                    if (answer.statusCode() == HTTP_PRECON_FAILED) {
+                        return false;
+                    }
+                    if (answer.statusCode() != HTTP_CONFLICT || attempt == UPLOAD_ATTEMPTS) {
+                        expect(HTTP_OK, answer);
+                        return true;
+                    }
+                }
+            }
         } catch (IOException e) {
             throw failed("store", path, e);
         }
     }
 
-    private boolean upload(HttpURLConnection connection, DiskFile file) throws IOException {
+    private ResponseInputStream upload(HttpURLConnection connection, DiskFile file) throws IOException {
         connection.setDoOutput(true);
         connection.setFixedLengthStreamingMode(file.size());
         CompletableFuture<Boolean> tooSlow = new CompletableFuture<Boolean>()
@@ -151,13 +171,7 @@ final class Bucket {
             try (OutputStream body = connection.getOutputStream()) {
                 copy(file, body);
             }
-            try (ResponseInputStream answer = answerOf(connection)) {
-                if (answer.statusCode() == HTTP_PRECON_FAILED) {
-                    return false;
-                }
-                expect(HTTP_OK, answer);
-                return true;
-            }
+            return answerOf(connection);
         } finally {
             tooSlow.cancel(false);
         }

@@ -1,0 +1,111 @@
+package kestrel.bucket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import kestrel.platform.DiskFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Answers that S3 may give, and that a small server never does. */
+class BucketTest {
+    private record Answer(int status, String body) {}
+
+    private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+    private final List<String> queries = new CopyOnWriteArrayList<>();
+    private final HttpServer server;
+    private final Bucket bucket;
+
+    BucketTest() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                queries.add(exchange.getRequestURI().getQuery());
+                Answer answer = answers.remove();
+                exchange.sendResponseHeaders(answer.status, 0);
+                exchange.getResponseBody().write(answer.body.getBytes(UTF_8));
+            }
+        });
+        server.start();
+        bucket = new Bucket(
+                new BucketSpec("http://127.0.0.1:" + server.getAddress().getPort(), "r", "b", "p", "id", "secret"));
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void aListingGoesOnPastAnEmptyPage() {
+        page("<Contents><Key>p/f/b</Key></Contents>", "1+/=");
+        page("", "2");
+        page("<Contents><Key>p/f/c</Key></Contents>", "");
+
+        assertThat(bucket.list("f", "a")).containsExactly("b", "c");
+        assertThat(queries)
+                .containsExactly(
+                        "list-type=2&prefix=p/f/&start-after=p/f/a",
+                        "list-type=2&prefix=p/f/&continuation-token=1+/=",
+                        "list-type=2&prefix=p/f/&continuation-token=2");
+    }
+
+    @Test
+    void aListingThatGoesInCirclesFails() {
+        List.of("1", "2", "1").forEach(token -> page("", token));
+
+        assertThatThrownBy(() -> bucket.list("f", "")).hasMessageContaining("do not advance");
+    }
+
+    @Test
+    void anUploadThatOverlapsTheTwinsIsTriedAgain() {
+        List.of(409, 412, 409, 200, 409, 409, 409).forEach(status -> answers.add(new Answer(status, "")));
+
+        assertThat(bucket.put("f/a", new Zeros(), true)).isFalse();
+        assertThat(bucket.put("f/b", new Zeros(), true)).isTrue();
+        assertThatThrownBy(() -> bucket.put("f/c", new Zeros(), true)).hasMessageContaining("409");
+    }
+
+    private void page(String contents, String nextToken) {
+        answers.add(new Answer(200, """
+                <ListBucketResult>%s<IsTruncated>%s</IsTruncated>
+                <NextContinuationToken>%s</NextContinuationToken></ListBucketResult>
+                """.formatted(contents, !nextToken.isEmpty(), nextToken)));
+    }
+
+    private static final class Zeros implements DiskFile {
+        private static final int BYTES = 10;
+
+        @Override
+        public long size() {
+            return BYTES;
+        }
+
+        @Override
+        public int read(long position, byte[] into, int offset, int length) {
+            Arrays.fill(into, offset, offset + BYTES, (byte) 0);
+            return BYTES;
+        }
+
+        @Override
+        public void write(long position, byte[] bytes, int offset, int length) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void sync() {}
+
+        @Override
+        public void close() {}
+    }
+}

@@ -110,7 +110,8 @@ final class Inbound {
                 expected = message.number(FIX44Tags.NewSeqNo, expected, Logon.MAX_SEQ);
             } else if (seq == expected) {
                 expected++;
-                if (!journal.isAnswered(seq)) {
+                // A gap fill that stands in for an answered message speaks for the numbers after it too.
+                if (!journal.isAnswered(seq) || type == FIX44MsgTypes.SequenceReset) {
                     onExpected(message, type, seq);
                 }
             } else if (seq > expected) {

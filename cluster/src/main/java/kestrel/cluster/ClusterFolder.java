@@ -75,7 +75,7 @@ public final class ClusterFolder {
                         plan.tuning,
                         members));
         try {
-            Files.createDirectories(path);
+            FolderDisk.createFolders(path);
             try (ProcessLock _ = ProcessLock.acquire(path.resolve(CREATION_LOCK), path.toString())) {
                 folder.refuseToOverwrite();
                 folder.write(listing);

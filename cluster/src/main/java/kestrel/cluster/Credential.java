@@ -42,7 +42,7 @@ public record Credential(String id, String secret) {
         Credential made = generate(id);
         try {
             Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-            Files.createDirectories(
+            FolderDisk.createFolders(
                     folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             ClusterFolder.writeDurably(file, made.toml(), "rw-------");

@@ -140,7 +140,7 @@ public final class FolderEdits {
     /** Fails if the folder exists and holds anything. */
     public static void createEmpty(Path path, String permissions) {
         try {
-            Files.createDirectories(path);
+            FolderDisk.createFolders(path);
             try (Stream<Path> contents = Files.list(path)) {
                 if (contents.findAny().isPresent()) {
                     throw new CommandException(path + " is not empty; use a new folder");
@@ -155,7 +155,7 @@ public final class FolderEdits {
     /** Makes the folders above {@code to}, and syncs the file. */
     public static void copy(Path from, Path to) {
         try {
-            Files.createDirectories(to.resolve("..").normalize());
+            FolderDisk.createFolders(to.resolve("..").normalize());
             Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
             try (FileChannel file = FileChannel.open(to)) {
                 file.force(true);
@@ -167,10 +167,9 @@ public final class FolderEdits {
 
     /** Makes the names of all that is under a folder durable. */
     public static void syncTree(Path path) {
-        FolderDisk disk = new FolderDisk(path);
-        try (Stream<Path> tree = Files.walk(path)) {
-            tree.filter(Files::isDirectory)
-                    .forEach(each -> disk.syncFolder(path.relativize(each).toString()));
+        // A walk does not enter a link, even the one that it starts from.
+        try (Stream<Path> tree = Files.walk(path.toRealPath())) {
+            tree.filter(Files::isDirectory).forEach(each -> new FolderDisk(each).syncFolder(""));
         } catch (IOException e) {
             throw CommandException.cannot("sync", path, e);
         }

@@ -1,7 +1,6 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -224,7 +223,7 @@ public final class Restore {
                 .forEach(start ->
                         FolderEdits.copy(from.resolve(segments.path(start)), to.resolve(segments.path(start))));
         String snapshot = Manifest.snapshotPath(root, service);
-        if (Files.exists(from.resolve(snapshot))) {
+        if (new FolderDisk(from).exists(snapshot)) {
             FolderEdits.copy(from.resolve(snapshot), to.resolve(snapshot));
         }
     }

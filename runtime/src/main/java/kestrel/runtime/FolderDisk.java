@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -43,6 +44,16 @@ public final class FolderDisk implements Disk {
         return new FolderDisk(root, Set.of(READ));
     }
 
+    /** As {@link Files#createDirectories}, but each new name survives power loss. */
+    public static void createFolders(Path folder, FileAttribute<?>... attributes) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            Path parent = Objects.requireNonNull(folder.toAbsolutePath().getParent());
+            createFolders(parent, attributes);
+            Files.createDirectories(folder, attributes);
+            sync(parent);
+        }
+    }
+
     @Override
     public DiskFile open(String path) {
         Path file = resolve(path);
@@ -68,16 +79,28 @@ public final class FolderDisk implements Disk {
     public DiskFile create(String path) {
         Path file = resolve(path);
         try {
-            createFoldersAbove(file);
+            // No thread may rely on a folder that another has created but not yet synced.
+            synchronized (this) {
+                createFolders(Objects.requireNonNull(file.getParent()));
+            }
             return new ChannelFile(file, FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING));
         } catch (IOException e) {
             throw failed("create", file, e);
         }
     }
 
+    /** {@link Files#exists} would also say no when it cannot tell, and callers write over what is not there. */
     @Override
     public boolean exists(String path) {
-        return Files.exists(resolve(path));
+        Path file = resolve(path);
+        try {
+            file.getFileSystem().provider().checkAccess(file);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException e) {
+            throw failed("find", file, e);
+        }
     }
 
     @Override
@@ -167,16 +190,6 @@ public final class FolderDisk implements Disk {
             throw new IllegalArgumentException(path + " is outside " + root);
         }
         return resolved;
-    }
-
-    /** Synchronized, so that no thread relies on a folder that another has created but not yet synced. */
-    private synchronized void createFoldersAbove(Path path) throws IOException {
-        Path folder = Objects.requireNonNull(path.getParent());
-        if (!Files.isDirectory(folder)) {
-            createFoldersAbove(folder);
-            Files.createDirectories(folder);
-            sync(Objects.requireNonNull(folder.getParent()));
-        }
     }
 
     private static void sync(Path folder) throws IOException {

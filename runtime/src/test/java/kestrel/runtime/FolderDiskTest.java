@@ -45,6 +45,16 @@ class FolderDiskTest {
     }
 
     @Test
+    void aFileThatCannotBeLookedUpDoesNotPassAsMissing(@TempDir Path folder) throws IOException {
+        Disk disk = new FolderDisk(folder);
+        // A loop of links fails a lookup for every user, as a faulty device would.
+        Files.createSymbolicLink(folder.resolve("log"), folder.resolve("log"));
+
+        assertThat(disk.exists("other/a")).isFalse();
+        assertThatThrownBy(() -> disk.exists("log/a")).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
     void aFailedSyncDropsTheFilesCachedPages(@TempDir Path folder) throws IOException {
         assumeThat(Files.getFileStore(folder).type())
                 .as("a file system with a device")

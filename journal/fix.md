@@ -45,3 +45,7 @@ BodyLength, negative ones included, that integers wrap, and that timestamps may 
 **A bug.** A resent order that was too old to be sure of came back as *Rejected*, which is false if its first copy traded and
 has been forgotten. The door asked for the request's fate to tell the cases apart, but funds had just remembered the `stale`
 rejection of this very copy. A session test found it. It is now a BusinessMessageReject, which says nothing about the order.
+
+**Speed.** The door [misses its p99](../docs/fix.md#speed). A profile at 30,000 messages a second was flat, with about three young
+collections a second in the gateway. Not yet tried: a second block in flight, so that a report need not wait for the block
+before its own, and recording reports without making strings of their ids.

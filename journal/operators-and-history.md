@@ -48,3 +48,4 @@ would have a silent gap. The client still gets `cursor_expired`, and reads the f
 
 Ten million deposits took 13 s. The guess was parsing; that was under 3 s. A profile of the funds leader showed 39% in splitting hash
 buckets, one dependent cache miss for each record moved. Buckets split in order, so the records of the next 16 are now touched first.
+No gain has been shown yet: the only later runs were on a host four times oversubscribed, where the leader used 14.3 s of CPU against 15.0 s before.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The funds log is the only thing that cannot be recomputed. The brief's faults include torn and corrupted log tails, and a
+The funds log is the only thing that cannot be recomputed. It must survive torn and corrupted log tails, and a
 venue also meets old and empty disks. A bad checksum at a tail does not say whether the entry was acknowledged.
 
 ## Options
@@ -15,7 +15,7 @@ These were judged from their documents and source, and not measured.
 | SOFAJRaft | Entry checksums are off by default and a mismatch fails the node. A missing vote file is accepted. Own threads and clock. |
 | MicroRaft | The best fit for simulation, but storage is left to the user, and its safety lapses when a disk loses data. We would write the hard half anyway. |
 | jgroups-raft | No sync by default. A torn entry withdraws the node until an operator repairs it. |
-| Aeron Cluster | No sync by default. All members stop to snapshot at one position, which is the coordinated checkpoint that the brief forbids. An emptied member cannot rejoin once the log is trimmed. Its archive refuses more than 20 replays at once by default, and a storm has 40 or 80. It polls when idle. |
+| Aeron Cluster | No sync by default. All members stop to snapshot at one position, and Kestrel is to have no coordinated checkpoint. An emptied member cannot rejoin once the log is trimmed. Its archive refuses more than 20 replays at once by default, and a storm has 40 or 80. It polls when idle. |
 | Kafka | An outside server, with two more hops for each log. It relies on replication in place of sync, and its history (KIP-101, KIP-966) is the list of ways in which a replica that lost its tail made others erase good data. Retention is by time or size, not by what a consumer's fallback snapshot needs. |
 
 None repairs an acknowledged, damaged entry from a peer. TigerBeetle does, and shows the two ideas that we took: treat a

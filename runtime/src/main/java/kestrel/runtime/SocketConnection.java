@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import kestrel.platform.Connection;
+import kestrel.platform.Pacer;
 import org.jspecify.annotations.Nullable;
 
 /** One socket. It holds buffers only while bytes are in passage, so an idle connection is small. */

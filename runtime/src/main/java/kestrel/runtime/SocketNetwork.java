@@ -30,6 +30,7 @@ import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Network;
+import kestrel.platform.Pacer;
 import kestrel.platform.Tls;
 import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package kestrel.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.PriorityQueue;
+import kestrel.platform.Pacer;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {

@@ -14,7 +14,7 @@ import kestrel.simworld.Host;
 import kestrel.simworld.Packets;
 import kestrel.simworld.World;
 
-/** What a run asked of each role's busiest machine's network. The simulator does not pace links, so it overcounts. */
+/** What a run asked of each role's busiest machine's network.  */
 final class PacketCount {
     private PacketCount() {}
 

@@ -31,6 +31,7 @@ public final class Run {
     /** The cluster may never be back, so this only gives it time to answer wrongly. */
     private static final Duration PATIENCE_BEYOND_REPAIR = Duration.ofSeconds(5);
 
+    private static final Duration SMALL_MACHINES_ROUND_TRIP = Duration.ofMillis(2);
     private static final Duration GLANCE = Duration.ofMillis(50);
 
     /** What a trace shows: faults and the nodes' notes, and if asked, every request and report. */
@@ -74,6 +75,9 @@ public final class Run {
                                     : "plain requests");
         }
 
+        if (scenario.tuning().get(Setting.RELAYS) > 0) {
+            world.network().pace(SMALL_MACHINES_ROUND_TRIP);
+        }
         Blueprint blueprint = Blueprint.draw(scenario, controls.allowance(), random);
         spec = blueprint.spec();
         cluster = new Cluster(world, blueprint);

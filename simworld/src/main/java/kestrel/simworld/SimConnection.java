@@ -53,6 +53,8 @@ final class SimConnection implements Connection {
     private int frameLimit = FIRST_FRAME_LIMIT;
     private long unreadByPeerBytes;
     private long lastArrivalNanos;
+    private long dueNanos;
+    private boolean heldBack;
 
     SimConnection(World world, SimProcess process, Supplier<Listener> listeners) {
         this.world = world;
@@ -78,8 +80,26 @@ final class SimConnection implements Connection {
 
     @Override
     public void flush() {
+        if (queued.isEmpty() || heldBack) {
+            return;
+        }
+        if (world.nanos() >= dueNanos) {
+            write();
+            return;
+        }
+        heldBack = true;
+        world.after(dueNanos - world.nanos(), () -> {
+            heldBack = false;
+            flush();
+        });
+    }
+
+    private void write() {
         if (queued.isEmpty()) {
             return;
+        }
+        if (network.leastGapNanos() > 0) {
+            dueNanos = process.pacer.onWrite(world.nanos(), network.leastGapNanos());
         }
         host().packets().sendTo(Objects.requireNonNull(peer).host().packets());
         long arrivalNanos = nextArrivalNanos();
@@ -112,7 +132,7 @@ final class SimConnection implements Connection {
     @Override
     public void close() {
         if (!closed) {
-            flush();
+            write();
             abandon(true);
         }
     }

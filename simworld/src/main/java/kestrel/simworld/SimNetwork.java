@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
 import kestrel.platform.Connection;
+import kestrel.platform.Pacer;
 
 /**
  * Connections that behave like TCP's. A cut loses nothing: it holds what is sent, which arrives some time after the
@@ -32,6 +33,7 @@ public final class SimNetwork {
     private final Map<Route, Integer> cuts = new HashMap<>();
     private final Set<SimConnection> open = new LinkedHashSet<>();
     private final List<SimConnection> held = new ArrayList<>();
+    private long leastGapNanos;
     private long leastDelayNanos = 30_000;
     private long mostDelayNanos = 300_000;
     private double stallChance;
@@ -92,6 +94,15 @@ public final class SimNetwork {
         for (SimConnection end : pick(host, chance)) {
             end.stall(duration.toNanos());
         }
+    }
+
+    /** From now on, processes space their writes as they do on a real network with this round trip. */
+    public void pace(Duration roundTrip) {
+        leastGapNanos = Pacer.leastGapNanos(roundTrip.toNanos());
+    }
+
+    long leastGapNanos() {
+        return leastGapNanos;
     }
 
     private List<SimConnection> pick(Host host, double chance) {

@@ -12,6 +12,7 @@ import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Network;
+import kestrel.platform.Pacer;
 import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
 import kestrel.platform.Tls;
@@ -22,6 +23,8 @@ final class SimProcess implements Platform, Network {
     private static final long LEAST_TURN_NANOS = 5_000;
     private static final long MOST_TURN_NANOS = 60_000;
     private static final long LONGEST_SLEEP_NANOS = 3_600_000_000_000L;
+
+    final Pacer pacer = new Pacer();
 
     private final World world;
     private final Host host;

@@ -1,11 +1,11 @@
-package kestrel.runtime;
+package kestrel.platform;
 
 /**
  * Spaces one process's writes. On small virtual machines a packet costs far more than its bytes, and a long round trip
  * to a near peer is the sign of that. So a busy link is written at most a few times in its round trip, and less often
  * still while many links are busy. A link that was idle is written at once, and so is one with a short round trip.
  */
-final class Pacer {
+public final class Pacer {
     private static final int WRITES_PER_ROUND_TRIP = 4;
     /** Timers are no finer than this, and such a network's packets are cheap. */
     private static final long LEAST_GAP_NANOS = 50_000;
@@ -22,13 +22,13 @@ final class Pacer {
     private long spentNanos;
 
     /** The gap for a link that is alone in being busy, or zero for one that is never held back. */
-    static long leastGapNanos(long roundTripNanos) {
+    public static long leastGapNanos(long roundTripNanos) {
         long gapNanos = Math.min(roundTripNanos / WRITES_PER_ROUND_TRIP, LONGEST_GAP_NANOS);
         return gapNanos < LEAST_GAP_NANOS ? 0 : gapNanos;
     }
 
     /** Counts a write, and returns when the link may have its next. */
-    long onWrite(long nowNanos, long leastGapNanos) {
+    public long onWrite(long nowNanos, long leastGapNanos) {
         spentNanos += leastGapNanos;
         if (nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
             double load = spentNanos / (FULL_PACE_LINKS * (nowNanos - reviewedAtNanos));

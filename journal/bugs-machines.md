@@ -12,8 +12,8 @@
 
 ## Open
 
-- With 2 million accounts, the generator's market makers are 200,001 apart, so with three partitions all fall into one.
-  `--accounts 2000010` spreads them.
 - The loss of a follower or of a matching machine once cost 350 to 400 ms, where later runs gave 60 to 190. The generator still paused
   for its own collections in that run, so the cause is not known.
 - A leader is sometimes replaced with no fault, during a large deposit or an audit.
+- A leader's flood control can outlast its cause. After one stall at 3.1 million a second, leaders refused 7 million
+  requests over 15 s. Six partitions at 2 million a second did the same once, where five held that rate.

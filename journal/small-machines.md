@@ -50,7 +50,62 @@ warming up in a process that has just restarted. Only the cluster depends on it 
 certificates; the client gains no dependency. Client certificates were left out, since each connection already proves a
 secret, and tools would each need a key.
 
-## Not tried
+## One path or two
 
-Sending each message along two paths, and shards that order their own input, are neither built nor measured. Two paths
-would double the packets of followers and gateways, and would not touch the tail seen here, which arises in the leader.
+The runs from here on are later, with a separate generator, and a floor of about 6 / 15. They use the default traffic, in
+which one pair has a fifth of the requests.
+
+With two paths, shards read from both followers and gateways from both twins, and the first to bring an entry wins. It is
+built in commit 60ceb9c.
+
+| p50 / p99, and the longest gap | One path | Two paths | One path that leaves a slow copy (kept) |
+|---|---|---|---|
+| Small, two runs | 6.7 / 15.2 and 6.6 / 13.7 | 6.5 / 12.3 and 7.3 / 18.4 | |
+| Small, a matching machine 15 ms away | 21.4 / 54.0 | 7.3 / 23.7 | 7.8 / 15.0 |
+| Small, a matching machine cut off | gap 119 | gap 52 | |
+| A machine for each shard | 8.1 / 14.5 | 9.6 / 17.1 | |
+| Packets a second into a gateway, small | 11,600 | 14,700 | |
+
+The guess was that two paths would gain nothing. They won clearly with a slow machine, but only because a stream left its
+copy when that was 40 ms behind and no sooner. Once it left at 8 ms, one path did as well, without the 1.5 ms that the
+extra packets cost a large cluster. Two paths would still halve the gap for a dead matching machine, but the funds leader's
+gap is three times as long, and they do nothing for that.
+
+## Merging by time, or a quorum for each shard
+
+Only merging by time is built in Kestrel. Both were timed on real machines as bare chains of hops and syncs, which do no
+other work (`bench/prototypes/ordering.py` in commit 5f8079a). Three partitions had 70, 20 and 10% of the requests, and the
+faults struck the last one's leader.
+
+| p50 / p99 | By time (kept) | By quorum | By quorum, the other partitions only |
+|---|---|---|---|
+| All well | 3.0 / 6.3 | 4.2 / 27.5 | |
+| The leader 20 ms away | 22.9 / 35.6 | 5.1 / 27.3 | 4.9 / 10.9 |
+| The leader stopped for 300 ms | 3.6 / 530 | 4.6 / 9.9 | 4.5 / 9.4, at most 18.5 |
+
+The 27.5 was a noisy run: the last row's p99 is nearer the truth. The 530 includes the Python shard's catching up.
+
+A quorum costs 1.2 ms, or 40% of this chain, always, and wins whenever one partition is ill. That is a real loss for merging
+by time. It stays because the default is one partition, where a quorum gains nothing; because with a quorum the others
+trade against orders whose owners cannot cancel; and because shard logs could no longer be recomputed, so each of 40 shards
+would need three members and elections.
+
+## From 900,000 to 3.5 million a second
+
+| Limit | Removed by |
+|---|---|
+| One generator, and market makers that all fell into one partition | Generators that join a `bench` |
+| Every leader and gateway read every shard's whole log, so partitions added work to each other | Digests: other partitions' entries are cut down to the requests that traded |
+| Generators stalled for 100 ms each second, which alone made the p99 128 ms. Growing the heap touches new memory, which is slow on these machines | Reused chunks, and a heap that is touched at the start |
+| The first shard's process was 75 to 90% busy: 41% matching, 14% making digests. One run at 3.1 million collapsed to 2.4 | Two processes to itself (55% busy), and a larger cache of digests, so that consumers which fall behind still share them |
+
+A filter by account at the shard would suit any client, but costs the busiest thread a decoding for each gateway. An entry
+has just two forms by partition, whole and digest, so it is decoded once. Empty digests are still sent, because a resuming
+client's cursor may name any entry. The collapse was not profiled, and both of its remedies went in together.
+
+## Relays
+
+Relaying streams would have needed a cache of each log on the relay, and would have left heartbeats and pins as they were.
+Tunnelling whole links changes no protocol, and covers everything. It costs 3.8 ms at the median with 40 matching machines
+and 4 relays (12.0 / 23.7 against 8.1 / 14.5), so small clusters go without. The 203-machine cluster was not tried without
+them.

@@ -1,0 +1,45 @@
+# What the code assumes of others
+
+A reader who wrote none of the code compared it with Linux's manual pages and headers, the sources of the JDK's file system,
+Netty's `ManualIoEventLoop` and the S3 library, zstd-jni's loader, and excerpts of S3's manual and of the FIX session test cases.
+The JVM's flags, the rest of Netty and zstd, and the other FIX rules were judged from memory.
+
+## Mismatches, now fixed
+
+| Assumed | In fact | What it could do |
+|---|---|---|
+| `Files.exists` is false only for a missing file | It is false on any error of `access` | An archive that failed a lookup passed as missing, and a twin would write over the file. A restore would leave out a snapshot |
+| Syncing a new folder saves its name | That takes a sync of its parent | A new cluster, backup or key could vanish whole in a power loss |
+| `Files.walk` enters the folder that it is given | Not if that is a link | The folders of a backup made through a link were not all synced |
+| A truncated S3 listing has at least one key | A page can be empty; only the token leads on | Every listing would fail from then on, and so would the archive |
+| Of two conditional writes, the loser gets 412 | If they overlap it gets 409, and must try again | A false report of a failing archive |
+| A resent FIX message whose number is answered can be skipped | It may be a gap fill, which covers later numbers too | A session stood still for 5 s after a failover. It has no test: the state lasts only while an earlier request is undecided |
+
+One caveat in the manual stood in for a fix: a move of settlement dropped the old twin before the new one had copied a
+per-host archive. The move now waits.
+
+## Read, and found to hold
+
+- **Syncs.** `fdatasync` on any descriptor covers direct writes and the size. Each rename that matters follows a sync of the
+  file and precedes one of the folder. A failed sync stops the process.
+- **Direct writes** rewrite the last 4 KiB, acknowledged bytes included. That relies on a torn sector holding its old or its
+  new bytes. They are mixed with buffered reads, which `open(2)` advises against; every read is checksummed, so a stale
+  page can only look like damage.
+- **The shredder** truncates only files that have lost their one name. A reader of such a segment checks afterwards that it is still listed.
+- **Locks** are POSIX locks, which end when the process closes any descriptor of the file. No process probes its own.
+- **`WriteQueue`.** A task takes all that was queued before it starts, and reports that end. `truncate` drains and syncs first.
+- **`SessionDesk`.** Grouped requests keep no reference to the message, and the group is decided before any call, result or closed link.
+- **`SocketThread`, `Courier`.** Frames and tasks share one ordered queue, so a raised frame limit precedes the `Welcome`.
+- **Netty** takes a wait of zero as endless, and the loop never passes it one.
+- **`Brake`.** A FIX resend that it refuses is answered with the first copy's fate.
+- **`Linux`, `HeapWarmer`, `CoreKeeper`.** Call numbers and offsets are right, and a wrong guess of the heap's address changes no byte.
+
+## Known, and left
+
+- zstd unpacks its native library into `java.io.tmpdir`. If that is mounted `noexec`, a process stops at its first snapshot.
+- A FIX Logon with `ResetSeqNumFlag` on a live connection ends it, and data fields cannot hold the delimiter. The reply
+  to a Logon has no `NextExpectedMsgSeqNum`; the venue sends a ResendRequest for its gaps instead.
+- A drop copy's `AvgPx` is an estimate for an untracked order whose earlier fills it did not see.
+- After a leader's clock has been ahead, an order can trade until funds' prompt, up to 20 ms past its expiry time.
+- A restore brings back keys that were revoked after the backup.
+- Funds' limits follow the leader's heap, so a member with a smaller one can run out of memory.

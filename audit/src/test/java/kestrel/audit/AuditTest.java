@@ -20,6 +20,7 @@ import kestrel.log.Segments;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Tuning;
+import kestrel.protocol.operate.MoveTwin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,14 +35,7 @@ class AuditTest {
     void withoutASharedArchiveTheLedgerOutlivesBothSettlementMachines(@TempDir Path path) throws IOException {
         try (TestVenue venue = new TestVenue(path, ARCHIVING, true);
                 RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
-            for (int round = 0; round < 20; round++) {
-                venue.send(100);
-                venue.drain();
-            }
-            TestVenue.awaitRest(cluster);
-            TestVenue.await(() -> cluster.survey().allCopies().stream()
-                    .filter(copy -> !copy.status().service().matches("funds.*|transfers"))
-                    .allMatch(copy -> copy.status().start() > 0));
+            tradeUntilLogsAreTrimmed(venue, cluster);
             long trades = Audit.run(venue.folder.spec()).trades();
 
             for (String twin : List.of("settlement-0", "settlement-1")) {
@@ -60,6 +54,28 @@ class AuditTest {
             AuditReport report = Audit.run(venue.folder.spec());
             assertThat(report.violations()).isEmpty();
             assertThat(report.trades()).isGreaterThan(100).isEqualTo(trades);
+        }
+    }
+
+    @Test
+    void aMovingSettlementTwinStaysUntilItsSuccessorHasTheArchive(@TempDir Path path) throws IOException {
+        try (TestVenue venue = new TestVenue(path, ARCHIVING, true);
+                RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
+            tradeUntilLogsAreTrimmed(venue, cluster);
+            Path obstacle = Files.createFile(venue.archiveDir("matching-0"));
+            int settlement = venue.placement().settlementIndex();
+            venue.operate(new MoveTwin(settlement, "settlement-0", "matching-0"));
+            TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()
+                    .anyMatch(copy ->
+                            copy.process().equals("matching-0") && copy.status().whole()));
+            venue.send(100);
+            venue.drain();
+            TestVenue.awaitRest(cluster);
+            assertThat(venue.placement().twins().get(settlement)).contains("settlement-0");
+
+            Files.delete(obstacle);
+            TestVenue.await(() -> !venue.placement().twins().get(settlement).contains("settlement-0"));
+            assertThat(venue.notes).contains("matching-0: the archive is whole again");
         }
     }
 
@@ -128,6 +144,17 @@ class AuditTest {
         assertThatExceptionOfType(CommandException.class)
                 .isThrownBy(() -> Audit.run(spec))
                 .withMessageContaining("no process of the cluster answers");
+    }
+
+    private static void tradeUntilLogsAreTrimmed(TestVenue venue, RemoteCluster cluster) {
+        for (int round = 0; round < 20; round++) {
+            venue.send(100);
+            venue.drain();
+        }
+        TestVenue.awaitRest(cluster);
+        TestVenue.await(() -> cluster.survey().allCopies().stream()
+                .filter(copy -> !copy.status().service().matches("funds.*|transfers"))
+                .allMatch(copy -> copy.status().start() > 0));
     }
 
     /** The byte is within the file's first entry. */

@@ -21,10 +21,12 @@ import kestrel.pipeline.Tuning;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.operate.Operation;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 
@@ -124,6 +126,14 @@ final class TestVenue implements AutoCloseable {
 
     void drain() {
         client.drain();
+    }
+
+    void operate(Operation operation) {
+        client.operate(operation);
+    }
+
+    Placement placement() {
+        return client.venue().placement();
     }
 
     Path archiveDir(String process) {

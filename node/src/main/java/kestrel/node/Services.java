@@ -39,7 +39,7 @@ final class Services implements Agent {
     private final @Nullable Replica replica;
     private final @Nullable Twins twins;
     private final Map<Link, Integer> healthSentOn = new HashMap<>();
-    private Health health = new Health(false, List.of(), List.of());
+    private Health health = new Health(false, List.of(), List.of(), false);
     private long healthAt;
 
     Services(Mesh mesh, Leaders leaders, Disk disk, Disk archiveDisk) {
@@ -137,8 +137,8 @@ final class Services implements Agent {
         host.setStalled(leaders.led() + (replica != null && replica.leads() ? 1 : 0)
                 < host.mesh().spec().partitions());
         Health now = twins == null
-                ? new Health(diskShort, List.of(), List.of())
-                : new Health(diskShort, twins.liveIndexes(), twins.wholeIndexes());
+                ? new Health(diskShort, List.of(), List.of(), false)
+                : new Health(diskShort, twins.liveIndexes(), twins.wholeIndexes(), twins.lacksArchive());
         if (!now.equals(health)) {
             health = now;
             healthSentOn.clear();

@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,6 +84,10 @@ final class Twins implements Agent {
                         entry.getValue().isLive() && entry.getValue().store().isWhole())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    boolean lacksArchive() {
+        return Arrays.stream(services).anyMatch(service -> service.store().lacksArchive());
     }
 
     int liveCount() {

@@ -40,6 +40,7 @@ final class ArchiveScrubber {
 
     private boolean busy;
     private boolean gapNoted;
+    private boolean unreachable;
     private boolean suspected;
     private boolean urgent;
     private long restUntil;
@@ -58,6 +59,11 @@ final class ArchiveScrubber {
 
     boolean hasGap() {
         return gapNoted;
+    }
+
+    /** Whether the archive has a gap, or could not be reached when it was last tried. */
+    boolean isLacking() {
+        return gapNoted || unreachable;
     }
 
     /** A read failed, so check the archive again soon. */
@@ -188,7 +194,10 @@ final class ArchiveScrubber {
                         return Optional.<T>empty();
                     }
                 },
-                result -> result.ifPresentOrElse(done, this::retryLater));
+                result -> {
+                    unreachable = result.isEmpty();
+                    result.ifPresentOrElse(done, this::retryLater);
+                });
     }
 
     private void retryLater() {

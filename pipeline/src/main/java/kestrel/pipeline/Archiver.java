@@ -50,6 +50,10 @@ final class Archiver {
         out.add(Vital.ARCHIVE_WAITING_SEGMENTS, store.service(), waiting);
     }
 
+    boolean isLacking() {
+        return scrubber.isLacking();
+    }
+
     long archived() {
         return archived;
     }

@@ -9,14 +9,17 @@ import kestrel.protocol.Encoder;
  *
  * @param liveServices the placement indexes of the derived services that it runs and that have caught up
  * @param wholeServices those of them whose log has no hole or known damage, so that they could do without their twin
+ * @param lacksArchive whether it runs settlement, and cannot read some of the ledger from its archive
  */
-public record Health(boolean shortOfDisk, List<Integer> liveServices, List<Integer> wholeServices) {
+public record Health(
+        boolean shortOfDisk, List<Integer> liveServices, List<Integer> wholeServices, boolean lacksArchive) {
     public void write(Encoder out) {
         out.flag(shortOfDisk).list(liveServices, (index, item) -> item.varint(index));
         out.list(wholeServices, (index, item) -> item.varint(index));
+        out.flag(lacksArchive);
     }
 
     public static Health read(Decoder in) {
-        return new Health(in.flag(), in.list(Decoder::count), in.list(Decoder::count));
+        return new Health(in.flag(), in.list(Decoder::count), in.list(Decoder::count), in.flag());
     }
 }

@@ -359,6 +359,11 @@ public final class Store<M extends StateMachine> {
         return scrubber != null && scrubber.isWhole() && schedule.hasFirst();
     }
 
+    /** Whether some of what the log has trimmed is known not to be readable in this copy's archive. */
+    public boolean lacksArchive() {
+        return archiver != null && archiver.isLacking();
+    }
+
     private Opened<M> recover() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
         files.finishReplacing(logFolder);

@@ -55,6 +55,11 @@ final class Census {
         return health != null && health.wholeServices().contains(service);
     }
 
+    boolean lacksArchive(String process) {
+        Health health = present.get(process);
+        return health != null && health.lacksArchive();
+    }
+
     Map<String, Health> present() {
         return Map.copyOf(present);
     }

@@ -29,6 +29,9 @@ final class TwinReplacement {
         List<List<String>> twins = new ArrayList<>(venue.placement().twins());
         for (int service = 0; service < twins.size(); service++) {
             if (twins.get(service).size() > Placement.TWINS) {
+                if (service == venue.placement().settlementIndex() && isPassingOnArchive(census, twins.get(service))) {
+                    continue;
+                }
                 twins.set(
                         service,
                         afterMove(
@@ -61,6 +64,13 @@ final class TwinReplacement {
             holders.stream().filter(isLost).findFirst().ifPresent(rest::remove);
         }
         return List.copyOf(rest);
+    }
+
+    /** Where hosts have archives of their own, the leaver's is one of only two until the newcomer has copied it. */
+    private static boolean isPassingOnArchive(Census census, List<String> holders) {
+        return holders.stream().allMatch(census::isPresent)
+                && !census.lacksArchive(holders.getFirst())
+                && holders.stream().anyMatch(census::lacksArchive);
     }
 
     private static boolean hasWholeTwin(Census census, int service, List<String> holders) {

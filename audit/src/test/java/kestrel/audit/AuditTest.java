@@ -46,7 +46,7 @@ class AuditTest {
             }
             venue.notes.clear();
             venue.stop("settlement-0");
-            flipAByteInTheFirstFile(venue.archiveDir("settlement-0"));
+            flipAByteInTheFirstFile(venue.archiveDir("settlement-0").resolve("ledger"));
             venue.start("settlement-0");
             TestVenue.await(() -> venue.notes.contains("settlement-0: the archive is whole again"));
             venue.stop("settlement-1");
@@ -100,7 +100,7 @@ class AuditTest {
             }
             assertThat(lastTradeSeqs[0] + lastTradeSeqs[1]).isGreaterThan(100).isEqualTo(report.trades());
 
-            flipAByteInTheFirstFile(venue.folder.archiveDir());
+            flipAByteInTheFirstFile(venue.folder.archiveDir().resolve("ledger"));
             assertThat(Audit.run(spec).violations()).anyMatch(found -> found.matches("ledger: .* cannot be read .*"));
             try (Ledger ledger = new Ledger(spec)) {
                 assertThatExceptionOfType(CommandException.class).isThrownBy(() -> ledger.forEachTrade((_, _) -> {}));
@@ -158,8 +158,8 @@ class AuditTest {
     }
 
     /** The byte is within the file's first entry. */
-    private static void flipAByteInTheFirstFile(Path archive) throws IOException {
-        try (Stream<Path> files = Files.walk(archive.resolve("ledger"))) {
+    private static void flipAByteInTheFirstFile(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
             Path first = files.filter(file -> file.getFileName().toString().startsWith("0000"))
                     .min(Comparator.naturalOrder())
                     .orElseThrow();

@@ -9,9 +9,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
-import kestrel.log.Block;
 import kestrel.log.Cursor;
-import kestrel.log.Entry;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
@@ -27,16 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One twin of a shard, the transfer lane or settlement: it merges its upstream logs, applies them, and appends the
- * output to its own log. After a restart it replays from its snapshot, and checks that it regenerates the very bytes
- * that its log already holds.
+ * output to its own log. After a restart it replays from its snapshot.
  */
 public final class DerivedService implements Agent, Source, Store.Owner<DerivedMachine> {
     private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
-    private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
     private static final int SPARE_SEGMENTS = 2;
-    private static final long SPILL_BYTES = 48 * 1024;
-    private static final long TICK_NANOS = 50_000_000;
-    private static final long FLUSH_NANOS = 2_000_000_000L;
 
     private final Host host;
     private final int index;
@@ -80,7 +73,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         consumers = wiring.consumers(index);
         retired = !wiring.twins(index).contains(host.mesh().self());
         if (run != null) {
-
             List<Wiring.Input> inputs = wiring.inputs(index, host.mesh().self());
             for (int i = 0; i < inputCount; i++) {
                 run.inputs.get(i).useCopies(inputs.get(i).copies());
@@ -162,7 +154,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     @Override
     public long regeneratedBytes() {
-        return run == null ? 0 : run.regeneratedBytes;
+        return run == null ? 0 : run.output.regeneratedBytes();
     }
 
     @Override
@@ -193,8 +185,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             return null;
         }
         List<Cursor> cursors = run.inputs.stream().map(Upstream::cursor).toList();
-        return new Restored<>(
-                run.machine, run.memory, new SnapshotHeader(new Cursor(run.output, run.chain), run.stamp, cursors, 0));
+        return new Restored<>(run.machine, run.memory, new SnapshotHeader(run.output.cursor(), run.stamp, cursors, 0));
     }
 
     @Override
@@ -229,22 +220,14 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         final List<Upstream> inputs = new ArrayList<>();
         final Merge merge;
         final Encoder out = new Encoder();
-        final Decoder written = new Decoder();
-        final Entry stored = new Entry();
+        final DerivedOutput output;
         final String consumerName = ServiceNames.twin(name, host.mesh().self());
         final BitSet inputsCaughtUp = new BitSet();
-        /** The end of the machine's output, which is short of the log's while it regenerates. */
-        long output;
-
-        int chain;
         long stamp;
         long watermark;
         long appliedBytes;
-        long regeneratedBytes;
         boolean live;
         long tickAt;
-        long flushAt;
-        long endAtFlush;
         /** Once set, the machine's state is not to be trusted. */
         @Nullable
         Halt halt;
@@ -255,8 +238,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             this.log = log;
             machine = state.machine();
             memory = state.memory();
-            output = state.header().output().position();
-            chain = state.header().output().chain();
+            output =
+                    new DerivedOutput(host.platform(), name, log, state.header().output());
             stamp = state.header().stamp();
             for (Wiring.Input input : wiring.inputs(index, host.mesh().self())) {
                 inputs.add(host.upstreams()
@@ -291,7 +274,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             long limit = appliedBytes + inputBytes;
             // A replay could copy pages for a snapshot faster than they are written, and so double the memory.
             boolean held = !live && host.snapshotWriter.isSwamped();
-            while (!held && halt == null && appliedBytes < limit && log.end() - log.stored() < MAX_UNWRITTEN_BYTES) {
+            while (!held && halt == null && appliedBytes < limit && output.hasRoom()) {
                 long next = merge.nextStamp();
                 if (next == Merge.NOT_YET) {
                     break;
@@ -303,23 +286,12 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             machine.finishRun();
 
             watermark = Math.max(watermark, halt == null ? merge.watermark() : halt.stamp - 1);
-            // The output can be recomputed, so it is published at once, and synced only for a snapshot or in a lull.
-            if (nowNanos >= flushAt) {
-                flushAt = nowNanos + FLUSH_NANOS / 2 + host.platform().random().nextLong(FLUSH_NANOS);
-                if (log.stored() == log.end() && log.end() == endAtFlush) {
-                    log.flush();
-                }
-                endAtFlush = log.end();
-                log.spill();
-            } else if (log.end() - log.stored()
-                    >= Math.min(SPILL_BYTES, log.options().blockBytes())) {
-                log.spill();
-            }
+            output.writeOut(nowNanos);
             if (!live && halt == null) {
                 checkLive();
             }
             if (nowNanos >= tickAt) {
-                tickAt = nowNanos + TICK_NANOS;
+                tickAt = nowNanos + Upkeep.TICK_NANOS;
                 tendInputs();
             }
             return appliedBytes >= limit ? nowNanos : IDLE;
@@ -331,41 +303,20 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 machine.applyInRun(source, entryStamp, entry, out.clear());
             } catch (RuntimeException e) {
                 // An input that has had its results cannot be set aside.
-                if (index >= wiring.shards() || output < log.end()) {
+                if (index >= wiring.shards() || output.isRegenerating()) {
                     throw e;
                 }
-                halt = new Halt(host, name, peers(), new Cursor(output, chain), entryStamp, e);
+                halt = new Halt(host, name, peers(), output.cursor(), entryStamp, e);
                 live = false;
                 return;
             }
-            if (out.isEmpty()) {
-                return;
-            }
-            if (output < log.end()) {
-                requireStored(entryStamp);
-                regeneratedBytes += stored.end() - output;
-                output = stored.end();
-                chain = stored.chain();
-            } else {
-                log.append(entryStamp, written.wrap(out));
-                output = log.end();
-                chain = log.endChain();
+            if (!out.isEmpty()) {
+                output.add(entryStamp, out);
             }
         }
 
         long inputPositions() {
             return inputs.stream().mapToLong(Upstream::position).sum();
-        }
-
-        private void requireStored(long entryStamp) {
-            Block block = log.readNow(output, chain);
-            if (block == null) {
-                throw new IllegalStateException("the " + name + " log was damaged at position " + output
-                        + " while it was being replayed; start the process again");
-            }
-            if (!stored.read(block, output).equalTo(entryStamp, written.wrap(out))) {
-                throw Invariant.broken(name + " regenerated other bytes than its log holds at position " + output);
-            }
         }
 
         private void checkLive() {
@@ -374,14 +325,14 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                     inputsCaughtUp.set(i);
                 }
             }
-            if (inputsCaughtUp.cardinality() == inputCount && output == log.end()) {
+            if (inputsCaughtUp.cardinality() == inputCount && !output.isRegenerating()) {
                 live = true;
                 store.schedule.onLive();
-                if (regeneratedBytes > 0) {
+                if (output.regeneratedBytes() > 0) {
                     host.platform().reached(RarePath.OUTPUT_REGENERATED);
                     host.platform()
                             .note(name + " is live: it replayed " + appliedBytes
-                                    + " bytes from upstream and regenerated " + regeneratedBytes
+                                    + " bytes from upstream and regenerated " + output.regeneratedBytes()
                                     + " bytes of its log, all identical");
                 }
             }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * that it wants from one process shares one connection.
  */
 public final class Mesh implements Agent {
-    private static final long TICK_NANOS = 50_000_000;
     private static final long NOTE_GAP_NANOS = 10_000_000_000L;
 
     /** Takes one type of message, whose bytes are valid only during the call. */
@@ -141,7 +140,7 @@ public final class Mesh implements Agent {
     }
 
     private static long tickNanos(long timeoutNanos) {
-        return Math.min(TICK_NANOS, timeoutNanos / 8);
+        return Math.min(Upkeep.TICK_NANOS, timeoutNanos / 8);
     }
 
     /** The link to a process, dialled from now on. An old placement may name one that has gone; its link stays closed. */

@@ -14,7 +14,6 @@ import kestrel.log.LogOptions;
 import kestrel.log.Restored;
 import kestrel.log.Segments;
 import kestrel.log.SnapshotHeader;
-import kestrel.log.SnapshotWriter;
 import kestrel.log.Snapshots;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
@@ -28,9 +27,7 @@ import org.jspecify.annotations.Nullable;
  * snapshots, trims, repairs, and starts afresh from another copy's snapshot when its own files cannot catch up.
  */
 public final class Store<M extends StateMachine> {
-    private static final long TICK_NANOS = 50_000_000;
     private static final long FETCH_RETRY_NANOS = 200_000_000;
-    private static final String WRITING = "writing.partial";
     private static final String FETCHING = "fetching.partial";
 
     /**
@@ -86,6 +83,7 @@ public final class Store<M extends StateMachine> {
     private final Folder logFolder;
     private final Folder snapshotFolder;
     final SnapshotSchedule schedule;
+    private final SnapshotTaker<M> taker;
     private final Retention retention;
     final @Nullable Archiver archiver;
     private final Worker loader;
@@ -94,18 +92,12 @@ public final class Store<M extends StateMachine> {
     private @Nullable Snapshots snapshots;
     private @Nullable Log log;
     private @Nullable Scrubber scrubber;
-    private SnapshotWriter.@Nullable Job job;
-    /** The end of the log in a snapshot that is written, and waits until the log is settled that far. */
-    private long pendingEnd = -1;
-
-    private boolean adding;
     private boolean fetching;
     private boolean needsSnapshot;
     private boolean closed;
     private int fetches;
     private long fetchAt;
     private long tickAt;
-    private long stallNanos;
     private @Nullable SnapshotHeader loadedFrom;
 
     public Store(
@@ -117,6 +109,7 @@ public final class Store<M extends StateMachine> {
         logFolder = host.folder(logPath(service));
         snapshotFolder = host.folder(snapshotPath(service));
         schedule = new SnapshotSchedule(host);
+        taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, this::tellNotes);
         retention = new Retention(host, service, graceNanos);
         archiver = archive == null ? null : new Archiver(host, this, archive);
         loader = host.loader();
@@ -159,18 +152,17 @@ public final class Store<M extends StateMachine> {
         }
         if (needsSnapshot) {
             replaceWith(_ -> true);
-            return nowNanos + TICK_NANOS;
+            return nowNanos + Upkeep.TICK_NANOS;
         }
         if (log == null || scrubber == null || snapshots == null) {
             return Agent.IDLE;
         }
-        if (pendingEnd >= 0) {
-            finishSnapshot(log, snapshots);
+        if (taker.isPending()) {
+            taker.keepIfSettled(settled(), log, snapshots);
         }
         if (nowNanos >= tickAt) {
-            // Aligned, so that a process with many services wakes once for them all.
-            tickAt = (nowNanos / TICK_NANOS + 1) * TICK_NANOS;
-            considerSnapshot(nowNanos, snapshots);
+            tickAt = Upkeep.nextTick(nowNanos);
+            taker.startIfDue(nowNanos, snapshots);
             // A log that is still being filled in would look like a failure of the archive.
             if (archiver != null && scrubber.isWhole()) {
                 archiver.step(nowNanos, log, scrubber::suspect);
@@ -202,7 +194,7 @@ public final class Store<M extends StateMachine> {
 
     /** Loads the newest snapshot again, for an owner whose state ran ahead of a log that has been cut. */
     public void reloadState(Consumer<Restored<M>> done) {
-        cancelSnapshot();
+        taker.cancel();
         Snapshots files = Objects.requireNonNull(snapshots);
         Log current = Objects.requireNonNull(log);
         host.snapshotWorker.submit(() -> loadState(files), state -> {
@@ -259,7 +251,7 @@ public final class Store<M extends StateMachine> {
                 loadedFrom == null ? 0 : loadedFrom.output().position(),
                 source.regeneratedBytes(),
                 log == null ? 0 : (int) Math.min(100, 100 * schedule.owed(owner.progress())),
-                stallNanos,
+                taker.stallNanos(),
                 kept);
     }
 
@@ -275,12 +267,12 @@ public final class Store<M extends StateMachine> {
         return snapshots;
     }
 
-    /** Whether consumers are served from the archive. A lane that funds has left behind takes a snapshot instead. */
     @Nullable
     Cursor origin() {
         return owner.origin();
     }
 
+    /** Whether consumers are served from the archive. A lane that funds has left behind takes a snapshot instead. */
     boolean isArchived() {
         return archiver != null && service.equals(ServiceNames.SETTLEMENT);
     }
@@ -368,7 +360,7 @@ public final class Store<M extends StateMachine> {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
         files.finishReplacing(logFolder);
         Restored<M> state = loadState(files);
-        rehearseSnapshot(state, files);
+        taker.rehearse(state, files);
         Segments segments = new Segments(logFolder);
         // This stops the process if the files are another cluster's.
         segments.starts().forEach(segments::startCursor);
@@ -437,72 +429,13 @@ public final class Store<M extends StateMachine> {
     }
 
     private void shut() {
-        cancelSnapshot();
+        taker.cancel();
         if (log != null) {
             owner.onClosing();
             log.close();
         }
         log = null;
         scrubber = null;
-    }
-
-    private void considerSnapshot(long nowNanos, Snapshots files) {
-        if (job != null || adding) {
-            return;
-        }
-        Progress progress = owner.progress();
-        Restored<M> state = schedule.takeTurn(nowNanos, progress) ? owner.state() : null;
-        if (state == null) {
-            return;
-        }
-        long sinceNanos = host.platform().nanos();
-        schedule.restart(nowNanos, progress);
-        SnapshotHeader header = state.header();
-        if (isNew(header, files)) {
-            long end = header.output().position();
-            job = host.snapshotWriter.start(snapshotFolder, snapshotFolder.file(WRITING), state, () -> {
-                pendingEnd = end;
-                stallNanos = host.takeStallNanos();
-            });
-            host.stalledForSnapshot(sinceNanos);
-        } else {
-            schedule.onKept();
-        }
-    }
-
-    private boolean isNew(SnapshotHeader header, Snapshots files) {
-        return !header.equals(SnapshotHeader.empty(owner.inputCount())) && !header.equals(files.fallback());
-    }
-
-    /** Runs the start of a snapshot on the loader, since code is slow the first time. */
-    private void rehearseSnapshot(Restored<M> state, Snapshots files) {
-        var _ = isNew(state.header(), files);
-        SnapshotWriter.rehearse(snapshotFolder, state);
-    }
-
-    private void finishSnapshot(Log current, Snapshots files) {
-        if (settled() < pendingEnd) {
-            current.flush();
-            return;
-        }
-        job = null;
-        pendingEnd = -1;
-        adding = true;
-        schedule.finished(host.platform().nanos());
-        host.snapshotWorker.submit(() -> files.add(snapshotFolder.file(WRITING)), () -> {
-            adding = false;
-            schedule.onKept();
-            tellNotes();
-        });
-    }
-
-    private void cancelSnapshot() {
-        schedule.leaveQueue();
-        if (job != null) {
-            job.cancel();
-        }
-        job = null;
-        pendingEnd = -1;
     }
 
     private void trim(long nowNanos, Log current, @Nullable SnapshotHeader fallback) {

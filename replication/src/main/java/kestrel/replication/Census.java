@@ -11,11 +11,11 @@ import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Link;
 import kestrel.pipeline.MessageType;
 import kestrel.pipeline.Setting;
+import kestrel.pipeline.Upkeep;
 import kestrel.protocol.Venue;
 
 /** What a funds member has heard of every other process's {@link Health}. Followers keep it too, ready to lead. */
 final class Census {
-    private static final long TICK_NANOS = 50_000_000;
 
     private final Host host;
     private final Leaders leaders;
@@ -85,7 +85,7 @@ final class Census {
         if (nowNanos < tickAt) {
             return false;
         }
-        tickAt = nowNanos + TICK_NANOS;
+        tickAt = nowNanos + Upkeep.TICK_NANOS;
         count(nowNanos);
         return true;
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import kestrel.log.Cursor;
 import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.Upstream;
 import kestrel.pipeline.Wiring;
 import kestrel.protocol.Decoder;
@@ -12,8 +13,6 @@ import kestrel.state.Leadership;
 
 /** A leader's following of the shard logs and the ledger. What it takes is logged, and only then unpinned. */
 final class Feedback {
-
-    private static final long TICK_NANOS = 50_000_000;
 
     private final Leadership leadership;
     private final FeedbackCursors logged;
@@ -134,7 +133,7 @@ final class Feedback {
         if (nowNanos < tickAt || log.commit() < sampleEnd) {
             return;
         }
-        tickAt = nowNanos + TICK_NANOS;
+        tickAt = nowNanos + Upkeep.TICK_NANOS;
         for (int source = 0; source < streams.length; source++) {
             streams[source].requireOneHistory();
             if (source < sample.size()) {

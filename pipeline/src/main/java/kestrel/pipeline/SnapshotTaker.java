@@ -1,0 +1,108 @@
+package kestrel.pipeline;
+
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.Restored;
+import kestrel.log.SnapshotHeader;
+import kestrel.log.SnapshotWriter;
+import kestrel.log.Snapshots;
+import kestrel.state.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one service's snapshots, one at a time: it captures the state when the schedule says, has it written, and keeps
+ * the file once the log is settled as far as the snapshot reaches.
+ */
+final class SnapshotTaker<M extends StateMachine> {
+    private static final String WRITING = "writing.partial";
+
+    private final Host host;
+    private final Store.Owner<M> owner;
+    private final Folder folder;
+    private final SnapshotSchedule schedule;
+    private final Runnable onKept;
+
+    private SnapshotWriter.@Nullable Job job;
+    /** The end of the log in a snapshot that is written and not yet kept. */
+    private long pendingEnd = -1;
+
+    private boolean adding;
+    private long stallNanos;
+
+    SnapshotTaker(Host host, Store.Owner<M> owner, Folder folder, SnapshotSchedule schedule, Runnable onKept) {
+        this.host = host;
+        this.owner = owner;
+        this.folder = folder;
+        this.schedule = schedule;
+        this.onKept = onKept;
+    }
+
+    /** Runs the start of a snapshot, and is for the loader to call, since code is slow the first time. */
+    void rehearse(Restored<M> state, Snapshots files) {
+        var _ = isNew(state.header(), files);
+        SnapshotWriter.rehearse(folder, state);
+    }
+
+    void startIfDue(long nowNanos, Snapshots files) {
+        if (job != null || adding) {
+            return;
+        }
+        Store.Progress progress = owner.progress();
+        Restored<M> state = schedule.takeTurn(nowNanos, progress) ? owner.state() : null;
+        if (state == null) {
+            return;
+        }
+        long sinceNanos = host.platform().nanos();
+        schedule.restart(nowNanos, progress);
+        SnapshotHeader header = state.header();
+        if (isNew(header, files)) {
+            long end = header.output().position();
+            job = host.snapshotWriter.start(folder, folder.file(WRITING), state, () -> {
+                pendingEnd = end;
+                stallNanos = host.takeStallNanos();
+            });
+            host.stalledForSnapshot(sinceNanos);
+        } else {
+            schedule.onKept();
+        }
+    }
+
+    /** Whether a snapshot is written, and waits for {@link #keepIfSettled}. */
+    boolean isPending() {
+        return pendingEnd >= 0;
+    }
+
+    void keepIfSettled(long settled, Log log, Snapshots files) {
+        if (settled < pendingEnd) {
+            log.flush();
+            return;
+        }
+        job = null;
+        pendingEnd = -1;
+        adding = true;
+        schedule.finished(host.platform().nanos());
+        host.snapshotWorker.submit(() -> files.add(folder.file(WRITING)), () -> {
+            adding = false;
+            schedule.onKept();
+            onKept.run();
+        });
+    }
+
+    void cancel() {
+        schedule.leaveQueue();
+        if (job != null) {
+            job.cancel();
+        }
+        job = null;
+        pendingEnd = -1;
+    }
+
+    /** How long the latest snapshot held up the process's thread. */
+    long stallNanos() {
+        return stallNanos;
+    }
+
+    private boolean isNew(SnapshotHeader header, Snapshots files) {
+        return !header.equals(SnapshotHeader.empty(owner.inputCount())) && !header.equals(files.fallback());
+    }
+}

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
+import kestrel.log.Folder;
+import kestrel.node.Defect;
 import kestrel.node.Node;
 import kestrel.pipeline.ClusterSpec;
 import kestrel.pipeline.ProcessSpec;
@@ -149,7 +151,14 @@ public final class ClusterFolder {
     }
 
     private Node newNode(String name, Platform platform, Disk archive) {
-        return new Node(spec(member(name)), name, platform, new FolderDisk(dataDir(name)), archive);
+        return new Node(
+                spec(member(name)), name, platform, new FolderDisk(dataDir(name)), archive, plantedDefect(name));
+    }
+
+    /** Outside a test cluster, the file is not even read. */
+    @Nullable
+    Defect plantedDefect(String name) {
+        return file.test() ? Defect.find(new Folder(new FolderDisk(dataDir(name)), "", file.id())) : null;
     }
 
     /** Where sealed segments are kept, unless {@link ArchivePlace} names a bucket. */

@@ -8,11 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import kestrel.log.Folder;
+import kestrel.node.Defect;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +45,20 @@ class ClusterFolderTest {
         assertThatThrownBy(() -> create(path)).hasMessageEndingWith("already holds a cluster");
         Files.delete(path.resolve("cluster.toml"));
         assertThatThrownBy(() -> create(path)).hasMessageContaining("has no cluster file");
+    }
+
+    @Test
+    void onlyATestClusterHeedsAPlantedDefect(@TempDir Path path) throws IOException {
+        ClusterFolder folder = create(path);
+        String name = folder.members(Role.MATCHING).getFirst().name();
+        Defect defect = new Defect(1, 2);
+        defect.plant(new Folder(
+                new FolderDisk(folder.dataDir(name)), "", folder.file().id()));
+        assertThat(folder.plantedDefect(name)).isEqualTo(defect);
+
+        Path file = path.resolve("cluster.toml");
+        Files.writeString(file, Files.readString(file).replace("test = true", "test = false"));
+        assertThat(ClusterFolder.open(path).plantedDefect(name)).isNull();
     }
 
     @Test

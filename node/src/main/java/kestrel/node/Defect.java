@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for a bug, in the simulator and in chaos runs: the shard throws in the middle of any batch that has results,
- * from a stamp on. It is a file in the data folder, which a process reads when it starts.
+ * from a stamp on. It is a file in the data folder, which only a test cluster's process reads.
  */
 public record Defect(int shard, long fromStamp) {
     private static final String FILE = "defect";
@@ -24,7 +24,7 @@ public record Defect(int shard, long fromStamp) {
         data.sync();
     }
 
-    static @Nullable Defect find(Folder data) {
+    public static @Nullable Defect find(Folder data) {
         Decoder in = RecordFile.read(data, FILE);
         return in == null ? null : new Defect(in.count(), in.i64());
     }

@@ -45,8 +45,10 @@ public final class Node implements Agent {
      *
      * @param disk the process's data folder
      * @param archiveDisk where sealed ledger segments go; processes may share it
+     * @param defect a bug to act out, or null outside tests
      */
-    public Node(ClusterSpec spec, String name, Platform platform, Disk disk, Disk archiveDisk) {
+    public Node(
+            ClusterSpec spec, String name, Platform platform, Disk disk, Disk archiveDisk, @Nullable Defect defect) {
         ProcessSpec process = spec.process(name);
         mesh = new Mesh(platform, spec, name);
         mesh.listen();
@@ -60,7 +62,7 @@ public final class Node implements Agent {
             mayLeave = () -> true;
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of());
         } else {
-            Services services = new Services(mesh, leaders, disk, archiveDisk);
+            Services services = new Services(mesh, leaders, disk, archiveDisk, defect);
             role = services;
             reporter = services::report;
             sources = services::sources;

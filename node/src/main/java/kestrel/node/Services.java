@@ -22,6 +22,7 @@ import kestrel.pipeline.ServiceStatus;
 import kestrel.pipeline.Setting;
 import kestrel.pipeline.Source;
 import kestrel.pipeline.Tuning;
+import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.Vital;
 import kestrel.pipeline.Vitals;
 import kestrel.platform.Agent;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The logs and machines of a process that is not a gateway: a funds member, or whatever twins are placed on it. */
 final class Services implements Agent {
-    private static final long HEALTH_NANOS = 50_000_000;
-
     private final Disk disk;
     private final Host host;
     private final Leaders leaders;
@@ -42,7 +41,7 @@ final class Services implements Agent {
     private Health health = new Health(false, List.of(), List.of(), false);
     private long healthAt;
 
-    Services(Mesh mesh, Leaders leaders, Disk disk, Disk archiveDisk) {
+    Services(Mesh mesh, Leaders leaders, Disk disk, Disk archiveDisk, @Nullable Defect defect) {
         this.disk = disk;
         this.leaders = leaders;
         host = new Host(mesh, disk);
@@ -65,7 +64,8 @@ final class Services implements Agent {
                     host,
                     leaders,
                     new Archive(new Folder(archiveDisk, "ledger", mesh.spec().id()), mesh.self()),
-                    new Folder(archiveDisk, "ledger-index", mesh.spec().id()));
+                    new Folder(archiveDisk, "ledger-index", mesh.spec().id()),
+                    defect);
         }
     }
 
@@ -122,7 +122,7 @@ final class Services implements Agent {
         deadline = Math.min(deadline, host.upstreams().step(nowNanos));
         if (nowNanos >= healthAt
                 || (twins != null && twins.liveCount() != health.liveServices().size())) {
-            healthAt = (nowNanos / HEALTH_NANOS + 1) * HEALTH_NANOS;
+            healthAt = Upkeep.nextTick(nowNanos);
             reportHealth();
         }
         return Math.min(Math.min(deadline, healthAt), host.snapshot(nowNanos));

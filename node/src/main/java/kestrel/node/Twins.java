@@ -37,11 +37,12 @@ final class Twins implements Agent {
     private DerivedService[] services = {};
     private long version = -1;
 
-    Twins(Host host, Leaders leaders, Archive archive, Folder indexFolder) {
+    Twins(Host host, Leaders leaders, Archive archive, Folder indexFolder, @Nullable Defect defect) {
         historian = new Historian(host, archive, indexFolder);
         this.host = host;
         this.leaders = leaders;
         this.archive = archive;
+        this.defect = defect;
         shifts = new Shifts(host);
         host.mesh().onCall(MessageType.OFFER_COPY, (question, answer) -> {
             DerivedService service = byIndex.get(question.count());
@@ -56,7 +57,6 @@ final class Twins implements Agent {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));
         });
-        defect = Defect.find(host.folder(""));
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
         if (saved != null) {

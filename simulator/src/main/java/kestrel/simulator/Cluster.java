@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import kestrel.log.Folder;
+import kestrel.node.Defect;
 import kestrel.node.Inspector;
 import kestrel.node.Node;
 import kestrel.pipeline.ProcessSpec;
@@ -34,10 +36,11 @@ final class Cluster {
         archive = new SimDisk(world.newRandom());
         for (ProcessSpec process : blueprint.spec().processes()) {
             SimDisk disk = world.host(process.name()).disk();
+            Folder data = new Folder(disk, "", blueprint.spec().id());
             Machine machine = new Machine(
                     world,
                     process,
-                    platform -> new Node(blueprint.spec(), process.name(), platform, disk, archive),
+                    platform -> new Node(blueprint.spec(), process.name(), platform, disk, archive, Defect.find(data)),
                     this::isBeyondRepair);
             if (machine.isFunds()) {
                 Node.init(blueprint.spec(), process.name(), disk, blueprint.venue(), GENESIS_MICROS);

@@ -3,9 +3,11 @@ package kestrel.operations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import kestrel.client.Markets;
 import kestrel.protocol.Decoder;
@@ -20,8 +22,23 @@ import kestrel.protocol.Words;
 
 /** The requests, trades and transfers that a forced recovery would undo, as rows of CSV. */
 public final class Losses {
-    public static final String HEADER =
-            "kind,time,account,client_order_id,pair,trade_seq,price,quantity,maker_account,maker_order,asset,amount,detail";
+    private enum Column {
+        KIND,
+        TIME,
+        ACCOUNT,
+        CLIENT_ORDER_ID,
+        PAIR,
+        TRADE_SEQ,
+        PRICE,
+        QUANTITY,
+        MAKER_ACCOUNT,
+        MAKER_ORDER,
+        ASSET,
+        AMOUNT,
+        DETAIL
+    }
+
+    public static final String HEADER = line(Words::of);
 
     private final Markets markets;
     private final List<String> rows = new ArrayList<>();
@@ -48,22 +65,7 @@ public final class Losses {
             if (kind == LaneRecord.REQUEST) {
                 addRequest(stamp, results.request);
             } else if (kind == LaneRecord.TRADE) {
-                Request taker = results.request;
-                Trade trade = results.trade;
-                add(
-                        "trade",
-                        stamp,
-                        taker.account,
-                        taker.order(),
-                        pair(taker.pair),
-                        trade.tradeSeq,
-                        price(taker.pair, trade.price),
-                        quantity(taker.pair, trade.quantity),
-                        trade.makerAccount,
-                        trade.makerOrder,
-                        "",
-                        "",
-                        Words.of(taker.side));
+                addTrade(stamp, results.request, results.trade);
             }
         }
     }
@@ -76,57 +78,54 @@ public final class Losses {
             if (kind == LaneRecord.REQUEST) {
                 addRequest(stamp, slice.request);
             } else if (kind == LaneRecord.TRANSFER) {
-                Transfer transfer = slice.transfer;
-                boolean listed = transfer.asset < markets.listing().assets().size();
-                add(
-                        "transfer",
-                        stamp,
-                        transfer.account,
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        listed ? markets.asset(transfer.asset).name() : "asset " + transfer.asset,
-                        listed ? markets.asset(transfer.asset).text(transfer.units) : transfer.units,
-                        transfer.units < 0 ? "withdrawal" : "deposit");
+                addTransfer(stamp, slice.transfer);
             } else if (kind == LaneRecord.OPERATION) {
+                String action = Words.of(slice.operated().operation().kind());
                 add(
                         "operation",
                         stamp,
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        "",
-                        Words.of(slice.operated().operation().kind()) + " by "
-                                + slice.operated().keyId());
+                        new EnumMap<>(Map.of(
+                                Column.DETAIL,
+                                action + " by " + slice.operated().keyId())));
             }
         }
     }
 
     private void addRequest(long stamp, Request request) {
-        add(
-                "request",
-                stamp,
-                request.account,
-                request.clientOrderId,
-                pair(request.pair),
-                "",
-                price(request.pair, request.price),
-                quantity(request.pair, request.quantity),
-                "",
-                "",
-                "",
-                "",
-                Words.of(request.action));
+        Map<Column, Object> row = new EnumMap<>(Column.class);
+        row.put(Column.ACCOUNT, request.account);
+        row.put(Column.CLIENT_ORDER_ID, request.clientOrderId);
+        putTerms(row, request.pair, request.price, request.quantity);
+        row.put(Column.DETAIL, Words.of(request.action));
+        add("request", stamp, row);
+    }
+
+    private void addTrade(long stamp, Request taker, Trade trade) {
+        Map<Column, Object> row = new EnumMap<>(Column.class);
+        row.put(Column.ACCOUNT, taker.account);
+        row.put(Column.CLIENT_ORDER_ID, taker.order());
+        putTerms(row, taker.pair, trade.price, trade.quantity);
+        row.put(Column.TRADE_SEQ, trade.tradeSeq);
+        row.put(Column.MAKER_ACCOUNT, trade.makerAccount);
+        row.put(Column.MAKER_ORDER, trade.makerOrder);
+        row.put(Column.DETAIL, Words.of(taker.side));
+        add("trade", stamp, row);
+    }
+
+    private void addTransfer(long stamp, Transfer transfer) {
+        boolean listed = transfer.asset < markets.listing().assets().size();
+        Map<Column, Object> row = new EnumMap<>(Column.class);
+        row.put(Column.ACCOUNT, transfer.account);
+        row.put(Column.ASSET, listed ? markets.asset(transfer.asset).name() : "asset " + transfer.asset);
+        row.put(Column.AMOUNT, listed ? markets.asset(transfer.asset).text(transfer.units) : transfer.units);
+        row.put(Column.DETAIL, transfer.units < 0 ? "withdrawal" : "deposit");
+        add("transfer", stamp, row);
+    }
+
+    private void putTerms(Map<Column, Object> row, int pair, long ticks, long lots) {
+        row.put(Column.PAIR, pair(pair));
+        row.put(Column.PRICE, price(pair, ticks));
+        row.put(Column.QUANTITY, quantity(pair, lots));
     }
 
     /** A pair whose listing is itself lost has no name, and its amounts are given in ticks and lots. */
@@ -146,9 +145,14 @@ public final class Losses {
         return lots == 0 ? "" : isListed(pair) ? markets.quantityText(pair, lots) : String.valueOf(lots);
     }
 
-    private void add(String kind, long stamp, Object... fields) {
+    private void add(String kind, long stamp, Map<Column, Object> row) {
         counts.merge(kind, 1L, Long::sum);
-        rows.add(kind + "," + Manifest.timeOf(stamp) + ","
-                + Arrays.stream(fields).map(String::valueOf).collect(Collectors.joining(",")));
+        row.put(Column.KIND, kind);
+        row.put(Column.TIME, Manifest.timeOf(stamp));
+        rows.add(line(column -> String.valueOf(row.getOrDefault(column, ""))));
+    }
+
+    private static String line(Function<Column, String> cell) {
+        return Arrays.stream(Column.values()).map(cell).collect(Collectors.joining(","));
     }
 }

@@ -36,22 +36,13 @@ final class BalancesCommand implements Runnable {
         try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("balances", 0))) {
             client.listBalances(balance -> {
                 if (balance.account() == Listing.FEE_ACCOUNT) {
-                    fees.merge(balance.asset(), balance, BalancesCommand::sum);
+                    fees.merge(balance.asset(), balance, Balance::plus);
                 } else {
                     write(balance, listing, units, out);
                 }
             });
             fees.values().forEach(balance -> write(balance, listing, units, out));
         }
-    }
-
-    private static Balance sum(Balance one, Balance other) {
-        return new Balance(
-                one.account(),
-                one.asset(),
-                Math.addExact(one.available(), other.available()),
-                Math.addExact(one.locked(), other.locked()),
-                Math.addExact(one.unsettled(), other.unsettled()));
     }
 
     private static void write(Balance balance, Listing listing, List<Step> units, CsvOutput out) {

@@ -17,6 +17,7 @@ import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.TapeReply;
 import org.jspecify.annotations.Nullable;
 
 /** Calls to funds that wait for their replies. They are idempotent, so each is simply sent until it has one. */
@@ -103,8 +104,24 @@ final class Calls {
         }
     }
 
+    void onReply(Reply reply) {
+        switch (reply) {
+            case Reply.Attached _ -> throw new IllegalArgumentException("an attach is not a call");
+            case Reply.Failed failed -> answer(failed.callId(), reply);
+            case Reply.Balances balances -> answer(balances.callId(), reply);
+            case Reply.Orders orders -> answer(orders.callId(), reply);
+            case Reply.Transferred transferred -> answer(transferred.callId(), reply);
+            case Reply.Decided decided -> answer(decided.callId(), reply);
+            case Reply.Configured configured -> answer(configured.callId(), reply);
+            case Reply.Progress progress -> answer(progress.callId(), reply);
+            case AccountReply.OrdersPart part -> onPart(part);
+            case TapeReply tape -> answer(tape.callId(), reply);
+            case AccountReply other -> answer(other.callId(), reply);
+        }
+    }
+
     /** Completes the call with a single part that holds all the rows. */
-    void onPart(AccountReply.OrdersPart part) {
+    private void onPart(AccountReply.OrdersPart part) {
         Open call = open.get(part.callId());
         if (call == null || (part.index() != 0 && part.index() != call.nextPart)) {
             return;
@@ -119,7 +136,7 @@ final class Calls {
         }
     }
 
-    void onReply(long id, Reply reply) {
+    private void answer(long id, Reply reply) {
         Open call = open.get(id);
         if (call == null) {
             return;

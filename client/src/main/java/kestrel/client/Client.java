@@ -22,14 +22,12 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ClientMessage;
 import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.ReportCursor;
-import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
-import kestrel.protocol.funds.TapeReply;
 import kestrel.protocol.operate.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -425,18 +423,10 @@ public final class Client implements Agent {
                 return;
             }
             Reply reply = Reply.read(message);
-            switch (reply) {
-                case Reply.Attached attached -> onAttached(attachment, attached);
-                case Reply.Failed failed -> calls.onReply(failed.callId(), reply);
-                case Reply.Balances balances -> calls.onReply(balances.callId(), reply);
-                case Reply.Orders orders -> calls.onReply(orders.callId(), reply);
-                case Reply.Transferred transferred -> calls.onReply(transferred.callId(), reply);
-                case Reply.Decided decided -> calls.onReply(decided.callId(), reply);
-                case Reply.Configured configured -> calls.onReply(configured.callId(), reply);
-                case Reply.Progress progress -> calls.onReply(progress.callId(), reply);
-                case AccountReply.OrdersPart part -> calls.onPart(part);
-                case TapeReply tape -> calls.onReply(tape.callId(), reply);
-                case AccountReply other -> calls.onReply(other.callId(), reply);
+            if (reply instanceof Reply.Attached attached) {
+                onAttached(attachment, attached);
+            } else {
+                calls.onReply(reply);
             }
         }
 

@@ -68,7 +68,7 @@ public final class Closing {
         lockedRows += row.locked() == 0 ? 0 : 1;
         unsettledRows += row.unsettled() == 0 ? 0 : 1;
         if (row.account() == Listing.FEE_ACCOUNT) {
-            fees.merge(row.asset(), row, Closing::sum);
+            fees.merge(row.asset(), row, Balance::plus);
         } else {
             tell(row);
         }
@@ -86,14 +86,5 @@ public final class Closing {
                 Terms.of(order.side()),
                 order.price(),
                 order.quantity());
-    }
-
-    private static Balance sum(Balance one, Balance other) {
-        return new Balance(
-                one.account(),
-                one.asset(),
-                Math.addExact(one.available(), other.available()),
-                Math.addExact(one.locked(), other.locked()),
-                Math.addExact(one.unsettled(), other.unsettled()));
     }
 }

@@ -13,6 +13,16 @@ public record Balance(long account, int asset, long available, long locked, long
         return Math.addExact(available, locked);
     }
 
+    /** For the fee account, of which each partition holds a part. */
+    public Balance plus(Balance part) {
+        return new Balance(
+                account,
+                asset,
+                Math.addExact(available, part.available),
+                Math.addExact(locked, part.locked),
+                Math.addExact(unsettled, part.unsettled));
+    }
+
     public void write(Encoder out) {
         out.varint(account).varint(asset).varint(available).varint(locked).signed(unsettled);
     }

@@ -55,24 +55,6 @@ public final class Exchange {
         return rest;
     }
 
-    /** A parameter of the query. */
-    public @Nullable String parameter(String name) {
-        List<String> values = target.parameters().get(name);
-        if (values != null && values.size() > 1) {
-            throw HttpError.malformed(name + " is given twice");
-        }
-        return values == null ? null : values.getFirst();
-    }
-
-    /** Refuses other parameters, since a misspelt one would be ignored in silence. */
-    public void allowParameters(String... known) {
-        for (String name : target.parameters().keySet()) {
-            if (!List.of(known).contains(name)) {
-                throw HttpError.malformed("unknown parameter " + name + "; this takes " + List.of(known));
-            }
-        }
-    }
-
     public @Nullable String header(String name) {
         return request.headers().get(name);
     }

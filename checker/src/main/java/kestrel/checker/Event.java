@@ -7,7 +7,7 @@ final class Event {
         MAKER_FILL,
         TAKER_FILL,
         DONE,
-        /** A cancel's or replace's own {@code done}. The contract gives it no place among its request's events. */
+        /** A cancel's or replace's own {@code done}. The checker gives it no place among its request's events. */
         AMENDED
     }
 

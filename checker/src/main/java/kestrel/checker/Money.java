@@ -1,6 +1,6 @@
 package kestrel.checker;
 
-/** The contract's arithmetic. */
+/** The trading rules' arithmetic. */
 final class Money {
     static final long OVERFLOW = -1;
 

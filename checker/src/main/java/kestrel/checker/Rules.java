@@ -1,6 +1,6 @@
 package kestrel.checker;
 
-/** The contract's trading rules for one pair: runs an accepted request, and says what must be reported and moved. */
+/** The trading rules for one pair: runs an accepted request, and says what must be reported and moved. */
 final class Rules {
     final Book book = new Book();
     final TradeDigest trades = new TradeDigest();
@@ -202,7 +202,7 @@ final class Rules {
         }
         long needed = Money.lock(pair, side, request.price, open);
         boolean crosses = book.postOnly(order) && crosses(side, request.price);
-        // The contract does not say which reason wins when both hold.
+        // Either reason is accepted when both hold.
         if (needed - held > effect.locked && !(crosses && request.outcome == Outcome.WOULD_CROSS)) {
             return Outcome.SHORT_LOCK;
         }

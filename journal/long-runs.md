@@ -15,7 +15,25 @@ correctness and growth, and their latencies mean little.
 | A gateway | 138 MiB | 140 MiB |
 
 Open files stayed level. The matching process's growth was the [snapshot buffers](snapshots.md). After that fix, a run of
-270 s with 200,000 accounts took it from 276 to 278 MiB. The hour has not been repeated.
+270 s with 200,000 accounts took it from 276 to 278 MiB.
+
+## The hour again
+
+`bench --seconds 3600`, commit `20872b3`, seed 694495336, on 15 cores at a load average near 60, with files in memory. It answered 296,401 a second with no
+election, but the starved cluster refused 18 million attempts, and the p99 was 92 s.
+
+| | After 2 minutes | After 52 |
+|---|---|---|
+| The funds leader: memory; open files | 1,360 MiB; 96 | **2,178 MiB**; 101 |
+| A funds follower | 1,406 MiB; 91 | 1,423 MiB; 91 |
+| Settlement | 953 MiB; 86 | 969 MiB; 89 |
+| A matching process with 27 shards | 317 MiB; 141 | 332 MiB; 141 |
+| A gateway | 170 MiB; 92 | 177 MiB; 92 |
+
+From the tenth minute on, a funds member held 680 to 930 MiB of disk, a matching process 430 to 510, and settlement 110 to 175.
+
+The leader's growth was garbage again. Its queue of requests kept four spare pages and dropped the rest after each burst, and arrays of that size go straight to
+the old generation. It now keeps them all. The hour has not been repeated since.
 
 ## Half an hour of random faults
 

@@ -39,8 +39,8 @@ The figures are thread CPU time for the tenth percentile of 10,000 batches, as t
   call that waits for readiness. The simulator found it in the first 100 seeds.
 - The checker gave a refusal to the oldest unanswered copy of a `once` request. In seed 1000072, later copies were refused
   while the first was then accepted, and it accused a mass cancel of taking a later order. Answers do not say which copy they
-  are for, so it no longer judges the order of such copies. Seed 693624764687 showed the same with a cancel that was
-  answered between two copies.
+  are for. Seed 693624764687 showed the same with a cancel that was answered between two copies. The first fix stopped judging
+  such a request's order at all, which gave up too much: its place is now any between its first copy and its last.
 - Labels made a page of 16,384 orders larger than a message may be. Pages now hold 4,096.
 
 ## On real processes

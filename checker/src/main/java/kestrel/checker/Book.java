@@ -12,13 +12,14 @@ final class Book {
     private static final int FLAGS = 4;
     private static final int SENT_TICK = 5;
     private static final int EXPIRES_AT = 6;
+    private static final int LAST_SEND = 7;
     private static final int SELLS = 1;
     private static final int POST_ONLY = 2;
     private static final int TOUCHED = 4;
 
     // Above the flags: the order's self-trade choice, then its place among the pair's sends.
     private static final int SELF_TRADE_SHIFT = 3;
-    private static final int SEND_ORDER_SHIFT = 5;
+    private static final int FIRST_SEND_SHIFT = 5;
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
 
     /** One side's price levels, worst first, so that the busy end is the cheap one to change. */
@@ -33,19 +34,21 @@ final class Book {
     /** What an order keeps, through its replaces, of the request that placed it. */
     static final class Origin {
         SelfTrade selfTrade = SelfTrade.CANCEL_TAKER;
-        long sendOrder;
+        long firstSend;
+        long lastSend;
         long sentTick;
         long expiresAt;
 
         void set(Request order) {
             selfTrade = order.selfTrade;
-            sendOrder = order.sendOrder;
+            firstSend = order.firstSend;
+            lastSend = order.lastSend;
             sentTick = order.sentTick;
             expiresAt = order.expiresAt;
         }
     }
 
-    private final Table orders = new Table(EXPIRES_AT + 1);
+    private final Table orders = new Table(LAST_SEND + 1);
     private final Levels bids = new Levels();
     private final Levels asks = new Levels();
 
@@ -95,7 +98,8 @@ final class Book {
                 (side == Side.SELL ? SELLS : 0)
                         | (postOnly ? POST_ONLY : 0)
                         | (long) origin.selfTrade.ordinal() << SELF_TRADE_SHIFT
-                        | origin.sendOrder << SEND_ORDER_SHIFT);
+                        | origin.firstSend << FIRST_SEND_SHIFT);
+        orders.set(order, LAST_SEND, origin.lastSend);
         orders.set(order, SENT_TICK, origin.sentTick);
         orders.set(order, EXPIRES_AT, origin.expiresAt);
         Levels levels = levelsOf(order);
@@ -145,13 +149,18 @@ final class Book {
 
     void readOrigin(int order, Origin into) {
         into.selfTrade = SELF_TRADES[(int) (orders.get(order, FLAGS) >> SELF_TRADE_SHIFT) & 3];
-        into.sendOrder = sendOrder(order);
+        into.firstSend = firstSend(order);
+        into.lastSend = lastSend(order);
         into.sentTick = sentTick(order);
         into.expiresAt = expiresAt(order);
     }
 
-    long sendOrder(int order) {
-        return orders.get(order, FLAGS) >> SEND_ORDER_SHIFT;
+    long lastSend(int order) {
+        return orders.get(order, LAST_SEND);
+    }
+
+    long firstSend(int order) {
+        return orders.get(order, FLAGS) >> FIRST_SEND_SHIFT;
     }
 
     long sentTick(int order) {

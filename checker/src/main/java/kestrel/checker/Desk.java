@@ -1,5 +1,6 @@
 package kestrel.checker;
 
+import java.util.ArrayDeque;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +35,19 @@ final class Desk {
 
     void sent(Request request) {
         request.state = Request.State.SENT;
-        request.sendOrder = ++sends;
+        request.firstSend = ++sends;
+        request.lastSend = sends;
         request.sentTick = workspace.now();
         request.overtakenBy = 0;
         workspace.hold(request.sentTick);
         workspace.sentAgain(request.account, request.id);
         options.sent(request);
-        Request earlierCopy = request.once ? lastUnanswered(request.account, request.id) : null;
-        if (earlierCopy != null) {
-            earlierCopy.sendOrder = Request.ORDER_UNKNOWN;
-            earlierCopy.overtakenBy = 0;
-            request.sendOrder = Request.ORDER_UNKNOWN;
+        if (request.once) {
+            for (Request copy : unansweredCopies(request.account, request.id)) {
+                request.firstSend = Math.min(request.firstSend, copy.firstSend);
+                copy.lastSend = request.lastSend;
+                copy.overtakenBy = 0;
+            }
         }
         if (request.action == Action.MASS_CANCEL || request.action == Action.TIMER) {
             pulls.add(request);
@@ -57,7 +60,8 @@ final class Desk {
     void turnedDown(long account, long id, @Nullable Rejection reason, long micros) {
         Request request = unanswered(account, id);
         if (request != null && request.once && (reason == null || reason == Rejection.REPEATED)) {
-            request = lastUnanswered(account, id);
+            // Turning down the last copy leaves the one whose effects could have come soonest.
+            request = unansweredCopies(account, id).getLast();
         }
         if (request == null) {
             violation(Promise.ANSWERED_ONCE, name(account, id) + " was turned down, but awaited no answer");
@@ -207,13 +211,14 @@ final class Desk {
                 : request;
     }
 
-    /** Turning down the last copy leaves the one whose effects could have come soonest. */
-    private @Nullable Request lastUnanswered(long account, long id) {
-        Request last = pulls.massCancels(account, id, Request.State.SENT).peekLast();
+    private ArrayDeque<Request> unansweredCopies(long account, long id) {
+        ArrayDeque<Request> copies = pulls.massCancels(account, id, Request.State.SENT);
         for (Request copy = inFlight.oldest(account, id); copy != null; copy = Requests.after(copy)) {
-            last = copy.state == Request.State.SENT ? copy : last;
+            if (copy.state == Request.State.SENT) {
+                copies.add(copy);
+            }
         }
-        return last;
+        return copies;
     }
 
     /** The request whose first own event this is. An id may be reused, so the event may be an earlier order's instead. */
@@ -288,9 +293,7 @@ final class Desk {
             for (Request target = inFlight.oldest(request.account, request.target);
                     target != null;
                     target = Requests.after(target)) {
-                if (target.sendOrder != Request.ORDER_UNKNOWN
-                        && target.sendOrder < request.sendOrder
-                        && !target.action.amends()) {
+                if (target.lastSend < request.firstSend && !target.action.amends()) {
                     target.overtakenBy = request.id;
                 }
             }

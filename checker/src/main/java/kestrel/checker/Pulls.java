@@ -8,7 +8,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** What may take an account's orders off one pair's book: its mass cancels in flight, and its timers. */
 final class Pulls {
     /** A mass cancel that was done at this tick, so that no order sent before it can still be on the book. */
-    private record Cutoff(long id, long sendOrder, long doneTick) {}
+    private record Cutoff(long id, long firstSend, long doneTick) {}
 
     private final Pair pair;
     private final Workspace workspace;
@@ -21,7 +21,6 @@ final class Pulls {
     }
 
     void add(Request pull) {
-
         open.computeIfAbsent(pull.account, (long account) -> new ArrayList<>()).add(pull);
     }
 
@@ -53,8 +52,8 @@ final class Pulls {
             return;
         }
         Cutoff earlier = cutoffs.get(event.account);
-        if (earlier == null || earlier.sendOrder < massCancel.sendOrder) {
-            cutoffs.put(event.account, new Cutoff(massCancel.id, massCancel.sendOrder, event.tick));
+        if (earlier == null || earlier.firstSend < massCancel.firstSend) {
+            cutoffs.put(event.account, new Cutoff(massCancel.id, massCancel.firstSend, event.tick));
         }
         remove(massCancel);
     }
@@ -62,26 +61,19 @@ final class Pulls {
     /** Gives a removal the earliest start, and the latest place among the sends, that its possible causes allow. */
     void explain(Request removal) {
         Action wanted = removal.cause == Removal.TIMER ? Action.TIMER : Action.MASS_CANCEL;
-        removal.sendOrder = -1;
+        removal.lastSend = -1;
         for (Request pull : open.getOrDefault(removal.account, List.of())) {
             if (pull.action == wanted && (wanted == Action.TIMER || pull.state == Request.State.ACCEPTED)) {
                 removal.sentTick = Math.min(removal.sentTick, pull.sentTick);
-                removal.sendOrder = Math.max(
-                        removal.sendOrder,
-                        wanted == Action.TIMER || pull.sendOrder == Request.ORDER_UNKNOWN
-                                ? Long.MAX_VALUE
-                                : pull.sendOrder);
+                removal.lastSend = Math.max(removal.lastSend, wanted == Action.TIMER ? Long.MAX_VALUE : pull.lastSend);
             }
         }
     }
 
     /** An order was still on the book for something that started at this tick. */
-    void checkStillOpen(long account, long id, long sendOrder, long tick) {
+    void checkStillOpen(long account, long id, long lastSend, long tick) {
         Cutoff cutoff = cutoffs.isEmpty() ? null : cutoffs.get(account);
-        if (cutoff != null
-                && sendOrder != Request.ORDER_UNKNOWN
-                && sendOrder < cutoff.sendOrder
-                && tick > cutoff.doneTick) {
+        if (cutoff != null && lastSend < cutoff.firstSend && tick > cutoff.doneTick) {
             violation(
                     Promise.MASS_CANCEL_COMPLETE,
                     "account " + account + " order " + id + " outlived mass cancel " + cutoff.id);

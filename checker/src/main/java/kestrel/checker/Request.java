@@ -10,9 +10,6 @@ final class Request {
         SEQUENCED
     }
 
-    /** In place of a send order: answers do not say which of several copies in flight they are for. */
-    static final long ORDER_UNKNOWN = 0;
-
     long account;
     long id;
     Action action = Action.GTC;
@@ -43,7 +40,14 @@ final class Request {
     /** What a cancel's or replace's own {@code done} said, or that of a removal's order. */
     Outcome outcome = Outcome.APPLIED;
 
-    long sendOrder;
+    /**
+     * Its place among the pair's sends lies between these two. They differ only if several copies were unanswered
+     * together, since an answer does not say which copy it is for.
+     */
+    long firstSend;
+
+    long lastSend;
+
     long sentTick;
     long acceptedTick;
     long resultTick;

@@ -58,7 +58,7 @@ final class Rules {
 
     void finish() {
         book.forEach(order -> {
-            pulls.checkStillOpen(book.account(order), book.id(order), book.sendOrder(order), Long.MAX_VALUE);
+            pulls.checkStillOpen(book.account(order), book.id(order), book.lastSend(order), Long.MAX_VALUE);
             if (book.expiresAt(order) != 0) {
                 workspace.release(book.sentTick(order));
             }
@@ -72,12 +72,12 @@ final class Rules {
             return;
         }
         boolean expiry = removal.cause == Removal.EXPIRY;
-        if (expiry ? book.expiresAt(order) == 0 : book.sendOrder(order) > removal.sendOrder) {
+        if (expiry ? book.expiresAt(order) == 0 : book.firstSend(order) > removal.lastSend) {
             violation(Promise.REMOVAL_HAS_CAUSE, removal, "has no expiry time, timer or later mass cancel behind it");
         } else if (expiry) {
             checkNotEarly(removal, book.expiresAt(order));
         } else {
-            pulls.checkStillOpen(removal.account, removal.target, book.sendOrder(order), removal.sentTick);
+            pulls.checkStillOpen(removal.account, removal.target, book.lastSend(order), removal.sentTick);
         }
         long possibleTick = expiry ? book.sentTick(order) : Math.max(book.sentTick(order), removal.sentTick);
         effect.reset(removal.account, possibleTick, removal.resultTick, removal.resultTick);
@@ -104,7 +104,7 @@ final class Rules {
 
     /** The request has found this order on the book. */
     private void meet(Request request, int order) {
-        pulls.checkStillOpen(book.account(order), book.id(order), book.sendOrder(order), request.sentTick);
+        pulls.checkStillOpen(book.account(order), book.id(order), book.lastSend(order), request.sentTick);
         checkNotLate(request, book.id(order), book.expiresAt(order));
     }
 

@@ -128,6 +128,28 @@ class ControlPromisesTest {
         assertThat(Script.check(cancelled + rests).counts()).containsOnlyKeys(Promise.CANCEL_ORDER);
     }
 
+    @Test
+    void copiesThatAreAllOnOneSideOfACancelKeepTheirOrder() {
+        String funded = "funded 1 1 1000\n";
+        String copies = "options once CANCEL_TAKER 0 0\nlimit 1 1 0 SELL GTC 100 1\n".repeat(2);
+        String answers = "refused 1 1 0\naccepted 1 1 0 0 100\n";
+        String rests = "resting 1 1 0 1 SELL 100 1\n";
+        String massCancel = "mass 1 2 0\naccepted 1 2 0 0 0\n";
+        String done = "done 1 2 0 0 APPLIED\n";
+        String overtaking = "cancel 1 2 0 1\naccepted 1 2 0 0 0\ndone 1 2 0 1 TOO_LATE\n";
+        String removed = "removed 1 1 0 2 CANCELLED MASS_CANCEL\n";
+
+        assertThat(Script.check(funded + copies + overtaking + answers + "resting 1 1 0 2 SELL 100 1")
+                        .counts())
+                .containsOnlyKeys(Promise.CANCEL_ORDER);
+        assertThat(Script.check(funded + copies + massCancel + answers + rests + done)
+                        .counts())
+                .containsOnlyKeys(Promise.MASS_CANCEL_COMPLETE);
+        assertThat(Script.check(funded + massCancel + copies + answers + rests + removed + done)
+                        .counts())
+                .containsOnlyKeys(Promise.REMOVAL_HAS_CAUSE);
+    }
+
     @ParameterizedTest
     @MethodSource("faults")
     void aDoctoredHistoryIsCaught(Fault fault) {

@@ -1,0 +1,183 @@
+"""Holds the record to the promises. Each check yields (promise, whether it held, the evidence)."""
+
+import collections
+import csv
+
+from probes import RATE_LIMIT
+from venue import BANK, MAKER, OPENING, PUBLIC_PAIRS, TAKER
+
+# How long after its time, counted from the end of any fault, a timer's cancel may be reported.
+LATENESS = 2_000_000
+MATCHING = ("resting", "fill", "done")
+
+
+def events(record, *kinds):
+    return [report for report in record["report"] if report["event"] in kinds]
+
+
+def rows(record, name):
+    return list(csv.DictReader(record[name][0]["csv"].splitlines()))
+
+
+def answers(record):
+    ended = collections.Counter(report["client_order_id"] for report in events(record, "done"))
+    for answer in record["answer"]:
+        yield answer["promise"], answer["got"] in answer["allowed"], answer
+        if answer["got"] != "duplicate_id":
+            yield "outcomes", ended[answer["request"]["client_order_id"]] == (answer["got"] == "accepted"), answer
+    for race in record["copies"]:
+        firsts = sum(not answer.get("repeated") for _, answer in race["answers"])
+        saved = all(status == 200 for status, _ in race["answers"])
+        yield "once", saved and firsts <= 1 and ended[race["request"]["client_order_id"]] == 1, race
+    for cleared in record["cleared"]:
+        yield cleared["promise"], not cleared["left"], cleared
+    asked = {m["id"]: m["state"] for m in record["stream"] if m["type"] == "reply" and m["op"] == "status"}
+    told = {report["client_order_id"]: report["event"] for report in events(record, "accepted", "rejected")}
+    for request in record["sent"]:
+        number = request["client_order_id"]
+        if asked.get(number) == "unknown":
+            yield "unknown is final after ready", not ended[number], request
+        elif number in told or number in asked:
+            yield "outcomes", ended[number] == ("rejected" not in (told.get(number), asked.get(number))), request
+        else:
+            yield "outcomes", ended[number] <= 1, request
+    for failure in record["failure"]:
+        yield "progress", False, failure
+
+
+def controls(record):
+    done = {report["client_order_id"]: report for report in events(record, "done")}
+    for timer in record["timer"]:
+        end = done[timer["order"]]
+        yield "timers", end.get("removal") == "disconnect" and end["at"] >= timer["not_before"], (timer, end)
+        calm = max([timer["at"], *(fault["at"] for fault in record["fault"] if fault["began"] <= end["at"])])
+        yield "timers are prompt", end["at"] <= calm + timer["timeout_ms"] * 1000 + LATENESS, (timer, end)
+    for answer in record["answer"]:
+        if "expires_at" in answer["request"] and (end := done.get(answer["request"]["client_order_id"])):
+            yield "deadlines", end["reason"] == "expired" and end["at"] >= answer["request"]["expires_at"], end
+    passed = [call for call in record["rated"] if call["status"] == 200]
+    for first, last in zip(passed, passed[5 * RATE_LIMIT:]):
+        leaders = 1 + sum(f["began"] <= last["at"] and f["at"] >= first["sent"] for f in record["fault"])
+        yield "rate limit", (last["at"] - first["sent"]) / 1e6 + leaders >= 4.95, (first, last)
+    fees = {fill["client_order_id"]: int(fill["fee"]) for fill in events(record, "fill")}
+    for change in record["fees"]:
+        yield "new fees", all(fees.get(order) == fee for order, fee in change["due"]), change
+
+
+def books(record, pair):
+    """The levels after each pair_seq, from the traders' private reports alone."""
+    steps = collections.defaultdict(list)
+    for report in events(record, *MATCHING):
+        if report.get("pair") == pair and "pair_seq" in report:
+            steps[report["pair_seq"]].append(report)
+    orders, after = {}, {0: {}}
+    for seq in sorted(steps):
+        for report in steps[seq]:
+            number = report["client_order_id"]
+            if report["event"] == "resting":
+                orders[number] = [report["side"], report["price"], int(report["quantity"])]
+            elif report["event"] == "done":
+                orders.pop(number, None)
+            elif report["liquidity"] == "maker":
+                orders[number][2] -= int(report["quantity"])
+        after[seq] = {}
+        for side, price, quantity in orders.values():
+            total, count = after[seq].get((side, price), (0, 0))
+            after[seq][side, price] = total + quantity, count + 1
+    return after
+
+
+def levels(message):
+    return {(side, level["price"]): (int(level["quantity"]), level["orders"])
+            for side, name in (("buy", "bids"), ("sell", "asks")) for level in message[name]}
+
+
+def market_data(record):
+    for pair in PUBLIC_PAIRS:
+        truth, feeds, updates = books(record, pair), {}, {}
+        yield "stream has every pair_seq", sorted(truth) == list(range(len(truth))), pair
+        trades = collections.defaultdict(list)
+        for fill in events(record, "fill"):
+            if fill["pair"] == pair and fill["liquidity"] == "taker":
+                trades[fill["pair_seq"]].append([fill["trade_seq"], fill["price"], fill["quantity"], fill["side"]])
+        for depth in record["depth"]:
+            if depth["pair"] == pair:
+                yield "depth", levels(depth) == truth.get(depth["seq"]), depth
+        for message in (m for m in record["market"] if m.get("pair") == pair):
+            seq, book = feeds.get(message["connection"], (None, {})) if message["type"] == "update" else (None, {})
+            book = {level: size for level, size in {**book, **levels(message)}.items() if size[0]}
+            feeds[message["connection"]] = message["seq"], book
+            yield "feed's book", book == truth.get(message["seq"]), message
+            if message["type"] == "update":
+                yield "feed is joined", message["previous_seq"] == seq, message
+                due = [t for n in range(message["previous_seq"], message["seq"]) for t in trades.get(n + 1, [])]
+                got = [[t["trade_seq"], t["price"], t["quantity"], t["taker_side"]] for t in message["trades"]]
+                yield "feed's trades", got == due, message
+                content = {name: value for name, value in message.items() if name not in ("at", "connection")}
+                yield "feeds agree", updates.setdefault(message["seq"], content) == content, message
+
+
+def fill_key(fill):
+    return fill["pair"], fill["trade_seq"], fill["account"], fill["price"], fill["quantity"]
+
+
+def copies_of_fills(record):
+    told = collections.Counter(map(fill_key, events(record, "fill")))
+    copied, numbered = collections.Counter(), {}
+    for message in record["fix"]:
+        fields = message["fields"]
+        if fields["35"] == "8":
+            yield "FIX resends agree", numbered.setdefault(fields["34"], fields["17"]) == fields["17"], fields
+            if fields["150"] == "F" and int(fields["34"]) == message["expected"]:
+                copied[fields["55"], int(fields["527"]), int(fields["1"]), fields["31"], fields["32"]] += 1
+    for fill in told | copied:
+        yield "drop copy", told[fill] == copied[fill] == 1, fill
+    for account, pages in record["histories"][0]["fills"]:
+        ledger = collections.Counter(fill_key({**fill, "account": account}) for fill in pages)
+        yield "history", ledger == collections.Counter(fill for fill in told if fill[2] == account), account
+    for read in record["fills"]:
+        yield read["path"], all((p, n, read["account"], x, q) in told for p, n, x, q in read["fills"]), read
+    for restored in record["restored"]:
+        kept = {(pair, int(seq)) for pair, seq in restored["trades"]}
+        for fill in events(record, "fill"):
+            if fill["at"] < restored["began"]:
+                yield "backup", (fill["pair"], fill["trade_seq"]) in kept, fill
+
+
+def money(record):
+    reversals = [o for o in record["operation"] if o["words"][0] == "reverse"]
+    reversed_trades = {int(o["words"][-1]) for o in reversals if o["code"] == 0}
+    due = collections.defaultdict(lambda: OPENING)
+    due[BANK, "GOLD"] += sum(transfer["amount"] for transfer in record["transfer"])
+    for fill in events(record, "fill"):
+        if fill["pair"] != "Q1" or fill["trade_seq"] not in reversed_trades:
+            base = int(fill["quantity"]) * (1 if fill["side"] == "buy" else -1)
+            due[fill["account"], "GOLD"] += base
+            due[fill["account"], "COIN"] -= base * int(fill["price"])
+            due[fill["account"], fill["fee_asset"]] -= int(fill["fee"])
+    for answer in record["balances"]:
+        promise = {BANK: "transfers", MAKER: "reversals", TAKER: "reversals"}.get(answer["account"], "balances")
+        for row in answer["balances"]:
+            yield promise, (int(row["total"]), row["locked"]) == (due[answer["account"], row["asset"]], "0"), answer
+    logged = rows(record, "operations")
+    for operation in record["operation"]:
+        if operation["words"][0] == "key" and operation["code"] == 0:
+            verb, name = operation["words"][1:3]
+            found = [row for row in logged if verb in row["kind"] and name in row["detail"].replace(",", " ").replace(":", " ").split()]
+            yield "operations are logged once", len(found) == 1, (operation, found)
+    for command in record["ending"]:
+        yield command["name"], command["code"] == 0, command
+
+
+def judge(record):
+    """Prints the verdict, and gives the number of violations."""
+    checked, broken = collections.Counter(), collections.Counter()
+    for check in answers, controls, market_data, copies_of_fills, money:
+        for promise, held, evidence in check(record):
+            checked[promise] += 1
+            broken[promise] += not held
+            if not held and broken[promise] <= 3:
+                print(f"VIOLATION of {promise}: {str(evidence)[:700]}")
+    print("; ".join(f"{promise} {broken[promise]}/{count}" for promise, count in checked.items()))
+    print(f"{broken.total()} violations in {checked.total()} checks, through {len(record['fault'])} faults")
+    return broken.total()

@@ -16,6 +16,14 @@ final class Brake {
     /** Fewer refusals than this in that time are a hiccup, which the window can absorb. */
     static final int LASTING_REFUSALS = 8192;
 
+    /** Answers this many times slower than the quickest one seen have queued at funds. Faster ones are only far away. */
+    private static final int QUEUED_FACTOR = 8;
+
+    private int allowed = MOST_UNANSWERED;
+    private long seenNumber;
+    private long timedNumber;
+    private long timedSinceNanos;
+    private long quickestNanos = Long.MAX_VALUE;
     private boolean pressed;
     private int refusals;
     private boolean on;
@@ -32,11 +40,30 @@ final class Brake {
 
     /** For a brake that is on. Many refusals keep it on. */
     boolean refuses(Request request, long unanswered) {
-        boolean refuses =
-                unanswered >= MOST_UNANSWERED && (request.action == Action.NEW || request.action == Action.REPLACE);
+        boolean refuses = unanswered >= allowed && (request.action == Action.NEW || request.action == Action.REPLACE);
         refusals += refuses ? 1 : 0;
         pressed |= refusals >= LASTING_REFUSALS;
         return refuses;
+    }
+
+    /**
+     * Times one request after another. On a slow network more than {@link #MOST_UNANSWERED} are on their way with no
+     * queue at all, and a fixed limit would keep the brake on for ever.
+     */
+    void time(long lastNumber, long answeredUpTo, long nowNanos) {
+        if (timedNumber != 0 && answeredUpTo >= timedNumber) {
+            long nanos = nowNanos - timedSinceNanos;
+            quickestNanos = Math.min(quickestNanos, nanos);
+            boolean room = on && nanos / QUEUED_FACTOR < quickestNanos;
+            allowed = Math.clamp(
+                    allowed + (room ? allowed / 8 : -allowed / 8), MOST_UNANSWERED, ClientOptions.MAX_WINDOW);
+            timedNumber = 0;
+        }
+        if (timedNumber == 0 && lastNumber > Math.max(answeredUpTo, seenNumber)) {
+            timedNumber = lastNumber;
+            timedSinceNanos = nowNanos;
+        }
+        seenNumber = lastNumber;
     }
 
     void step(long nowNanos) {

@@ -33,4 +33,23 @@ class BrakeTest {
         brake.step(2 * Brake.RELEASE_NANOS);
         assertThat(brake.isOn()).isFalse();
     }
+
+    @Test
+    void allowsMoreWhileAnswersAreNoSlowerThanTheNetworkAndLessOnceTheyQueue() {
+        Brake braking = new Brake();
+        Request order = new Request();
+        braking.press();
+        braking.step(0);
+        long now = 0;
+        for (long number = 1; number <= 40; number++) {
+            braking.time(number, number - 1, now);
+            now += number <= 20 ? 10_000_000 : 100_000_000;
+            braking.time(number, number, now);
+            if (number == 20) {
+                assertThat(braking.refuses(order, 4L * Brake.MOST_UNANSWERED)).isFalse();
+            }
+        }
+
+        assertThat(braking.refuses(order, Brake.MOST_UNANSWERED)).isTrue();
+    }
 }

@@ -20,7 +20,7 @@ Open files stayed level. The matching process's growth was the [snapshot buffers
 ## The hour again
 
 `bench --seconds 3600`, commit `20872b3`, seed 694495336, on 15 cores at a load average near 60, with files in memory. It answered 296,401 a second with no
-election, but the starved cluster refused 18 million attempts, and the p99 was 92 s.
+election, but the starved cluster refused 19 million attempts, and the p99 was 92 s. The checker found no violation in 1,070,198,240 requests.
 
 | | After 2 minutes | After 52 |
 |---|---|---|
@@ -33,7 +33,10 @@ election, but the starved cluster refused 18 million attempts, and the p99 was 9
 From the tenth minute on, a funds member held 680 to 930 MiB of disk, a matching process 430 to 510, and settlement 110 to 175.
 
 The leader's growth was garbage again. Its queue of requests kept four spare pages and dropped the rest after each burst, and arrays of that size go straight to
-the old generation. It now keeps them all. The hour has not been repeated since.
+the old generation. It now keeps them all. In ten minutes with 200,000 accounts it then went from 655 to 658 MiB; the hour has not been repeated.
+
+The final listing of all balances and the audit took the leader from 2,290 to 2,971 MiB. The likely cause is the same: each page of a listing, and each piece of a
+snapshot, is built in a large new buffer. That is not fixed.
 
 ## Half an hour of random faults
 

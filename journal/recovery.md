@@ -29,8 +29,8 @@ inlining, since there each process is busy and there are few to compile.
 - **A replay that waited for itself.** While it read from disk it sent progress, which shut the 5 ms gate that its entries also used.
 - **Scrubs at the worst time.** Every restarted process read all its logs at up to 256 MB/s while it was catching up, and all did so again
   together every ten minutes.
-- **An empty cache.** After a cold start, eighty twins each read the funds log from disk, through one thread, which took about 8 s. The cache now keeps what opening the log
-  reads, and the first replay that misses it fills the rest.
+- **An empty cache.** After a cold start, eighty twins each read the funds log from disk, through one thread, and half of them went live 8 s after the rest. The cache now keeps what opening the log
+  reads, and the first replay that misses it fills the rest. The one run since, on a host that was short of processor time, was no faster.
 
 ## Gaps while settlement lags
 

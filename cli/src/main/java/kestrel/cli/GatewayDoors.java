@@ -4,6 +4,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.console.WebConsole;
 import kestrel.doors.Doors;
 import kestrel.fix.FixDoor;
+import kestrel.node.Node;
 import kestrel.pipeline.Endpoints;
 import kestrel.runtime.EventLoop;
 import kestrel.web.WebDoor;
@@ -13,10 +14,11 @@ final class GatewayDoors {
     private GatewayDoors() {}
 
     /** A failure of a door's thread stops the gateway's loop, so that no gateway looks live with a dead door. */
-    static Doors open(ClusterFolder folder, String name, EventLoop gateway) {
+    static Doors open(ClusterFolder folder, String name, EventLoop gateway, Node node) {
         Doors doors = new Doors(
                 folder,
                 name,
+                answer -> gateway.post(() -> node.confirmVenue(answer)),
                 failure -> gateway.post(() -> {
                     throw new IllegalStateException("a door has failed: " + failure, failure);
                 }));

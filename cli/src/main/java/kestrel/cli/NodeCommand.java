@@ -47,7 +47,7 @@ final class NodeCommand implements Runnable {
         loop.note(name + " starts as pid " + ProcessHandle.current().pid());
         Node node = folder.newNode(name, loop);
         if (role == Role.GATEWAY) {
-            node.onVenue(GatewayDoors.open(folder, name, loop)::onVenue);
+            node.onVenue(GatewayDoors.open(folder, name, loop, node)::onVenue);
         }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {

@@ -39,6 +39,7 @@ public final class Doors implements AutoCloseable {
     private final ClusterFolder folder;
     private final String name;
     private final int gatewayIndex;
+    private final Consumer<Consumer<Boolean>> confirmVenue;
     private final Consumer<Throwable> onFailure;
     private final List<Running> threads = new CopyOnWriteArrayList<>();
     private final List<Port> ports = new CopyOnWriteArrayList<>();
@@ -48,8 +49,16 @@ public final class Doors implements AutoCloseable {
     private @Nullable SslContext tls;
     private @Nullable MarketData marketData;
 
-    /** {@code onFailure} hears what stopped one of the threads. */
-    public Doors(ClusterFolder folder, String name, Consumer<Throwable> onFailure) {
+    /**
+     * {@code confirmVenue} answers true once {@link #onVenue} has had every version that funds had, and false if funds is
+     * out of reach. {@code onFailure} hears what stopped one of the threads.
+     */
+    public Doors(
+            ClusterFolder folder,
+            String name,
+            Consumer<Consumer<Boolean>> confirmVenue,
+            Consumer<Throwable> onFailure) {
+        this.confirmVenue = confirmVenue;
         this.folder = folder;
         this.name = name;
         this.onFailure = onFailure;
@@ -84,6 +93,14 @@ public final class Doors implements AutoCloseable {
             directory = known;
         }
         return known;
+    }
+
+    /** For a key that the directory turned down: whether that is final, or the gateway may only have been behind. */
+    public CompletableFuture<Boolean> isSurelyBad(String keyId, String secret, DoorLoop on) {
+        CompletableFuture<Boolean> bad = new CompletableFuture<>();
+        confirmVenue.accept(fresh ->
+                on.post(() -> bad.complete(fresh && directory().logIn(keyId, secret) == null)));
+        return bad;
     }
 
     /** One for all the gateway's doors. */

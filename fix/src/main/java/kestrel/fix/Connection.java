@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Doors;
+import kestrel.doors.Login;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
@@ -31,6 +32,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int MAX_WAITING_BYTES = 128 << 10;
     private static final int MAX_GARBLED_IN_A_ROW = 3;
     private static final long NEVER = Long.MAX_VALUE;
+    private static final String BAD_KEY = "bad_key: Username (553) must be a key's id, and Password (554) its secret";
+    private static final String KEYS_IN_DOUBT = "not_ready: the gateway may not have had the latest keys; log on again";
 
     final Channel channel;
     final DoorLoop loop;
@@ -157,8 +160,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
             throw new MalformedException("the first message must be a Logon");
         }
         try {
-            Logon logon = Logon.read(
-                    message, loop.doors().directory(), loop.platform().wallMicros());
+            String keyId = message.text(FIX44Tags.Username, firm);
+            String secret = message.text(FIX44Tags.Password, "");
+            Login login = loop.doors().directory().logIn(keyId, secret);
+            if (login == null) {
+                deaf = true;
+                var _ = loop.doors()
+                        .isSurelyBad(keyId, secret, loop)
+                        .thenAccept(bad -> turnAway(venue, firm, 1, bad ? BAD_KEY : KEYS_IN_DOUBT));
+                return;
+            }
+            Logon logon = Logon.read(message, login, loop.platform().wallMicros());
             Room.Seat seat = room.tryEnter();
             if (seat == null) {
                 throw new Logon.Refused("too_many_connections: this gateway is full");

@@ -4,7 +4,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
-import kestrel.doors.Directory;
 import kestrel.doors.Login;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
@@ -46,13 +45,9 @@ record Logon(
         }
     }
 
-    static Logon read(Fields message, Directory directory, long nowMicros) {
+    static Logon read(Fields message, Login login, long nowMicros) {
         String firm = message.text(FIX44Tags.SenderCompID);
         String venue = message.text(FIX44Tags.TargetCompID);
-        Login login = directory.logIn(message.text(FIX44Tags.Username, firm), message.text(FIX44Tags.Password, ""));
-        if (login == null) {
-            throw new Refused("bad_key: Username (553) must be a key's id, and Password (554) its secret");
-        }
         if (!venue.equals(Kestrel.TRADING_COMP_ID) && !venue.equals(Kestrel.DROP_COPY_COMP_ID)) {
             throw new Refused("TargetCompID must be " + Kestrel.TRADING_COMP_ID + " or " + Kestrel.DROP_COPY_COMP_ID);
         }

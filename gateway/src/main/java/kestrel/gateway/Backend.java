@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.function.Consumer;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -47,6 +48,9 @@ interface Backend extends Agent {
     Venue venue();
 
     boolean reachesFunds(int partition);
+
+    /** Goes to the first partition's leader and back. The answer is false if there is none, or its link closes. */
+    void echo(Consumer<Boolean> answered);
 
     /** Whether the cluster file has the partition, which the listing may not have yet. */
     default boolean knowsPartition(int partition) {

@@ -35,6 +35,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private @Nullable LoggedOn loggedOn;
     private @Nullable Subscription subscription;
     private @Nullable Encoder frame;
+    private boolean turningAway;
     private int toldImpairment;
     private long heardSweep;
     private long countedBacklogBytes;
@@ -56,6 +57,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void onFrame(byte[] bytes, int offset, int length) {
+        if (turningAway) {
+            return;
+        }
         heardSweep = door.sweeps;
         Decoder in = door.in.wrap(bytes, offset, length);
         try {
@@ -196,7 +200,14 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
         Key key = services.authenticate(logon.keyId(), logon.secret());
         if (key == null) {
-            close(Closure.BAD_KEY, "the key is unknown or the secret is wrong");
+            turningAway = true;
+            services.freshness.confirm(fresh -> {
+                if (fresh && services.authenticate(logon.keyId(), logon.secret()) == null) {
+                    close(Closure.BAD_KEY, "the key is unknown or the secret is wrong");
+                } else {
+                    close(Closure.NOT_READY, "the gateway may not have had the latest keys");
+                }
+            });
         } else if (connection != null) {
             connection.limitFrames(Frames.MAX_CLIENT_BYTES);
             loggedOn = new LoggedOn(services, key, services.forwarder.open(key, this));

@@ -46,6 +46,15 @@ public final class Gateway implements Agent {
         venueListener = listener;
     }
 
+    /** See {@link Freshness#confirm}. The listener hears of any newer venue first. */
+    public void confirmVenue(Consumer<Boolean> answer) {
+        if (services == null) {
+            answer.accept(false);
+        } else {
+            services.freshness.confirm(answer);
+        }
+    }
+
     public void report(Vitals out) {
         out.add(Vital.LIVE, live);
         out.add(Vital.READY, live && services != null && services.forwarder.unreachablePartitions() == 0);

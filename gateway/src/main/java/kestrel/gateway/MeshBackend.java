@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Link;
@@ -75,6 +76,16 @@ final class MeshBackend implements Backend {
     public boolean reachesFunds(int partition) {
         Link leader = leaders.leader(partition);
         return leader != null && pulse(leader).isBeating();
+    }
+
+    @Override
+    public void echo(Consumer<Boolean> answered) {
+        Link leader = leaders.leader(0);
+        if (leader == null) {
+            answered.accept(false);
+        } else {
+            leader.call(MessageType.ECHO, new Encoder(0), answer -> answered.accept(answer != null));
+        }
     }
 
     @Override

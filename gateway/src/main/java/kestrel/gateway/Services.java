@@ -16,6 +16,7 @@ final class Services implements Agent {
 
     final Forwarder forwarder;
     final Reports reports;
+    final Freshness freshness;
     final Stopwatch stopwatch = new Stopwatch();
 
     private final Map<String, Key> keys = new HashMap<>();
@@ -25,6 +26,7 @@ final class Services implements Agent {
         this.venue = venue;
         forwarder = new Forwarder(backend, venue.listing().partitions(), stopwatch);
         reports = new Reports(backend, venue.listing().shards(), stopwatch);
+        freshness = new Freshness(backend);
         backend.start(forwarder);
         configure(venue);
     }
@@ -59,6 +61,7 @@ final class Services implements Agent {
     @Override
     public long step(long nowNanos) {
         stopwatch.step(nowNanos);
+        freshness.step();
         long due = reports.step(nowNanos);
         return forwarder.resumeCallers() ? Math.min(due, nowNanos + DRAIN_CHECK_NANOS) : due;
     }

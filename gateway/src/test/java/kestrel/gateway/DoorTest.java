@@ -40,6 +40,15 @@ class DoorTest {
     }
 
     @Test
+    void aGatewayThatCannotAskFundsCallsNoKeyBad() {
+        ClientMessage logon = new ClientMessage.Logon(Frames.VERSION, "just-issued", "secret", -1);
+        rig.backends[0].fundsCut = true;
+        assertThat(new Wire().send(logon).closure()).isEqualTo(Closure.NOT_READY);
+        rig.backends[0].fundsCut = false;
+        assertThat(new Wire().send(logon).send(LOGON).closure()).isEqualTo(Closure.BAD_KEY);
+    }
+
+    @Test
     void nothingIsTakenBeforeALogon() {
         Encoder call = Frames.startFunds(0, new Encoder());
         new Call.ReadBalances(1, 1).write(call);

@@ -3,6 +3,7 @@ package kestrel.gateway;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
@@ -52,6 +53,11 @@ final class FakeBackend implements Backend {
     @Override
     public boolean reachesFunds(int partition) {
         return !fundsCut;
+    }
+
+    @Override
+    public void echo(Consumer<Boolean> answered) {
+        answered.accept(!fundsCut);
     }
 
     @Override

@@ -103,6 +103,13 @@ public final class Node implements Agent {
         }
     }
 
+    /** See {@link Gateway#confirmVenue}. Other roles never answer. */
+    public void confirmVenue(Consumer<Boolean> answer) {
+        if (role instanceof Gateway gateway) {
+            gateway.confirmVenue(answer);
+        }
+    }
+
     /** Prepares to stop, and says when that would cost clients least. Only a funds leader has anything to do first. */
     public void leave(Runnable done) {
         onLeft = done;

@@ -120,10 +120,9 @@ public final class Exchange {
                 String match = route.match(target.path());
                 if (match != null && route.method().equals(method.equals("HEAD") ? "GET" : method)) {
                     rest = match;
-                    if (!route.open()) {
-                        login();
+                    if (route.open() || admit()) {
+                        route.handler().handle(this);
                     }
-                    route.handler().handle(this);
                     return;
                 } else if (match != null) {
                     allowed = allowed == null ? route.method() : allowed + ", " + route.method();
@@ -143,6 +142,24 @@ public final class Exchange {
 
     boolean isAnswered() {
         return answered;
+    }
+
+    /** If the key is turned down, the answer follows once it is known whether the gateway was just behind. */
+    private boolean admit() {
+        try {
+            login();
+            return true;
+        } catch (HttpError badKey) {
+            String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+            String[] key = HttpConnection.idAndSecret(header).split(":", 2);
+            if (key.length < 2) {
+                throw badKey;
+            }
+            then(
+                    loop().doors().isSurelyBad(key[0], key[1], loop()),
+                    bad -> fail(bad ? badKey : HttpError.keysInDoubt()));
+            return false;
+        }
     }
 
     private void decodeTarget() {

@@ -249,7 +249,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         }
     }
 
-    private static String idAndSecret(String authorization) {
+    static String idAndSecret(String authorization) {
         List<String> words = List.of(authorization.split(" +", 2));
         if (words.getFirst().equalsIgnoreCase("Bearer")) {
             return words.getLast();

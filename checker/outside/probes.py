@@ -70,7 +70,7 @@ def keys(venue):
         return
     key = venue.key(f"keys/{name}")
     venue.expect("issued keys", venue.order(KEYED, "Q0", tif="ioc"), ["accepted"], key)
-    venue.expect("keys' rights", venue.order(ONCE, "Q0"), ["forbidden", "bad_key"], key)
+    venue.expect("keys' rights", venue.order(ONCE, "Q0"), ["forbidden"], key)
     venue.expect("keys' rights", venue.order(KEYED, "Q0"), ["forbidden"], venue.key("keys/reader"))
     if operate(venue, "key", "revoke", name):
         for _ in range(4):

@@ -1,5 +1,6 @@
 package kestrel.cli;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,9 @@ final class NodeCommand implements Runnable {
             Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE);
             MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
         }
-        HostTuner tuner = HostTuner.start(true, folder.file().tuning().get(Setting.OWN_CORES) != 0);
+        // Forty matching processes may be replaying together.
+        Duration delay = Duration.ofSeconds(role == Role.MATCHING ? 8 : 1);
+        HostTuner tuner = HostTuner.start(delay, true, folder.file().tuning().get(Setting.OWN_CORES) != 0);
         if (awaited) {
             tuner.favour(loop, role == Role.MATCHING);
         }

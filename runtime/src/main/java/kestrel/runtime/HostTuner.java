@@ -2,6 +2,7 @@ package kestrel.runtime;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
@@ -10,9 +11,6 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A background thread that keeps page faults and other threads out of the way of a process's loops, where Linux lets it. */
 public final class HostTuner {
-    /** A process that is starting has better uses for the cores. */
-    private static final long START_NANOS = 1_500_000_000;
-
     private static final long STEP_NANOS = 400_000_000;
     private static final long SLICE_NANOS = 300_000;
 
@@ -28,10 +26,14 @@ public final class HostTuner {
         this.keepsCores = keepsCores;
     }
 
-    /** At most once in a process. Warming the heap is for the serial collector only. */
-    public static HostTuner start(boolean warmsHeap, boolean keepsCores) {
+    /**
+     * At most once in a process. Warming the heap is for the serial collector only.
+     *
+     * @param delay for which the process has better uses for the cores
+     */
+    public static HostTuner start(Duration delay, boolean warmsHeap, boolean keepsCores) {
         HostTuner tuner = new HostTuner(warmsHeap, keepsCores);
-        Thread.ofPlatform().name("host-tuner").daemon().start(tuner::run);
+        Thread.ofPlatform().name("host-tuner").daemon().start(() -> tuner.run(delay));
         return tuner;
     }
 
@@ -48,8 +50,8 @@ public final class HostTuner {
         }
     }
 
-    private void run() {
-        LockSupport.parkNanos(START_NANOS);
+    private void run(Duration delay) {
+        LockSupport.parkNanos(delay.toNanos());
         try {
             Linux linux = new Linux();
             HeapWarmer heap = warmsHeap ? new HeapWarmer(linux) : null;

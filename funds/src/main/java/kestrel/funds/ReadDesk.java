@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Answers the calls that change nothing, after the barrier. A listing's cursor is a table slot. */
 final class ReadDesk {
     private static final int MAX_READS = 1 << 16;
-    /** Rows in a page, and slots looked at for one. */
-    private static final int PAGE = 16_384;
+    /** Rows in a page, and slots looked at for one. A longer list would start in the old generation, and keep its rows for good. */
+    private static final int PAGE = 8192;
 
     /** A row with a label can take 125 bytes, and a page must fit in a message. */
     static final int ORDERS_PER_PAGE = 4096;

@@ -83,11 +83,13 @@ class ReadTest extends Story {
                     .toList();
             client.ask(new Call.Transfers(1, "many", "h", first, chunk));
         }
-        Reply.Balances first = (Reply.Balances) client.ask(new Call.ListBalances(1, 0));
-        Reply.Balances second = (Reply.Balances) client.ask(new Call.ListBalances(2, first.nextCursor()));
-        List<Balance> listed = new ArrayList<>(first.rows());
-        listed.addAll(second.rows());
-        assertThat(second.nextCursor()).isZero();
+        Reply.Balances page = (Reply.Balances) client.ask(new Call.ListBalances(1, 0));
+        assertThat(page.nextCursor()).isNotZero();
+        List<Balance> listed = new ArrayList<>(page.rows());
+        while (page.nextCursor() != 0) {
+            page = (Reply.Balances) client.ask(new Call.ListBalances(2, page.nextCursor()));
+            listed.addAll(page.rows());
+        }
         assertThat(listed).hasSize(5 * rows + 6).isEqualTo(venue.balances());
     }
 

@@ -11,3 +11,10 @@ purpose gave that in 3 of 16 requests. A gateway that is cut off from funds woul
 Making `key issue` wait for the gateways cannot cover one that does not answer. So the refusal waits instead, for one echo from
 the funds leader, and turns into `not_ready` if the key has arrived meanwhile or no echo comes. A good key costs nothing more.
 A wrong secret waits too, so that the answer does not show which ids exist.
+
+**A revoked key traded.** The repeat of that run showed the reverse: an order that was sent after `key revoke` had returned
+was accepted. Funds checked revocation only for operators' actions, and otherwise trusted the rights that the gateway
+wrote on each message, so a gateway that had been paused let an open session trade or withdraw. Funds now takes those rights away itself.
+
+**A timer fired 9 ms early.** Its time ran from the leader's last turn, which on a quiet venue can be well before the call. It now
+runs from the turn after.

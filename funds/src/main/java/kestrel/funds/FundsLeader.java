@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import java.util.List;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
@@ -67,6 +68,10 @@ final class FundsLeader implements Leadership {
         feedback.flush();
         Envelope envelope = sessions.nextEnvelope();
         envelope.read(message);
+        if (state.restrictions.isRevoked(envelope.keyTag())) {
+            // The gateway has not heard yet. It closes the connection when it does.
+            envelope.access = Key.Access.READ;
+        }
         if (RequestRun.isNext(message)) {
             sessions.onRequests(origin, message);
         } else {

@@ -2,20 +2,32 @@ package kestrel.funds;
 
 import java.util.Arrays;
 import kestrel.protocol.Action;
+import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Envelope;
 import org.jspecify.annotations.Nullable;
 
-/** What operators have stopped: pairs that are not open, and frozen accounts. */
+/** What operators have stopped: pairs that are not open, frozen accounts and revoked keys. */
 final class Restrictions {
     private long[] frozen = {};
+    private long[] revokedKeyTags = {};
 
     void set(Venue venue) {
         frozen = venue.frozen().stream().mapToLong(Long::longValue).toArray();
+        revokedKeyTags = venue.keys().stream()
+                .filter(Key::revoked)
+                .mapToLong(Envelope::keyTagOf)
+                .sorted()
+                .toArray();
+    }
+
+    boolean isRevoked(long keyTag) {
+        return revokedKeyTags.length > 0 && Arrays.binarySearch(revokedKeyTags, keyTag) >= 0;
     }
 
     boolean isFrozen(long account) {

@@ -11,6 +11,7 @@ import kestrel.protocol.funds.Reply;
 import kestrel.state.Deadlines;
 import kestrel.state.Memory;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class TimerDesk {
 
     /** Due, and set aside for one turn while their accounts' orders are searched for. */
     private final IntArrayList searching = new IntArrayList();
+
+    /** Set since the clock last moved, which may have been a while before the call came. */
+    private final IntHashSet justSet = new IntHashSet();
 
     TimerDesk(FundsState state, Recorder recorder, Removals removals, RequestQueues queues, Waiters clock) {
         this.state = state;
@@ -80,17 +84,23 @@ final class TimerDesk {
         }
         if (millis != 0) {
             schedule(timer, 0);
+            justSet.add(timer);
         }
         return new AccountReply.TimerSet(call.callId(), wasRunning);
     }
 
     /** Gives each timer its whole time again, since renewals may have gone to another partition. */
     void restartAll() {
+        justSet.clear();
         timers.forEach(timer -> schedule(timer, FAILOVER_NANOS));
     }
 
     /** Fires what is due, and returns whether there is more to do at once. */
     boolean work() {
+        if (!justSet.isEmpty()) {
+            justSet.forEachInt(timer -> schedule(timer, 0));
+            justSet.clear();
+        }
         for (int left = WORK_PER_TURN; left > 0 && deadlines.isDue(clock.now()); left--) {
             int timer = (int) deadlines.firstKeyA();
             long account = timers.account(timer);
@@ -133,6 +143,7 @@ final class TimerDesk {
             countsByKey.put(keyTag, count);
         }
         deadlines.remove(timer, 0);
+        justSet.remove(timer);
         recorder.stopTimer(timer);
     }
 }

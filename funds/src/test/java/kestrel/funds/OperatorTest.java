@@ -78,6 +78,20 @@ class OperatorTest extends Story {
     }
 
     @Test
+    void aRevokedKeyCannotTradeThroughAGatewayThatHasNotHeard() {
+        operate(new IssueKey(DESK));
+        FakeClient desk = FakeClient.attached(venue, 0, DESK, 9);
+        operate(new RevokeKey("desk"));
+        Request order = buy(1, BTC_USD, 10, 1);
+        desk.send(order);
+        venue.run();
+        assertThat(desk.answer(order.number)).isEqualTo("forbidden");
+        assertThat(desk.ask(new Call.Transfers(1, "late", "hash", 0, List.of(new Row(ANN, USD, -1)))))
+                .isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
+        assertThat(answers(buy(1, BTC_USD, 10, 1))).containsExactly("locked 10");
+    }
+
+    @Test
     void restrictionsStopOrdersAndReplacesButNeverCancels() {
         answers(buy(1, BTC_USD, 10, 1), buy(2, BTC_USD, 10, 1), buy(3, BTC_USD, 10, 1), buy(4, BTC_USD, 10, 1));
         operate(new SetPairState(BTC_USD, PairState.HALTED));

@@ -186,6 +186,17 @@ class RemovalTest extends Story {
     }
 
     @Test
+    void aTimerRunsFromItsCallAndNotFromTheLeadersLastTurn() {
+        answers(buy(1, BTC_USD, 1, 1));
+        venue.advanceMillis(20);
+        setTimer(0, 120);
+        passMillis(100);
+        assertThat(openIds()).containsExactly(1L);
+        passMillis(50);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
     void aNewLeaderGivesATimerItsWholeTimeAndThenFiresIt() {
         answers(buy(1, BTC_USD, 1, 1));
         setTimer(0, 300);

@@ -32,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import kestrel.platform.DiskFile;
@@ -43,7 +44,12 @@ final class Bucket {
     /** A socket's writes have no timeout, so an upload slower than this is cut off. */
     private static final long LEAST_BYTES_PER_SECOND = 256 * 1024;
 
+    /** S3 expects its clients to repeat a request after these. */
+    private static final Set<Integer> ASKS_FOR_RETRY =
+            Set.of(HTTP_CONFLICT, HttpURLConnection.HTTP_INTERNAL_ERROR, HttpURLConnection.HTTP_UNAVAILABLE);
+
     private static final int UPLOAD_ATTEMPTS = 3;
+    private static final long FIRST_RETRY_NANOS = 100_000_000;
     private static final int MAX_ERROR_BYTES = 4096;
     private static final int MAX_LISTING_BYTES = 16 << 20;
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,80})</Code>");
@@ -150,11 +156,12 @@ final class Bucket {
                     if (answer.statusCode() == HTTP_PRECON_FAILED) {
                         return false;
                     }
-                    if (answer.statusCode() != HTTP_CONFLICT || attempt == UPLOAD_ATTEMPTS) {
+                    if (!ASKS_FOR_RETRY.contains(answer.statusCode()) || attempt == UPLOAD_ATTEMPTS) {
                         expect(HTTP_OK, answer);
                         return true;
                     }
                 }
+                LockSupport.parkNanos(FIRST_RETRY_NANOS << attempt);
             }
         } catch (IOException e) {
             throw failed("store", path, e);

@@ -9,11 +9,13 @@
 | The checker reported 893,605 gaps in the ledger that the audit did not see. On a used cluster, `bench` renumbered trades in the ledger reader's own record, from which the reader counts on. | The first fault run, which was the second run on its cluster | The number is put back after the checker has seen it. The checks themselves are unchanged. |
 | Closing a TLS connection to a cut-off peer waited on a timer, and wrote Netty's warning among the notes. | A network cut | The farewell is sent if it can be, and the socket closes at once. |
 | A new twin said that it could not archive the ledger, while its log was only being filled in. | Destroying a settlement machine | Archiving waits for a whole log. |
+| Once funds had refused an order as `overloaded`, clients went on refusing for as long as the load lasted: 36 million in a minute. The client's brake allowed 2,048 unanswered requests, fewer than are on their way at 250,000 a second, and its own refusals kept it on. | Ten partitions at 3.3 million a second | The limit grows while answers take less than eight times the quickest seen. A unit test shows that; the next run refused nothing, so it may never have braked. |
 
 ## Open
 
 - The loss of a follower or of a matching machine once cost 350 to 400 ms, where later runs gave 60 to 190. The generator still paused
   for its own collections in that run, so the cause is not known.
 - A leader is sometimes replaced with no fault, during a large deposit or an audit.
-- A leader's flood control can outlast its cause. After one stall at 3.1 million a second, leaders refused 7 million
-  requests over 15 s. Six partitions at 2 million a second did the same once, where five held that rate.
+- Six partitions at 2 million a second once refused 2.5 million requests, where five held that rate. It was not repeated
+  after the brake's fix.
+- Settlement was 95% busy at 3.3 million a second on the slower machines, and may have been falling behind.

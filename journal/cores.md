@@ -28,6 +28,15 @@ would hold them. Claims are file locks, so they need no coordinator and end with
 **Wrong guess: every loop should give its core back when the host is full.** That is right for 40 shards that replay at once. But in
 `venue` on too few cores it put the leader among 40 matching processes, and the median rose to 4.6 ms. Only matching yields now.
 
+## On an idle machine
+
+`bench --seconds 20` on 32 idle cores, alternately. The later commit used 6% more CPU time.
+
+| Commit | Result p50 / p99 in ms, three runs |
+|---|---|
+| `aecacd0`, before own cores, polling, short slices and paced standbys | 1.67 / 5.78; 1.75 / 5.64; 1.59 / 5.24 |
+| `7a3874c` | 1.25 / 4.35; 1.09 / 3.48; 1.16 / 3.46 |
+
 ## Huge pages
 
 They cut the leader's time for a request from 495 to 400 ns, but the first touch of each one stopped a loop for 5 ms, four

@@ -85,8 +85,9 @@ final class Admission {
             return Reason.UNKNOWN_ACCOUNT;
         }
         if (!state.owns(request.account)) {
-            // The request may have been addressed before its account moved to a new partition.
-            return state.listing().splits().isEmpty() ? Reason.UNKNOWN_ACCOUNT : Reason.SHARD_RECOVERING;
+            // Its account may have just moved to a new partition, or be moving to this one, which is then still paused.
+            boolean moving = state.isPaused() || !state.listing().splits().isEmpty();
+            return moving ? Reason.SHARD_RECOVERING : Reason.UNKNOWN_ACCOUNT;
         }
         boolean mass = request.action == Action.MASS_CANCEL;
         if (request.clientOrderId <= 0 || (request.order() <= 0 && !mass)) {

@@ -27,6 +27,7 @@ import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetPaused;
 import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
 
@@ -156,6 +157,18 @@ class OperatorTest extends Story {
         assertThat(operate(new SetFees(3, 1, 1))).contains("no pair");
         assertThat(operate(new SetFees(BTC_USD, 10_001, 1))).contains("basis points");
         assertThat(group.machine().venue()).isEqualTo(FakeVenue.venue(1, venue.listing));
+    }
+
+    @Test
+    void inThePauseOfASplitAnotherPartitionsAccountIsRefusedAndNotRejected() {
+        FakeVenue split = new FakeVenue(2, Limits.DEFAULT);
+        FakeClient stray = FakeClient.attached(split, 0, FakeVenue.OPERATOR, 5);
+        stray.ask(new Call.Operate(1, 1, new SetPaused(true)));
+        Request cancel = cancel(2, BTC_USD, 1);
+        stray.send(cancel);
+        split.run();
+
+        assertThat(stray.answer(cancel.number)).containsIgnoringCase("shard_recovering");
     }
 
     @Test

@@ -70,6 +70,7 @@ final class Rescue {
                     MessageType.ASK_HALT,
                     new Encoder().varint(shard),
                     answer -> halts.put(twin, answer == null ? 0 : answer.i64())));
+            halts.keySet().retainAll(twins);
             return halts.size() == twins.size() && !halts.containsValue(0L);
         });
         long stamp = Collections.max(halts.values());

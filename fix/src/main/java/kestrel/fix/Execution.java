@@ -219,9 +219,10 @@ final class Execution {
         };
     }
 
+    /** The field is required, and zero is FIX's custom for an average that is not known. */
     private TextBuffer averagePrice(TextBuffer text, Step tick) {
         long filled = order.filled();
-        if (filled == 0) {
+        if (filled == 0 || order.filledValue() == 0 || order.filledValue() == Long.MAX_VALUE) {
             return text.put('0');
         }
         if (order.filledValue() % filled == 0) {

@@ -41,16 +41,11 @@ final class Executions {
         this.dropCopy = dropCopy;
     }
 
-    /** The venue keeps no prices for a plain order's fills, so they are counted at its limit. */
-    static OrderState valued(OrderState state) {
-        return state.filledValue() != 0 || state.filled() == 0
-                ? state
-                : new OrderState(
-                        state.label(),
-                        state.price(),
-                        state.total(),
-                        state.filled(),
-                        OrderState.addValue(0, state.price(), state.filled()));
+    /** Zero stands for a value that is not known, and so stays. */
+    static long valueAfter(OrderState before, long price, long lots) {
+        return before.filled() > 0 && before.filledValue() == 0
+                ? 0
+                : OrderState.addValue(before.filledValue(), price, lots);
     }
 
     static OrderState labelled(OrderState state, String label) {
@@ -98,7 +93,7 @@ final class Executions {
     /** Null for a plain order that ended before a drop copy began. */
     private @Nullable OrderState stateAfter(Report event, @Nullable Request cause, int row) {
         if (!dropCopy || row == NONE) {
-            return event.order == null ? null : valued(event.order);
+            return event.order;
         }
         OrderState before = orders.state(row);
         boolean amended = cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED;
@@ -108,7 +103,7 @@ final class Executions {
                 cause != null && amended ? cause.price : before.price(),
                 cause != null && amended ? cause.quantity : before.total(),
                 before.filled() + lots,
-                OrderState.addValue(before.filledValue(), event.price, lots));
+                valueAfter(before, event.price, lots));
         if (event.event != Event.DONE && !after.equals(before)) {
             orders.putOrder(event.account, event.clientOrderId, orders.side(row), after);
         }
@@ -160,7 +155,7 @@ final class Executions {
     private void announceReplace(Report event, Request replace, Side side, OrderState after, String before) {
         announced = true;
         long lots = event.event == Event.FILL ? event.quantity : 0;
-        long value = lots == after.filled() ? 0 : Math.max(0, after.filledValue() - lots * event.price);
+        long value = after.filledValue() == Long.MAX_VALUE ? 0 : Math.max(0, after.filledValue() - lots * event.price);
         OrderState state = new OrderState(after.label(), after.price(), after.total(), after.filled() - lots, value);
         execution.start(ExecTypeValues.Replaced, event.account, event.clientOrderId, pair, side, state);
         execution.origClOrdId = before;

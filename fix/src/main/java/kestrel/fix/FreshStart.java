@@ -96,8 +96,7 @@ final class FreshStart {
         journal.orders.retain(logon.isDropCopy() ? List.of() : open);
         for (OpenOrder order : open) {
             if (logon.isDropCopy() && isPlain(order)) {
-                journal.orders.putOrder(
-                        order.account(), order.clientOrderId(), order.side(), Executions.valued(order.state()));
+                journal.orders.putOrder(order.account(), order.clientOrderId(), order.side(), order.state());
             }
         }
         journal.startAfresh(logon.accounts(), desk.client().cursor());

@@ -26,6 +26,9 @@ final class Inbound {
         void onTestRequest(String id);
 
         void onLogout();
+
+        /** A further Logon, which asks for both sequences to start again. */
+        void onReset(Fields message);
     }
 
     private final Host host;
@@ -54,8 +57,24 @@ final class Inbound {
         if (logon.seq() == expected) {
             expected++;
         } else {
+            // A client that says what it expects is told the same in the reply, and resends unasked.
+            askedThrough = logon.nextExpected() == 0 ? 0 : logon.seq();
             keepEarly(logon.seq(), HANDLED);
         }
+    }
+
+    /** The reply to a Logon, which must be sent before this class is given that Logon. */
+    static Notice reply(Logon logon, Journal journal) {
+        Notice reply = new Notice(FIX44MsgTypes.Logon)
+                .put(FIX44Tags.EncryptMethod, 0L)
+                .put(FIX44Tags.HeartBtInt, (long) logon.heartbeatSeconds());
+        if (logon.reset()) {
+            reply.put(FIX44Tags.ResetSeqNumFlag, 'Y');
+        }
+        long expected = journal.decidedSeq() + 1;
+        return logon.nextExpected() == 0
+                ? reply
+                : reply.put(FIX44Tags.NextExpectedMsgSeqNum, logon.seq() == expected ? expected + 1 : expected);
     }
 
     static String tooLow(long expected, long seq) {
@@ -108,6 +127,8 @@ final class Inbound {
             requireNamed(message, FIX44Tags.TargetCompID, logon.venue());
             if (type == FIX44MsgTypes.SequenceReset && !message.flag(FIX44Tags.GapFillFlag)) {
                 expected = message.number(FIX44Tags.NewSeqNo, expected, Logon.MAX_SEQ);
+            } else if (type == FIX44MsgTypes.Logon && message.flag(FIX44Tags.ResetSeqNumFlag)) {
+                listener.onReset(message);
             } else if (seq == expected) {
                 expected++;
                 // A gap fill that stands in for an answered message speaks for the numbers after it too.

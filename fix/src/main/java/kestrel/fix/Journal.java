@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -35,6 +36,9 @@ final class Journal {
 
     /** Where a restatement starts, and the first message after it. */
     private record Mark(long position, long seq) {}
+
+    /** A message's record, from after its MsgSeqNum. */
+    record Unsent(Kind kind, Encoder rest) {}
 
     final Tape tape;
     final OrderTable orders;
@@ -123,6 +127,7 @@ final class Journal {
     void reset() {
         nextSeq = 1;
         decidedSeq = 0;
+        confirmedSeq = 0;
         answered.clear();
         marks.clear();
         restate();
@@ -171,6 +176,26 @@ final class Journal {
         execution.write(beginMessage(Kind.EXECUTION));
         tape.finish();
         return tape.end() - 1;
+    }
+
+    void send(Unsent message) {
+        tape.begin(message.kind).varint(nextSeq++).raw(message.rest);
+        tape.finish();
+    }
+
+    /** Copies of the messages from a position on, other than the session's own. */
+    List<Unsent> messagesFrom(long position) {
+        List<Unsent> messages = new ArrayList<>();
+        Decoder in = new Decoder();
+        for (long at = position; at < tape.end(); ) {
+            Kind kind = tape.kindAt(at);
+            at = tape.read(at, in);
+            if (kind.isMessage() && kind != Kind.SESSION_MESSAGE) {
+                in.varint();
+                messages.add(new Unsent(kind, new Encoder(0).raw(in)));
+            }
+        }
+        return messages;
     }
 
     /** Says of a report in the open block that its order now rests. */

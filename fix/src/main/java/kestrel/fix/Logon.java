@@ -81,6 +81,12 @@ record Logon(
         return logon;
     }
 
+    boolean hasTermsOf(Logon other) {
+        return heartbeatSeconds == other.heartbeatSeconds
+                && accounts.equals(other.accounts)
+                && cancelGrace.equals(other.cancelGrace);
+    }
+
     /** A key that cannot trade has no orders of its own to hear about, so it always gets the copy. */
     boolean isDropCopy() {
         return venue.equals(Kestrel.DROP_COPY_COMP_ID) || login.key().access() == Key.Access.READ;

@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import static java.util.Objects.requireNonNull;
+import static kestrel.state.RecordTable.NONE;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
@@ -216,7 +217,11 @@ final class Questions {
     }
 
     private void start(Ticket ticket, long id, int pair, Side side, String label, OrderState order) {
-        OrderState state = Executions.labelled(Executions.valued(order), label);
+        // The venue keeps no value for a plain order's fills, but a drop copy may have seen them all.
+        int row = order.filledValue() == 0 ? journal.orders.find(ticket.account, id) : NONE;
+        OrderState seen = row == NONE ? order : journal.orders.state(row);
+        long value = seen.filled() == order.filled() ? seen.filledValue() : 0;
+        OrderState state = new OrderState(label, order.price(), order.total(), order.filled(), value);
         execution.start(ExecTypeValues.OrderStatus, ticket.account, id, pair, side, state);
         execution.questionId = ticket.questionId;
         execution.count = 0;

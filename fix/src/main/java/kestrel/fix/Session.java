@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -67,6 +68,9 @@ final class Session implements Host, Inbound.Listener {
     private final Runnable turn = this::work;
     private Stage stage = Stage.OPENING;
     private @Nullable Parts parts;
+    /** A Logon on the open session, whose reset waits for the requests before it to be decided. */
+    private @Nullable Logon resetting;
+
     private boolean awake;
     private long stageNanos;
     private long heardNanos;
@@ -112,6 +116,7 @@ final class Session implements Host, Inbound.Listener {
         return stage == Stage.ENDING
                 || (stage == Stage.OPEN
                         && parts != null
+                        && resetting == null
                         && parts.outbound.sentSeq() > 0
                         && parts.journal.tape.end() - parts.journal.tape.durable() < MAX_UNWRITTEN_BYTES
                         && parts.desk.hasRoom());
@@ -170,10 +175,25 @@ final class Session implements Host, Inbound.Listener {
     }
 
     @Override
+    public void onReset(Fields message) {
+        try {
+            Logon again = Logon.read(message, logon.login(), nowMicros());
+            if (again.hasTermsOf(logon)) {
+                resetting = again;
+            } else {
+                logOut("a Logon on an open connection can change only the sequence numbers");
+            }
+        } catch (InvalidField | Logon.Refused e) {
+            logOut(String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Override
     public void logOut(String why) {
         if (parts == null) {
             abort();
         } else if (stage.compareTo(Stage.ENDING) < 0) {
+            resetting = null;
             parts.desk.stop();
             if (connection.channel.isActive()) {
                 parts.journal.send(new Notice(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
@@ -294,10 +314,7 @@ final class Session implements Host, Inbound.Listener {
             logOut(obstacle);
             return;
         }
-        Notice reply = new Notice(FIX44MsgTypes.Logon)
-                .put(FIX44Tags.EncryptMethod, 0L)
-                .put(FIX44Tags.HeartBtInt, (long) logon.heartbeatSeconds());
-        journal.send(logon.reset() ? reply.put(FIX44Tags.ResetSeqNumFlag, 'Y') : reply);
+        journal.send(Inbound.reply(logon, journal));
         if (logon.nextExpected() != 0) {
             outbound.resendAfterLogon(logon.nextExpected(), journal.nextSeq() - 1);
         }
@@ -337,11 +354,15 @@ final class Session implements Host, Inbound.Listener {
     private boolean work(Parts open) {
         Journal journal = open.journal;
         long position = open.outbound.position();
-        boolean more = connection.channel.isActive() && open.outbound.pump();
+        boolean more = connection.channel.isActive() && resetting == null && open.outbound.pump();
         if (!journal.tape.isWriting() && open.outbound.sentSeq() > 0) {
             open.desk.entry.onDurable();
         }
         connection.read();
+        if (resetting != null && open.desk.entry.isIdle()) {
+            reset(open, resetting);
+            return true;
+        }
         more |= open.outbound.isResending() && connection.channel.isWritable();
         if (stage == Stage.OPEN) {
             checkRoom(journal);
@@ -365,6 +386,18 @@ final class Session implements Host, Inbound.Listener {
             connection.closeSoon();
         }
         return more;
+    }
+
+    /** What has not been sent yet follows the reply, under new numbers. */
+    private void reset(Parts open, Logon again) {
+        Journal journal = open.journal;
+        List<Journal.Unsent> unsent = journal.messagesFrom(open.outbound.position());
+        resetting = null;
+        journal.reset();
+        Outbound outbound = new Outbound(this, connection, logon, journal.tape);
+        journal.send(Inbound.reply(again, journal));
+        unsent.forEach(journal::send);
+        parts = new Parts(journal, outbound, new Inbound(this, again, journal, outbound, this), open.desk);
     }
 
     private void checkRoom(Journal journal) {

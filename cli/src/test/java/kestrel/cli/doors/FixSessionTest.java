@@ -41,8 +41,60 @@ class FixSessionTest extends FixStory {
     void aLogonThatSaysWhatItExpectsGetsTheRestUnasked() throws IOException {
         ann.send(buy("a", "1", "10")).expect("34=2");
         ann.logOut();
-        ann.logOn(1, "|789=2").expect("34=2|43=Y|11=a");
+        assertThat(ann.tryLogOn(1, "|789=2")).containsEntry(789, "5");
+        ann.expect("34=2|43=Y|11=a");
         ann.expect("35=4|34=3|36=5");
+    }
+
+    @Test
+    void aLogonThatSaysWhatItExpectsIsToldTheSameAndNotAskedToResend() throws IOException {
+        ann.logOut();
+        ann.nextOut = 5;
+        assertThat(ann.tryLogOn(1, "|789=3")).containsEntry(789, "3");
+        ann.resend(3, MOMENT, buy("a", "1", "10")).resend(4, MOMENT, "35=4|123=Y|36=6");
+        ann.expect("35=8|150=0|11=a");
+        ann.expectNothing();
+    }
+
+    @Test
+    void aGapFillInPlaceOfAnAnsweredMessageCoversTheNumbersAfterIt() throws IOException {
+        // Bad framing ends the session in the turn in which it reads the order, which is therefore not decided.
+        ann.write(ann.message(2, buy("a", "1", "10")) + ann.message(3, "35=V") + "8=FIX.4.4|9=99999|");
+        ann.expect("35=j|45=3");
+        ann.expectLogout("malformed*");
+
+        ann.nextOut = 6;
+        ann.logOn(1, "").expect("35=2|7=2");
+        ann.resend(2, MOMENT, buy("a", "1", "10")).resend(3, MOMENT, "35=4|123=Y|36=7");
+        ann.expect("150=0|11=a");
+        ann.expectNothing();
+    }
+
+    @Test
+    void aLogonOnAnOpenConnectionStartsBothSequencesAgainAndLosesNoReport() throws IOException {
+        String reset = "35=A|98=0|108=300|141=Y";
+        ann.send(buy("a", "2", "10")).expect("34=2|150=0");
+        ann.write(ann.message(3, buy("b", "1", "0")) + ann.message(4, buy("c", "1", "9")) + ann.message(1, reset));
+        ann.expect("35=A|34=1|141=Y");
+        ann.expect("34=2|150=8|11=b");
+        Map<Integer, String> placed = ann.expect("34=3|150=0|11=c");
+        ann.nextOut = 2;
+        bobSells("1", "1", "10");
+        ann.expect("34=4|150=F|11=a");
+        ann.logOut();
+
+        assertThat(ann.tryLogOn(1, "")).containsEntry(34, "6");
+        ann.send("35=2|7=3|16=3").expect("34=3|43=Y|17=" + placed.get(17));
+        ann.sendAs(1, reset.replace("300", "30")).expectLogout("a Logon on an open connection can change only*");
+    }
+
+    @Test
+    void aDataFieldMayHoldDelimitersAndWhatLooksLikeFields() throws IOException {
+        ann.send(buy("a", "1", "10") + "|354=9|355=x|38=7|=||93=2|89=||").expect("150=0|11=a|38=1");
+        ann.send(buy("b", "1", "10") + "|95=505|96=" + "1=2||".repeat(101)).expect("150=0|11=b");
+        ann.write(ann.message(4, buy("wrong length", "1", "10") + "|354=2|355=x|38=7"));
+        ann.write(ann.message(4, buy("wrong sum", "1", "10") + "|354=3|355=x|y").replace("x|y", "x|z"));
+        ann.expectNothing();
     }
 
     @Test

@@ -116,7 +116,7 @@ class FixTradingTest extends FixStory {
         FixPeer copy = peer(annKey, "RISK", "KESTREL-COPY").logOn(0, "");
 
         bobSells("2", "1", "10");
-        copy.expect("150=F|11=7|38=4|14=2|151=2|6=10|797=Y");
+        copy.expect("150=F|11=7|38=4|14=2|151=2|6=0|797=Y");
         ann.expectNothing();
         String execId = ann.send(buy("text", "1", "9")).expect("150=0").get(17);
         copy.expect("150=0|11=text|17=" + execId);
@@ -126,8 +126,25 @@ class FixTradingTest extends FixStory {
         ann.send(replace("less", "7", "3", "10")).expect("150=5|11=less|41=7|14=2|151=1");
         ann.send(cancel("stop", "7")).expect("150=4|11=stop|41=7|38=3|14=2");
         copy.logOn(1, "").expect("150=5|41=7|38=3|14=2|151=1");
-        copy.expect("150=4|37=7|38=3|14=2|6=10");
+        copy.expect("150=4|37=7|38=3|14=2|6=0");
         copy.expectNothing();
+    }
+
+    @Test
+    void aPlainOrdersAveragePriceIsExactWhereAllItsFillsWereSeenAndElsewhereZero() throws Exception {
+        FixPeer early = peer(annKey, "EARLY", "KESTREL-COPY").logOn(0, "");
+        bob.send(sell("1", "1", "8")).expect("150=0");
+        venue.operator().send(new Request().limit(annAccount, 7, pair.id(), Side.BUY, TimeInForce.GTC, 1000, 4000), 0);
+        bob.expect("150=F|31=8");
+        early.expect("150=0");
+        early.expect("150=F|6=8");
+        FixPeer late = peer(annKey, "LATE", "KESTREL-COPY").logOn(1, "");
+
+        bobSells("2", "1", "10");
+        early.expect("150=F|14=2|6=9");
+        late.expect("150=F|14=2|6=0");
+        early.send("35=H|11=7").expect("150=I|14=2|6=9");
+        late.send("35=H|11=7").expect("150=I|14=2|6=0");
     }
 
     @Test

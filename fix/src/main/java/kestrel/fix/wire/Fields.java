@@ -27,6 +27,7 @@ public final class Fields {
 
     private final int[] tags = new int[Wire.MAX_FIELDS];
     private int count;
+    private boolean hasData;
     private FIXMessage message = new FIXMessage(0, 0);
 
     void wrap(FIXMessage parsed) {
@@ -34,13 +35,19 @@ public final class Fields {
             places[tags[--count]] = 0;
         }
         message = parsed;
+        hasData = false;
         for (int i = 0; i < parsed.getFieldCount(); i++) {
             int tag = parsed.tagAt(i);
             if (tag > 0 && tag < INDEXED_TAGS) {
                 tags[count++] = tag;
                 places[tag] = places[tag] == 0 ? (byte) (i + 1) : TWICE;
+                hasData |= DataFields.announcedBy(tag) != 0;
             }
         }
+    }
+
+    boolean hasData() {
+        return hasData;
     }
 
     public char type() {

@@ -47,8 +47,17 @@ public final class Wire {
      * @throws MalformedException if there are too many fields, or one is too long
      */
     public @Nullable Fields parse(ByteBuffer frame) {
+        int start = frame.position();
+        int end = frame.limit();
         try {
-            return parser.parse(frame) ? fields : null;
+            if (parser.parse(frame) && !fields.hasData()) {
+                return fields;
+            }
+        } catch (IOException _) {
+            // A data field may have passed for many fields. If not, the second try fails too.
+        }
+        try {
+            return DataFields.maskDelimiters(frame.limit(end).position(start)) && parser.parse(frame) ? fields : null;
         } catch (IOException _) {
             throw new MalformedException(
                     "a message has at most " + MAX_FIELDS + " fields, of at most " + MAX_VALUE_BYTES + " bytes");

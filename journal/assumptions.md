@@ -13,7 +13,9 @@ The JVM's flags, the rest of Netty and zstd, and the other FIX rules were judged
 | `Files.walk` enters the folder that it is given | Not if that is a link | The folders of a backup made through a link were not all synced |
 | A truncated S3 listing has at least one key | A page can be empty; only the token leads on | Every listing would fail from then on, and so would the archive |
 | Of two conditional writes, the loser gets 412 | If they overlap it gets 409, and must try again | A false report of a failing archive |
-| A resent FIX message whose number is answered can be skipped | It may be a gap fill, which covers later numbers too | A session stood still for 5 s after a failover. It has no test: the state lasts only while an earlier request is undecided |
+| A resent FIX message whose number is answered can be skipped | It may be a gap fill, which covers later numbers too | A session stood still for 5 s after a failover |
+| A second Logon is an error; no value holds the delimiter | One with `ResetSeqNumFlag` restarts the numbers; a data field holds any byte | A dropped session; bytes of a data field read as other fields |
+| A plain order's unseen fills were at its limit | It may have taken better prices, or been replaced | A drop copy's `AvgPx` was wrong. It is now 0 where it is not known |
 
 One caveat in the manual stood in for a fix: a move of settlement dropped the old twin before the new one had copied a
 per-host archive. The move now waits.
@@ -37,9 +39,6 @@ per-host archive. The move now waits.
 ## Known, and left
 
 - zstd unpacks its native library into `java.io.tmpdir`. If that is mounted `noexec`, a process stops at its first snapshot.
-- A FIX Logon with `ResetSeqNumFlag` on a live connection ends it, and data fields cannot hold the delimiter. The reply
-  to a Logon has no `NextExpectedMsgSeqNum`; the venue sends a ResendRequest for its gaps instead.
-- A drop copy's `AvgPx` is an estimate for an untracked order whose earlier fills it did not see.
 - After a leader's clock has been ahead, an order can trade until funds' prompt, up to 20 ms past its expiry time.
 - A restore brings back keys that were revoked after the backup.
 - Funds' limits follow the leader's heap, so a member with a smaller one can run out of memory.

@@ -113,6 +113,9 @@ final class Reports {
                     pair.id(),
                     "reported " + reported + " where the rules give " + expected);
         }
+        if (expected.kind == Event.Kind.MAKER_FILL && reported.tick < expected.tick) {
+            workspace.violation(Promise.NO_EFFECT, pair.id(), reported + " came before its taker's request was sent");
+        }
         retire(expected, reported.tick);
         workspace.events.giveBack(reported);
     }

@@ -69,6 +69,7 @@ class PromisesTest {
     static Stream<Fault> faults() {
         String firstFill = "fill 1 10 0 2 SELL 100 2 1 MAKER 2\n";
         String secondFill = "fill 1 10 0 3 SELL 100 1 2 MAKER 1\n";
+        String taking = HISTORY.substring(HISTORY.indexOf("limit 2 20"), HISTORY.indexOf(firstFill));
         String accepted = "accepted 1 10 0 0 500\n";
         String resting = "resting 1 10 0 1 SELL 100 5\n";
         String applied = "done 1 11 0 6 APPLIED\n";
@@ -94,6 +95,7 @@ class PromisesTest {
                         "rests once refused",
                         turnedDown,
                         "refused 2 22 0\nresting 2 22 0 4 BUY 90 8\n"),
+                new Fault(Promise.NO_EFFECT, "trades before it is sent", taking + firstFill, firstFill + taking),
                 new Fault(Promise.PAIR_SEQUENCE, "gap", " 0 6 ", " 0 7 "),
                 new Fault(Promise.PAIR_SEQUENCE, "reuse", " 0 6 ", " 0 5 "),
                 new Fault(Promise.PAIR_SEQUENCE, "renumbered", "accepted 2 20 0 2 ", "accepted 2 20 0 3 "),

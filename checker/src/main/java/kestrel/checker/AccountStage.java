@@ -11,8 +11,18 @@ import org.agrona.collections.Long2ObjectHashMap;
  * have happened is known, moving each effect from possible to certain and judging locks and answers on the way.
  */
 final class AccountStage implements Sink {
-    /** Past this backlog the sweep goes on without waiting, and judges nothing that it has to guess about. */
-    static final int MAX_EFFECTS = 1 << 23;
+    /**
+     * How much can wait for the sweep.
+     *
+     * @param effects how many wait as objects, before further ones are packed
+     * @param packedBytes past this the sweep goes on without waiting, and judges nothing that it has to guess about
+     */
+    record Room(int effects, long packedBytes) {
+        /** For one of this many stages, which share a third of the heap. */
+        static Room share(int stages) {
+            return new Room(1 << 19, Runtime.getRuntime().maxMemory() / 3 / stages);
+        }
+    }
 
     static final long FEE_ACCOUNT = 0;
 
@@ -27,7 +37,9 @@ final class AccountStage implements Sink {
     long inconclusive;
 
     private final Violations violations;
-    private final int maxEffects;
+    private final Room room;
+    private final Backlog backlog = new Backlog();
+    private final Sink unpacked = this::add;
     private final OrderIds ids = new OrderIds();
     private final Pool<Effect> pool = new Pool<>(Effect::new);
     private final Long2ObjectHashMap<Effect> timeline = new Long2ObjectHashMap<>();
@@ -41,9 +53,9 @@ final class AccountStage implements Sink {
     private long now;
     private long blindThrough = -1;
 
-    AccountStage(Violations violations, int maxEffects) {
+    AccountStage(Violations violations, Room room) {
         this.violations = violations;
-        this.maxEffects = maxEffects;
+        this.room = room;
     }
 
     static int indexOf(long account, int stages) {
@@ -53,7 +65,13 @@ final class AccountStage implements Sink {
     @Override
     public void accept(long[] words, int at) {
         switch (Header.kind(words[at])) {
-            case Header.EFFECT -> add(pool.take().read(words, at));
+            case Header.EFFECT -> {
+                if (effects >= room.effects && Backlog.isAhead(words[at + Header.TICK], now)) {
+                    backlog.add(words, at);
+                } else {
+                    add(words, at);
+                }
+            }
             case Header.FUNDED -> {
                 balances.credit(words[at + Header.ACCOUNT], (int) words[at + 3], words[at + 4]);
                 balances.transferred.addAndGet(words[at + 3], words[at + 4]);
@@ -76,24 +94,25 @@ final class AccountStage implements Sink {
         while (now < horizon) {
             sweepOneTick();
         }
-    }
-
-    void finish() {
-        while (effects > 0 || !toStart.isEmpty() || !toJudge.isEmpty()) {
+        while (backlog.bytes() > room.packedBytes) {
+            blindThrough = now + 1;
             sweepOneTick();
         }
     }
 
-    private void add(Effect effect) {
+    void finish() {
+        while (effects > 0 || backlog.bytes() > 0 || !toStart.isEmpty() || !toJudge.isEmpty()) {
+            sweepOneTick();
+        }
+    }
+
+    private void add(long[] words, int at) {
+        Effect effect = pool.take().read(words, at);
         effect.possibleTick = Math.max(effect.possibleTick, now);
         effect.certainTick = Math.max(effect.certainTick, effect.possibleTick);
         effect.toldTick = Math.max(effect.toldTick, effect.certainTick);
         schedule(effect, effect.possibleTick, POSSIBLE);
         effects++;
-        while (effects > maxEffects) {
-            blindThrough = now + 1;
-            sweepOneTick();
-        }
     }
 
     private void schedule(Effect effect, long tick, int phase) {
@@ -101,6 +120,7 @@ final class AccountStage implements Sink {
     }
 
     private void sweepOneTick() {
+        backlog.take(now, unpacked);
         while (!toStart.isEmpty() && toStart.element().startTick <= now) {
             start(toStart.remove());
         }

@@ -11,11 +11,11 @@ public final class DirectChecker implements Checker {
     private final History history;
 
     public DirectChecker(List<Pair> pairs) {
-        this(pairs, AccountStage.MAX_EFFECTS);
+        this(pairs, AccountStage.Room.share(1));
     }
 
-    DirectChecker(List<Pair> listed, int maxEffects) {
-        accounts = new AccountStage(violations, maxEffects);
+    DirectChecker(List<Pair> listed, AccountStage.Room room) {
+        accounts = new AccountStage(violations, room);
         pairs = new PairStage(listed, violations, new Sink[] {accounts});
         history = new Recorder(new Sink[] {this::check}, new AtomicLong(), 1);
     }

@@ -40,7 +40,7 @@ public final class ParallelChecker implements Checker {
         horizons = new AtomicLongArray(pairThreads);
         List<List<Lane>> accountInboxes = new ArrayList<>();
         for (int i = 0; i < accountThreads; i++) {
-            AccountStage stage = new AccountStage(violations, AccountStage.MAX_EFFECTS);
+            AccountStage stage = new AccountStage(violations, AccountStage.Room.share(accountThreads));
             List<Lane> inbox = new ArrayList<>();
             accountStages.add(stage);
             accountInboxes.add(inbox);

@@ -99,14 +99,14 @@ public final class Tape {
         long header = words[at];
         open.put((byte) (route | (words[at + Header.TICK] == tick ? 0 : TICK_MOVED)));
         tick = words[at + Header.TICK];
-        put(nowMicros - recordMicros);
+        Varints.put(open, nowMicros - recordMicros);
         recordMicros = nowMicros;
-        put(Integer.toUnsignedLong((int) header));
-        put(header >>> Integer.SIZE);
+        Varints.put(open, Integer.toUnsignedLong((int) header));
+        Varints.put(open, header >>> Integer.SIZE);
         for (int word = Header.ACCOUNT; word < Header.length(header); word++) {
             long change = words[at + word] - previous[context(header, word)];
             previous[context(header, word)] = words[at + word];
-            put((change << 1) ^ (change >> 63));
+            Varints.putSigned(open, change);
         }
         if (open.remaining() < MAX_RECORD_BYTES) {
             if (sealed.size() >= maxChunks) {
@@ -125,13 +125,5 @@ public final class Tape {
         sealedMicros = throughMicros;
         sealed.add(open.putLong(0, throughMicros));
         open = (free.isEmpty() ? ByteBuffer.allocate(CHUNK_BYTES) : free.removeLast()).position(Long.BYTES);
-    }
-
-    private void put(long value) {
-        long rest = value;
-        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            open.put((byte) (rest | 0x80));
-        }
-        open.put((byte) rest);
     }
 }

@@ -58,7 +58,7 @@ public final class TapeMerger {
                     finishRecord();
                 } else if (chunk.hasRemaining()) {
                     route = Byte.toUnsignedInt(chunk.get());
-                    recordMicros += varint();
+                    recordMicros += Varints.get(chunk);
                     started = true;
                 } else if (completeMicros > throughMicros) {
                     return completeMicros;
@@ -71,26 +71,14 @@ public final class TapeMerger {
 
         private void finishRecord() {
             started = false;
-            long header = varint() | varint() << Integer.SIZE;
+            long header = Varints.get(chunk) | Varints.get(chunk) << Integer.SIZE;
             words[0] = header;
             words[Header.TICK] = route >= Tape.TICK_MOVED ? clock.incrementAndGet() : clock.get();
             for (int word = Header.ACCOUNT; word < Header.length(header); word++) {
-                long change = varint();
-                previous[Tape.context(header, word)] += (change >>> 1) ^ -(change & 1);
+                previous[Tape.context(header, word)] += Varints.getSigned(chunk);
                 words[word] = previous[Tape.context(header, word)];
             }
             stages[route % Tape.TICK_MOVED % stages.length].accept(words, 0);
-        }
-
-        private long varint() {
-            long value = 0;
-            for (int shift = 0; ; shift += 7) {
-                byte next = chunk.get();
-                value |= (next & 0x7FL) << shift;
-                if (next >= 0) {
-                    return value;
-                }
-            }
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.checker.AccountStage.Room;
 import org.junit.jupiter.api.Test;
 
 class RandomHistoriesTest {
@@ -80,13 +81,35 @@ class RandomHistoriesTest {
     }
 
     @Test
-    void aStalledSweepGivesUpJudgingWithoutFalseAlarms() {
+    void aStalledSweepPacksItsBacklogAndJudgesEverything() {
         for (long seed = 0; seed < 20; seed++) {
-            List<String> lines = new ArrayList<>(RandomRun.history(seed, 1_000));
-            lines.add(100, "read stuck");
-            lines.add(1_000, "unanswered stuck");
+            List<String> lines = stalled(seed);
 
-            Verdict verdict = Script.check(lines, new DirectChecker(Script.PAIRS, 20));
+            Verdict verdict = Script.check(lines, new DirectChecker(Script.PAIRS, new Room(20, Long.MAX_VALUE)));
+
+            assertThat(verdict.examples()).as("seed %d", seed).isEmpty();
+            assertThat(verdict.inconclusive()).isZero();
+            assertThat(verdict.reads()).isEqualTo(count(lines, "answer "));
+        }
+    }
+
+    @Test
+    void aStaleReadIsCaughtInThePackedBacklog() {
+        List<String> lines = withStaleRead(4);
+        lines.add(100, "read stuck");
+        lines.add("unanswered stuck");
+
+        Verdict verdict = Script.check(lines, new DirectChecker(Script.PAIRS, new Room(20, Long.MAX_VALUE)));
+
+        assertThat(verdict.counts()).containsOnlyKeys(Promise.BALANCE_READ);
+    }
+
+    @Test
+    void aStalledSweepWithNoRoomGivesUpJudgingWithoutFalseAlarms() {
+        for (long seed = 0; seed < 20; seed++) {
+            List<String> lines = stalled(seed);
+
+            Verdict verdict = Script.check(lines, new DirectChecker(Script.PAIRS, new Room(20, 0)));
 
             assertThat(verdict.examples()).as("seed %d", seed).isEmpty();
             assertThat(verdict.inconclusive()).isPositive();
@@ -105,7 +128,18 @@ class RandomHistoriesTest {
 
     @Test
     void theParallelFormCatchesAStaleRead() {
-        List<String> lines = new ArrayList<>(RandomRun.history(4, 2_000));
+        assertThat(checkWithAHistoryPerAccount(withStaleRead(4)).counts()).containsOnlyKeys(Promise.BALANCE_READ);
+    }
+
+    private static List<String> stalled(long seed) {
+        List<String> lines = new ArrayList<>(RandomRun.history(seed, 1_000));
+        lines.add(100, "read stuck");
+        lines.add(1_000, "unanswered stuck");
+        return lines;
+    }
+
+    private static List<String> withStaleRead(long seed) {
+        List<String> lines = new ArrayList<>(RandomRun.history(seed, 2_000));
         String first = lines.stream()
                 .filter(line -> line.startsWith("answer "))
                 .findFirst()
@@ -113,8 +147,7 @@ class RandomHistoriesTest {
         String[] words = first.split(" ", 4);
         lines.add(PlainVenue.line("read late", words[2]));
         lines.add(PlainVenue.line("answer late", words[2], words[3]));
-
-        assertThat(checkWithAHistoryPerAccount(lines).counts()).containsOnlyKeys(Promise.BALANCE_READ);
+        return lines;
     }
 
     @Test

@@ -41,6 +41,9 @@ Two more were found by reading those traces, and fixed without a seed of their o
 - Seed 4103183106 lost a commit because two members' copies of it were damaged in the same instant. The first damage lay
   just past what that member knew to be committed, so the simulator took the copy for sound. A spoiled copy must now verify
   as far as it had written.
+- Seed 753873289267 waited in vain for a planted defect. It was to fire after the latest stamp anywhere, which was an idle
+  partition's. The two that traded had clocks set back, so their stamps crept by a microsecond a batch and never got there.
+  The defect now starts after the latest stamp that any twin has merged.
 
 ## Planted bugs
 

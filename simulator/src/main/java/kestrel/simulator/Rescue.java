@@ -50,7 +50,7 @@ final class Rescue {
                 "moves to end",
                 () -> cluster.wiring().venue().placement().twins().stream()
                         .allMatch(holders -> holders.size() == Placement.TWINS));
-        release(new Defect(shard, latestStamp() + 1)::plant);
+        release(new Defect(shard, latestMergedStamp() + 1)::plant);
         setAside();
         if (random.nextBoolean()) {
             operate(new BringBack(shard));
@@ -80,8 +80,7 @@ final class Rescue {
         operate(new SetAside(shard, stamp));
         patience.await(
                 "settlement to pass the shard that is set aside",
-                () -> sources()
-                        .filter(source -> source.store().service().equals(ServiceNames.SETTLEMENT))
+                () -> twins().filter(source -> source.store().service().equals(ServiceNames.SETTLEMENT))
                         .anyMatch(source -> source.watermark() > stamp));
         world.runFor(Dice.millis(random, 50, 2000));
     }
@@ -104,11 +103,14 @@ final class Rescue {
         done.join();
     }
 
-    private long latestStamp() {
-        return sources().mapToLong(Source::watermark).max().orElseThrow();
+    /** Funds' own stamps won't do: an idle partition's can be far ahead of any that the shards are about to reach. */
+    private long latestMergedStamp() {
+        return twins().mapToLong(Source::watermark).max().orElseThrow();
     }
 
-    private Stream<Source> sources() {
-        return cluster.machines.stream().flatMap(machine -> machine.sources().stream());
+    private Stream<Source> twins() {
+        return cluster.machines.stream()
+                .filter(machine -> !machine.isFunds())
+                .flatMap(machine -> machine.sources().stream());
     }
 }

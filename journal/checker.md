@@ -29,6 +29,33 @@ A first design of the overspending check subtracted an order's own refund from e
 acknowledgement. That accuses a correct venue: another order may spend the refund and be acknowledged first. The check
 uses two weaker bounds, each of which always holds.
 
+## A false alarm: recorded after it had left
+
+`chaos random --seconds 180 --threads 8 --door all --rate 300000 --seed 598817825` at `ea66fe6`, on an overloaded host, reported
+two reads of an account that showed one sale more than the checker allowed. `available` was right, as it is when a resting order
+sells. The first suspect was the checker's guessing, since it had given up on 6.7 million checks. That was wrong: it judges no
+read that began before it caught up.
+
+The fault was the load generator's. It recorded a request after offering it, and the HTTP client writes to its socket inside
+`offer`. A sender that then lost its core, or waited for the checker, let the order trade, and the maker's thread read the
+result, before the record had the order. A sleep of 20 ms before one record in 97 shows it, with
+`bench --chaos-checks --rate 2000 --threads 4 --accounts 20000 --seed 598817825`:
+
+| Door | Recorded | Requests | Violations |
+|---|---|---|---|
+| HTTP | After the offer | 32,296 | 12, among them reads one trade ahead of the bounds |
+| Binary, which writes only in its next step | After the offer | 32,297 | 0 |
+| HTTP | Before the offer | 92,583 | 0 |
+
+The first run's record was not kept, so this shows a cause with the same symptom, and not that there was no other. The checker now
+also objects to a maker's fill that precedes its taker's sending, which needs no read to fall in the gap.
+
+## Waiting without giving up
+
+The sweep used to give up when 8 million effects waited on a thread. It counted them as it took them in, so a thread that was
+merely behind gave up too: its four full lanes hold 9.6 million. It now sweeps first, and packs what still waits. Spilling to a
+file would have no bound at all, but would write to the disk that a run measures and fills.
+
 ## Speed
 
 The direct form checks 0.38 million requests a second at full size. In the parallel form about half of the profile's samples

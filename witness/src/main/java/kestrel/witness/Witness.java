@@ -45,7 +45,7 @@ public final class Witness {
         forAllPairs(pair -> history.timerStopped(account, pair));
     }
 
-    /** Call it for each request that {@link Client#offer} took, before the client's next step. */
+    /** Call it before the request can leave, which for a {@link Client} is its next step. */
     public void sent(Request request) {
         if (request.pair == Request.ALL_PAIRS && request.action == Action.MASS_CANCEL) {
             forAllPairs(pair -> sent(request, pair));

@@ -190,7 +190,11 @@ final class Sender implements Agent {
         }
     }
 
+    /** The record comes first, since a door's client may write to its socket as soon as it is offered a request. */
     private void offerOrBlock(Flight flight) {
+        if (witness != null) {
+            witness.sent(flight.request);
+        }
         if (!offer(flight)) {
             blocked = flight;
         }
@@ -199,11 +203,7 @@ final class Sender implements Agent {
     /** The tag says whether the request is measured, since its later fills come after its flight has been reused. */
     private boolean offer(Flight flight) {
         long tag = (long) flight.index << 1 | (flight.measured ? 1 : 0);
-        boolean taken = connections.of(flight.request.account).offer(flight.request, tag);
-        if (taken && witness != null) {
-            witness.sent(flight.request);
-        }
-        return taken;
+        return connections.of(flight.request.account).offer(flight.request, tag);
     }
 
     private void read(DoorClient client, long account, String kind, long intendedNanos) {

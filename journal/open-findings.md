@@ -1,5 +1,4 @@
 # Findings that are not explained yet
 
-- **`--door all` cannot hold 300,000 a second**, since it sends a quarter of them over HTTP.
 - **Refusals near the highest rate** may sustain themselves through the clients' retries. The overload figure in
   [bursts](bursts.md) predates the change that lets the client's limit grow with the round trip.

@@ -54,6 +54,10 @@ public final class Settings {
         require(
                 threadCount() <= accounts / MIN_ACCOUNTS_PER_THREAD,
                 "each sending thread needs " + MIN_ACCOUNTS_PER_THREAD + " accounts");
+        require(
+                door != Door.ALL
+                        || connectionCount() % (threadCount() * door.each().size()) == 0,
+                "with --door all, --connections must be a multiple of four times the threads");
         require(fleet == null || door == Door.BINARY, "--generators use only the binary door");
         require(!warmUp.isNegative(), "--warmup cannot be negative");
         require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");

@@ -88,6 +88,8 @@ class BenchAndChaosTest {
         "random, faults",
         "kill-gateway --door all, reconnects",
         "kill-funds-leader --door all, faults",
+        "kill-gateway --door http, reconnects",
+        "kill-funds-leader --door http, faults",
         "torn-tail-funds-leader, faults",
         "old-disk-matching, faults",
         "snapshot-stall, stall_us",

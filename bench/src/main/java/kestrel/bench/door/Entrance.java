@@ -43,8 +43,8 @@ public final class Entrance {
         tls = door == Door.BINARY ? null : trusting(folder.spec().tls());
     }
 
-    public DoorClient connect(Seat seat) {
-        return door.connect(this, seat);
+    public List<Door> doors() {
+        return door.each();
     }
 
     /** Doors remember client order ids, so a run through one starts its own above those of any earlier run. */

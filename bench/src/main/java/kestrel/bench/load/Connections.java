@@ -8,10 +8,12 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import kestrel.bench.door.BinaryClient;
+import kestrel.bench.door.Door;
 import kestrel.bench.door.DoorClient;
 import kestrel.bench.door.Entrance;
 import kestrel.bench.door.Seat;
 import kestrel.bench.workload.AccountRange;
+import kestrel.bench.workload.Shares;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
@@ -29,9 +31,19 @@ final class Connections implements Agent {
      * @param first the number of the thread's first connection
      * @param openEnded whether the last one also takes the accounts above the range, which earlier runs may have used
      */
-    record Plan(IntFunction<ClientOptions> options, AccountRange range, int first, int count, boolean openEnded) {}
+    record Plan(
+            IntFunction<ClientOptions> options,
+            Shares shares,
+            AccountRange range,
+            int first,
+            int count,
+            boolean openEnded) {}
 
     private final Plan plan;
+    /** Each door's accounts. */
+    private final List<AccountRange> ranges;
+
+    private final int perDoor;
     private final ClientGroup group;
     private final List<DoorClient> traders = new ArrayList<>();
     private final List<DoorClient> all = new ArrayList<>();
@@ -41,15 +53,22 @@ final class Connections implements Agent {
     Connections(EventLoop loop, Plan plan, Entrance entrance, ReportListener listener) {
         this.plan = plan;
         group = new ClientGroup(loop);
+        List<Door> doors = entrance.doors();
+        ranges = plan.shares.divide(
+                plan.range, doors.stream().map(Door::defaultRate).toList(), plan.count / doors.size());
+        perDoor = plan.count / doors.size();
+        // Otherwise each door's connections would start on the same gateway in every thread.
+        int shift = doors.size() == 1 ? 0 : plan.first / plan.count;
         for (int i = 0; i < plan.count; i++) {
-            AccountRange part = plan.range.part(i, plan.count);
+            AccountRange part = ranges.get(i / perDoor).part(i % perDoor, perDoor);
             long last = plan.openEnded && i == plan.count - 1 ? Long.MAX_VALUE : part.last();
+            int place = (i + shift) % plan.count;
             ClientOptions options =
-                    plan.options.apply(plan.first + i * part.modulus()).window(ClientOptions.MAX_WINDOW);
+                    plan.options.apply(plan.first + place * part.modulus()).window(ClientOptions.MAX_WINDOW);
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
             Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
-            traders.add(entrance.connect(
-                    new Seat(loop, plan.first + i, slice, listener, binary, () -> readers[0], endOfTurn::add)));
+            Seat seat = new Seat(loop, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
+            traders.add(doors.get(i / perDoor).connect(entrance, seat));
         }
         all.addAll(traders);
         for (int i = 0; i < readers.length; i++) {
@@ -102,7 +121,11 @@ final class Connections implements Agent {
     }
 
     private int indexOf(long account) {
-        return plan.range.partOf(Math.min(account, plan.range.last()), plan.count);
+        int door = 0;
+        while (door < ranges.size() - 1 && account > ranges.get(door).last()) {
+            door++;
+        }
+        return door * perDoor + ranges.get(door).partOf(Math.min(account, plan.range.last()), perDoor);
     }
 
     private static CompletableFuture<Void> each(

@@ -3,6 +3,7 @@ package kestrel.bench.load;
 import java.util.function.IntFunction;
 import kestrel.bench.workload.AccountRange;
 import kestrel.bench.workload.Population;
+import kestrel.bench.workload.Shares;
 import kestrel.bench.workload.TrafficPlan;
 import kestrel.bench.workload.Workload;
 import kestrel.client.ClientOptions;
@@ -36,7 +37,13 @@ public record LoadPlan(Population population, TrafficPlan traffic, int threads, 
         int first = connections * thread / threads;
         int count = connections * (thread + 1) / threads - first;
         boolean openEnded = range.last() == population.accounts().last();
-        return new Connections.Plan(options, range, first * groups() + range.residue(), count, openEnded);
+        return new Connections.Plan(
+                options,
+                new Shares(population, traffic.workload()),
+                range,
+                first * groups() + range.residue(),
+                count,
+                openEnded);
     }
 
     public void write(Encoder out) {

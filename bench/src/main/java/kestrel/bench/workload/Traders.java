@@ -30,17 +30,10 @@ final class Traders {
         this.range = range;
         this.random = random;
         onePair = workload == Workload.ONE_PAIR;
-        makers = IntStream.range(0, workload.activeMakers())
-                .mapToLong(population::maker)
-                .filter(range::contains)
-                .toArray();
-        double byMakers = workload.makerShare() * makers.length / workload.activeMakers();
-        double byOthers = (1 - workload.makerShare())
-                * range.size()
-                / range.modulus()
-                / population.accounts().size();
-        share = byMakers + byOthers;
-        makerChance = share == 0 ? 0 : byMakers / share;
+        Shares shares = new Shares(population, workload);
+        makers = shares.makers(range);
+        share = shares.of(range);
+        makerChance = share == 0 ? 0 : shares.ofMakers(range) / share;
         if (!onePair) {
             fillByZipf(population.pairs());
         }

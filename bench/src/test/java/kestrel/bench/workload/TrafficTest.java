@@ -35,6 +35,27 @@ class TrafficTest {
                     .toList());
     private static final Population POPULATION = new Population(LISTING, 2_000_000, 400);
 
+    @Test
+    void aRangeIsDividedByItsMessages() {
+        int senders = 2;
+        List<Long> weights = List.of(300L, 100L, 100L, 20L);
+        List<AccountRange> pieces = IntStream.range(0, senders)
+                .mapToObj(i -> POPULATION.accounts().part(i, senders))
+                .flatMap(range -> new Shares(POPULATION, Workload.DEFAULT).divide(range, weights, 1).stream())
+                .toList();
+        long[] messages = new long[weights.size()];
+        generate(Workload.DEFAULT, 520_000, 1, senders, 5, (message, _) -> {
+            int piece = 0;
+            while (!pieces.get(piece).contains(message.request.account)) {
+                piece++;
+            }
+            messages[piece % weights.size()]++;
+        });
+        for (int i = 0; i < messages.length; i++) {
+            assertThat(messages[i]).isCloseTo(weights.get(i) * 1000, withinPercentage(10));
+        }
+    }
+
     private static void generate(
             Workload workload, long rate, int seconds, int senders, long seed, ObjLongConsumer<Message> sink) {
         Message message = new Message();

@@ -20,6 +20,7 @@ import kestrel.protocol.Aside;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Placement;
+import kestrel.runtime.Futures;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;

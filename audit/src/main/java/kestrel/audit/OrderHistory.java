@@ -18,6 +18,7 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.ReverseTrade;
+import kestrel.runtime.Futures;
 import org.jspecify.annotations.Nullable;
 
 /** What the ledger and the shards' logs hold about one order. */

@@ -13,6 +13,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
+import kestrel.runtime.Futures;
 import kestrel.state.Memory;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,6 @@
 package kestrel.runtime;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,7 +36,7 @@ public final class LoopThread implements AutoCloseable {
             }
             ended.complete(null);
         });
-        return new LoopThread(thread, join(started), ended);
+        return new LoopThread(thread, Futures.join(started), ended);
     }
 
     /** See {@link EventLoop#post}. */
@@ -57,10 +56,10 @@ public final class LoopThread implements AutoCloseable {
         CompletableFuture.anyOf(result, ended).handle((_, _) -> true).join();
         if (!result.isDone()) {
             failureTold = true;
-            join(ended);
+            Futures.join(ended);
             throw new IllegalStateException(thread.getName() + " has stopped");
         }
-        return join(result);
+        return Futures.join(result);
     }
 
     /** Completes once the loop has closed, exceptionally if something in it threw. */
@@ -73,15 +72,7 @@ public final class LoopThread implements AutoCloseable {
     public void close() {
         loop.stop();
         if (!Thread.currentThread().equals(thread)) {
-            join(failureTold ? ended.exceptionally(_ -> null) : ended);
-        }
-    }
-
-    private static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw e.getCause() == null ? e : EventLoop.unchecked(e.getCause());
+            Futures.join(failureTold ? ended.exceptionally(_ -> null) : ended);
         }
     }
 }

@@ -1,20 +1,18 @@
-package kestrel.audit;
+package kestrel.runtime;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
-final class Futures {
+public final class Futures {
     private Futures() {}
 
     /** Throws what the task threw, unwrapped. */
-    static <T> T join(CompletableFuture<T> future) {
+    public static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
         try {
             return future.join();
         } catch (CompletionException e) {
-            if (e.getCause() instanceof Error error) {
-                throw error;
-            }
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            throw e.getCause() == null ? e : EventLoop.unchecked(e.getCause());
         }
     }
 }

@@ -37,6 +37,10 @@ final class Balances {
         return new Lookahead(balances);
     }
 
+    Lookahead accountLookahead() {
+        return new Lookahead(accounts);
+    }
+
     int size() {
         return balances.size();
     }

@@ -14,6 +14,7 @@ final class Prefetch {
     private final Lookahead orders;
     private final Lookahead filledOrders;
     private final Lookahead balances;
+    private final Lookahead accounts;
     private final Lookahead stakes;
 
     Prefetch(FundsState state) {
@@ -22,6 +23,7 @@ final class Prefetch {
         orders = state.orders.lookahead();
         filledOrders = state.orders.lookahead();
         balances = state.balances.lookahead();
+        accounts = state.balances.accountLookahead();
         stakes = state.orders.stakeLookahead();
     }
 
@@ -58,6 +60,12 @@ final class Prefetch {
         balances.addKey(account, asset);
     }
 
+    /** A deposit may open the balance, and its account. */
+    void transfer(long account, int asset) {
+        balance(account, asset);
+        accounts.addKey(account, 0);
+    }
+
     void balance(int slot) {
         balances.addSlot(slot);
     }
@@ -77,6 +85,7 @@ final class Prefetch {
         }
         int stakesBySlot = stakes.slotCount();
         balances.fetchBuckets();
+        accounts.fetchBuckets();
         orders.fetchForRemoval(ordersBySlot);
         stakes.fetchRecords();
         balances.fetchRecords();
@@ -85,6 +94,7 @@ final class Prefetch {
         orders.clear();
         filledOrders.clear();
         balances.clear();
+        accounts.clear();
         stakes.clear();
     }
 

@@ -125,7 +125,7 @@ final class Replayer {
             numbers[numberAt++] = slice.transfer.account;
             numbers[numberAt++] = slice.transfer.asset;
             numbers[numberAt++] = slice.transfer.units;
-            prefetch.balance(slice.transfer.account, slice.transfer.asset);
+            prefetch.transfer(slice.transfer.account, slice.transfer.asset);
         }
     }
 

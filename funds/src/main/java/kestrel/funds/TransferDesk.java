@@ -155,7 +155,7 @@ final class TransferDesk {
                         .subList(
                                 index,
                                 Math.min(index + Lookahead.GROUP, call.rows().size()))) {
-                    prefetch.balance(row.account(), row.asset());
+                    prefetch.transfer(row.account(), row.asset());
                 }
                 prefetch.fetch();
             }

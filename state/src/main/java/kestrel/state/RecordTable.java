@@ -40,6 +40,8 @@ public final class RecordTable {
     /** A stack. A list through the records would make each insert wait for a load from a cold one. */
     private final LongArray freeSlots;
 
+    private final int[] splitSlots = new int[SPLITS_FETCHED * (Buckets.CHAIN + 1)];
+
     private int size;
     private int slotLimit = 1;
     private int bucketCount = FIRST_BUCKETS;
@@ -288,11 +290,16 @@ public final class RecordTable {
 
     /** Buckets split in order, so the cache misses of the next few splits can overlap. */
     private void fetchForSplits(int first) {
-        long loaded = 0;
+        int count = 0;
         for (int bucket = first; bucket < first + SPLITS_FETCHED; bucket++) {
             for (int entry = 0; entry <= Buckets.CHAIN; entry++) {
-                loaded += touchRecord(buckets.slot(bucket, entry));
+                splitSlots[count] = buckets.slot(bucket, entry);
+                count += Integer.signum(splitSlots[count]);
             }
+        }
+        long loaded = 0;
+        for (int i = 0; i < count; i++) {
+            loaded += touchRecord(splitSlots[i]);
         }
         fetched += loaded;
     }

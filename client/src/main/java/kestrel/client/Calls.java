@@ -162,7 +162,18 @@ final class Calls {
         if (open.isEmpty()) {
             return Agent.IDLE;
         }
-        long due = open.firstEntry().getValue().deadlineNanos;
+        return Math.min(open.firstEntry().getValue().deadlineNanos, sendUnsent(nowNanos, out));
+    }
+
+    /** For a caller that will keep the thread busy, and so delay the end of the turn. */
+    void sendNow() {
+        sendUnsent(platform.nanos(), new Encoder());
+        gateway.flush();
+    }
+
+    /** Returns when a refused call is next due. */
+    private long sendUnsent(long nowNanos, Encoder out) {
+        long due = Agent.IDLE;
         Iterator<Open> waiting = unsent.values().iterator();
         while (gateway.isConnected() && waiting.hasNext()) {
             Open call = waiting.next();

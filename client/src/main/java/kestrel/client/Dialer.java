@@ -106,6 +106,12 @@ final class Dialer {
         }
     }
 
+    void flush() {
+        if (current != null) {
+            current.connection.flush();
+        }
+    }
+
     void send(ClientMessage message) {
         message.write(out.clear());
         send(out);

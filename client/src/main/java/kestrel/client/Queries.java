@@ -134,12 +134,17 @@ final class Queries {
             int partition, int cursor, Consumer<T> rows, Pages<T> pages, CompletableFuture<Void> done) {
         var _ = pages.read(partition, cursor)
                 .thenAccept(page -> {
+                    if (done.isDone()) {
+                        return;
+                    }
+                    boolean last = page.nextCursor == 0 && partition + 1 == listing.partitions();
+                    if (!last) {
+                        // Funds fills the next page while this one is used.
+                        listFrom(page.nextCursor == 0 ? partition + 1 : partition, page.nextCursor, rows, pages, done);
+                        calls.sendNow();
+                    }
                     page.rows.forEach(rows);
-                    if (page.nextCursor != 0) {
-                        listFrom(partition, page.nextCursor, rows, pages, done);
-                    } else if (partition + 1 < listing.partitions()) {
-                        listFrom(partition + 1, 0, rows, pages, done);
-                    } else {
+                    if (last) {
                         done.complete(null);
                     }
                 })

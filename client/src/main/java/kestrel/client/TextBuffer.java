@@ -59,7 +59,12 @@ public final class TextBuffer {
         }
         int count = 0;
         int places = scale;
-        for (long rest = unscaled; rest != 0; rest /= 10) {
+        long rest = unscaled;
+        // Amounts in units mostly end in many zeros.
+        for (; places >= 4 && rest % 10_000 == 0; places -= 4) {
+            rest /= 10_000;
+        }
+        for (; rest != 0; rest /= 10) {
             int digit = (int) Math.abs(rest % 10);
             if (digit == 0 && count == 0 && places > 0) {
                 places--;

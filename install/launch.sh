@@ -68,6 +68,8 @@ launch() {
   case ${1:-} in
     # These end before the optimising compiler could repay its work.
     history | statement | operations | key | asset | pair | account | reverse) jvm_options+=(-XX:TieredStopAtLevel=1) ;;
+    # These fill gigabytes, which small pages make slow to touch and to search.
+    audit | deposit | withdraw) jvm_options+=(-XX:+UseTransparentHugePages) ;;
   esac
   if [[ -f $cache ]]; then jvm_options+=(-Dkestrel.cache="$cache"); fi
   read -r -a extra_options <<<"${KESTREL_JAVA_OPTIONS:-}"

@@ -24,24 +24,25 @@ final class CsvInput {
     private static final int SAMPLE_BYTES = 64 * 1024;
     private static final int MAX_TITLE_ROWS = 20;
     private static final int MAX_QUOTED_CHARACTERS = 40;
-    private static final int PROGRESS_ROWS = 1 << 14;
+    /** Odd, since some files have every other line empty. */
+    private static final int PROGRESS_LINES = 10_001;
 
     private record Layout(char separator, long headerLine, List<String> names) {}
 
     private final Path file;
     private final Header header;
-    private final Rows rows;
     private final Layout layout;
     private final int[] places;
     private final NumberStyle style;
     private final Amount amount = new Amount();
     private int numberColumn;
+    private Rows.Row row;
 
-    private CsvInput(Path file, Header header, Rows rows, Layout layout) {
+    private CsvInput(Path file, Header header, Layout layout) {
         this.file = file;
         this.header = header;
-        this.rows = rows;
         this.layout = layout;
+        row = new Rows.Row(layout.headerLine(), layout.names());
         places = header.all().stream().mapToInt(layout.names()::indexOf).toArray();
         style = new NumberStyle(layout.separator(), problem -> badValue(numberColumn, problem));
     }
@@ -52,16 +53,14 @@ final class CsvInput {
             byte[] sample = in.readNBytes(SAMPLE_BYTES);
             Layout layout = findHeader(file, header, sample);
             Ending whole = new Ending(new SequenceInputStream(new ByteArrayInputStream(sample), in));
-            try (Rows rows = new Rows(whole, layout.separator())) {
-                new CsvInput(file, header, rows, layout).readRows(eachRow, whole);
-            }
+            new CsvInput(file, header, layout).readRows(whole, eachRow);
         } catch (IOException e) {
             throw CommandException.cannot("read", file, e);
         }
     }
 
     long line() {
-        return rows.line();
+        return row.line();
     }
 
     boolean has(int column) {
@@ -110,7 +109,7 @@ final class CsvInput {
     }
 
     private CommandException fault(int column, String problem) {
-        return fault(rows.line(), places[column], problem);
+        return fault(row.line(), places[column], problem);
     }
 
     private CommandException fault(long line, int place, String problem) {
@@ -121,31 +120,29 @@ final class CsvInput {
 
     private String cell(int column) {
         int place = places[column];
-        return place >= 0 && place < rows.cells().size() ? rows.cells().get(place) : "";
+        return place >= 0 && place < row.cells().size() ? row.cells().get(place) : "";
     }
 
-    private void readRows(Consumer<CsvInput> eachRow, Ending ending) {
+    private void readRows(Ending in, Consumer<CsvInput> eachRow) {
         checkColumnNames();
-        Progress progress = new Progress("rows checked in " + file, 0);
-        long lastLine = 0;
-        int lastCells = Integer.MAX_VALUE;
+        Progress progress = new Progress("lines checked in " + file, 0);
+        Rows rows = new Rows(in, layout.separator());
         try {
-            for (long count = 1; rows.next(); count++) {
-                if (rows.line() > layout.headerLine()) {
+            rows.forEach(next -> {
+                if (next.line() > layout.headerLine()) {
+                    row = next;
                     checkNoStrayCells();
                     eachRow.accept(this);
-                    lastLine = rows.line();
-                    lastCells = rows.cells().size();
                 }
-                if (count % PROGRESS_ROWS == 0) {
-                    progress.update(count);
+                if (next.line() % PROGRESS_LINES == 0) {
+                    progress.update(next.line());
                 }
-            }
+            });
         } catch (JacksonException e) {
-            throw fault(rows.line(), rows.cells().size(), "is not CSV in UTF-8: " + firstLine(e));
+            throw fault(rows.broken().line(), rows.broken().cells().size(), "is not CSV in UTF-8: " + firstLine(e));
         }
-        if (lastCells < layout.names().size() && !ending.isLineBreak()) {
-            throw fault(lastLine, lastCells, "is missing, so the file looks cut off");
+        if (row.cells().size() < layout.names().size() && !in.isLineBreak()) {
+            throw fault(row.line(), row.cells().size(), "is missing, so the file looks cut off");
         }
         style.checkNoDoubtRemains();
     }
@@ -171,12 +168,12 @@ final class CsvInput {
     /** A cell with no heading is usually the second half of a number with a comma in it. */
     private void checkNoStrayCells() {
         List<String> names = layout.names();
-        for (int place = rows.cells().size() - 1; place > 0; place--) {
+        for (int place = row.cells().size() - 1; place > 0; place--) {
             if (place < names.size() && !names.get(place).isEmpty()) {
                 return;
             }
-            if (!rows.cells().get(place).isEmpty()) {
-                throw fault(rows.line(), place, quote(rows.cells().get(place)) + " has no heading above it");
+            if (!row.cells().get(place).isEmpty()) {
+                throw fault(row.line(), place, quote(row.cells().get(place)) + " has no heading above it");
             }
         }
     }
@@ -188,17 +185,19 @@ final class CsvInput {
         String unreadable = "";
         for (int i = 0; i < SEPARATORS.length(); i++) {
             char separator = SEPARATORS.charAt(i);
-            try (Rows rows = new Rows(new ByteArrayInputStream(sample), separator)) {
-                for (int row = 0; row < MAX_TITLE_ROWS && rows.next(); row++) {
+            try {
+                Rows rows = new Rows(new ByteArrayInputStream(sample), separator);
+                Rows.Row row;
+                for (int seen = 0; seen < MAX_TITLE_ROWS && (row = rows.next()) != null; seen++) {
                     List<String> names =
-                            rows.cells().stream().map(Header::normalize).toList();
+                            row.cells().stream().map(Header::normalize).toList();
                     List<String> missing = header.missingFrom(names);
                     if (missing.isEmpty()) {
-                        return new Layout(separator, rows.line(), names);
+                        return new Layout(separator, row.line(), names);
                     }
                     if (missing.size() < fewestMissing.size()) {
                         fewestMissing = missing;
-                        bestLine = rows.line();
+                        bestLine = row.line();
                     }
                     if (looksLikeData(names)) {
                         break;

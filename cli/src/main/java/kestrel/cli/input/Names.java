@@ -30,6 +30,7 @@ final class Names {
     }
 
     int find(String name) {
-        return ids.getOrDefault(name.toUpperCase(Locale.ROOT), UNKNOWN);
+        Integer exact = ids.get(name);
+        return exact != null ? exact : ids.getOrDefault(name.toUpperCase(Locale.ROOT), UNKNOWN);
     }
 }

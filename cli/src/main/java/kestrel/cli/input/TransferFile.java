@@ -3,16 +3,17 @@ package kestrel.cli.input;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
 import kestrel.client.Amount;
 import kestrel.client.Step;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.funds.Call;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
 
-/** A checked file of deposits or of withdrawals, held in columns of 28 bytes a row. */
+/** A checked file of deposits or of withdrawals, held in columns of 32 bytes a row. */
 public final class TransferFile extends AbstractList<Call.Transfers.Row> implements RandomAccess {
     private static final Header HEADER = Header.of("account,asset,amount");
     private static final int ACCOUNT = HEADER.column("account");
@@ -24,10 +25,12 @@ public final class TransferFile extends AbstractList<Call.Transfers.Row> impleme
     private final Names assetIds;
     private final List<Step> steps;
     private final long[] totals;
-    private final LongArrayList accounts = new LongArrayList();
-    private final IntArrayList assets = new IntArrayList();
-    private final LongArrayList units = new LongArrayList();
-    private final LongArrayList lines = new LongArrayList();
+    private final Memory memory = new Memory();
+    private final LongArray accounts = memory.newArray();
+    private final LongArray assets = memory.newArray();
+    private final LongArray units = memory.newArray();
+    private final LongArray lines = memory.newArray();
+    private int size;
 
     private TransferFile(Listing listing, boolean withdrawing) {
         this.listing = listing;
@@ -45,16 +48,17 @@ public final class TransferFile extends AbstractList<Call.Transfers.Row> impleme
 
     @Override
     public Call.Transfers.Row get(int index) {
-        return new Call.Transfers.Row(accounts.getLong(index), assets.getInt(index), units.getLong(index));
+        Objects.checkIndex(index, size);
+        return new Call.Transfers.Row(accounts.get(index), (int) assets.get(index), units.get(index));
     }
 
     @Override
     public int size() {
-        return accounts.size();
+        return size;
     }
 
     public long line(int index) {
-        return lines.getLong(index);
+        return lines.get(index);
     }
 
     private void readRow(CsvInput row) {
@@ -77,9 +81,10 @@ public final class TransferFile extends AbstractList<Call.Transfers.Row> impleme
             throw row.badValue(AMOUNT, "would overflow the asset's total, which must fit in 64 bits");
         }
         totals[asset] += count;
-        accounts.addLong(account);
-        assets.addInt(asset);
-        units.addLong(withdrawing ? -count : count);
-        lines.addLong(row.line());
+        accounts.set(size, account);
+        assets.set(size, asset);
+        units.set(size, withdrawing ? -count : count);
+        lines.set(size, row.line());
+        size = Math.incrementExact(size);
     }
 }

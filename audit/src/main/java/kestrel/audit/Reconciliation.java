@@ -1,5 +1,6 @@
 package kestrel.audit;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.matching.MatchingMachine;
 import kestrel.matching.OpenOrder;
@@ -17,6 +18,9 @@ final class Reconciliation {
     record States(
             List<FundsReplay> funds, List<MatchingMachine> shards, SettlementMachine settlement, LedgerCheck ledger) {}
 
+    private static final int COMPARED_AT_ONCE = 1 << 17;
+
+    private final List<Balance> gathered = new ArrayList<>();
     private final Listing listing;
     private final States states;
     private final SettlementMachine settlement;
@@ -85,18 +89,32 @@ final class Reconciliation {
     }
 
     private void checkBalances() {
-        states.funds.forEach(funds -> funds.machine().forEachBalance(balance -> compare(inFlight.take(balance))));
-        inFlight.takeRest(this::compare);
+        states.funds.forEach(funds -> funds.machine().forEachBalance(balance -> gather(inFlight.take(balance))));
+        inFlight.takeRest(this::gather);
+        compareGathered();
         if (unmatchedBalances != 0) {
             findings.add("settlement has " + unmatchedBalances + " balances that funds does not");
         }
     }
 
-    private void compare(Balance balance) {
-        findings.balances.increment();
+    private void gather(Balance balance) {
+        gathered.add(balance);
+        if (gathered.size() == COMPARED_AT_ONCE) {
+            compareGathered();
+        }
+    }
+
+    /** Each comparison waits for memory, so all cores share them. */
+    private void compareGathered() {
+        findings.balances.add(gathered.size());
+        unmatchedBalances -= gathered.parallelStream().mapToInt(this::compare).sum();
+        gathered.clear();
+    }
+
+    /** Returns 1 if settlement holds anything in this balance, and else 0. */
+    private int compare(Balance balance) {
         long free = settlement.free(balance.account(), balance.asset());
         long locked = settlement.locked(balance.account(), balance.asset());
-        unmatchedBalances -= free == 0 && locked == 0 ? 0 : 1;
         if (free != balance.available() || locked != balance.locked()) {
             findings.add("%s: funds has %d available and %d locked, but settlement has %d and %d"
                     .formatted(
@@ -110,6 +128,7 @@ final class Reconciliation {
             findings.add("%s: funds shows %d as unsettled that no trade accounts for"
                     .formatted(name(balance.account(), balance.asset()), balance.unsettled()));
         }
+        return free == 0 && locked == 0 ? 0 : 1;
     }
 
     private void checkOrders() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import kestrel.bench.load.Generators;
 import kestrel.bench.workload.Population;
 import kestrel.checker.History;
@@ -13,6 +14,7 @@ import kestrel.cluster.Progress;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.runtime.Futures;
 
 /** Gives each account what the traffic needs, unless it has that from an earlier run, and tells the checker of both. */
 final class Funding {
@@ -34,19 +36,30 @@ final class Funding {
         load.call(client -> client.listBalances(this::found));
         long accounts = population.accounts().last();
         Progress progress = new Progress("funding accounts", accounts);
-        List<Row> rows = new ArrayList<>();
-        for (long account = 1; account <= accounts; account++) {
-            population.holdings(account, (holder, asset, units) -> {
-                if (!provided.get(asset).get((int) holder)) {
-                    rows.add(new Row(holder, asset, units));
-                }
-            });
-            if (rows.size() >= BATCH_ROWS || (account == accounts && !rows.isEmpty())) {
-                deposit(load, rows);
-                rows.clear();
-                progress.update(account);
+        // Each batch is made, and told to the checker, while funds takes the one before.
+        CompletableFuture<Void> deposited = CompletableFuture.completedFuture(null);
+        for (long account = 1; account <= accounts; ) {
+            List<Row> rows = new ArrayList<>();
+            while (account <= accounts && rows.size() < BATCH_ROWS) {
+                addMissing(account++, rows);
+            }
+            if (!rows.isEmpty()) {
+                TransferBatch batch = new TransferBatch("bench-" + UUID.randomUUID(), rows);
+                Futures.join(deposited);
+                deposited = CompletableFuture.runAsync(() -> deposit(load, batch, rows));
+                rows.forEach(row -> history.funded(row.account(), row.asset(), row.units()));
+                progress.update(account - 1);
             }
         }
+        Futures.join(deposited);
+    }
+
+    private void addMissing(long account, List<Row> rows) {
+        population.holdings(account, (holder, asset, units) -> {
+            if (!provided.get(asset).get((int) holder)) {
+                rows.add(new Row(holder, asset, units));
+            }
+        });
     }
 
     private void found(Balance row) {
@@ -62,14 +75,12 @@ final class Funding {
         }
     }
 
-    private void deposit(Generators load, List<Row> rows) {
-        TransferBatch batch = new TransferBatch("bench-" + UUID.randomUUID(), rows);
+    private static void deposit(Generators load, TransferBatch batch, List<Row> rows) {
         TransferBatch.Result result = load.call(client -> client.transfer(batch, _ -> {}));
         if (!result.failures().isEmpty()) {
             var failure = result.failures().getFirst();
             throw new CommandException("cannot fund account %d: %s"
                     .formatted(rows.get((int) failure.row()).account(), Words.of(failure.reason())));
         }
-        rows.forEach(row -> history.funded(row.account(), row.asset(), row.units()));
     }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.load.Generators;
@@ -25,6 +26,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
+import kestrel.runtime.Futures;
 import kestrel.witness.Closing;
 import kestrel.witness.Terms;
 
@@ -207,6 +209,7 @@ public final class Run implements AutoCloseable {
             violation("settlement did not catch up");
         }
         figure("settled_after_ms", (System.nanoTime() - sinceNanos) / 1_000_000);
+        CompletableFuture<List<String>> audit = CompletableFuture.supplyAsync(target::audit);
         load.endRecord();
         FinalState state = checker.finish();
         Closing closing = new Closing(state);
@@ -220,7 +223,7 @@ public final class Run implements AutoCloseable {
         if (settings.cancelEverything && closing.lockedRows() > 0) {
             violation(closing.lockedRows() + " balances have money locked after every order was cancelled");
         }
-        target.audit().forEach(problem -> violation("audit: " + problem));
+        Futures.join(audit).forEach(problem -> violation("audit: " + problem));
     }
 
     private void judge(Verdict verdict) {

@@ -190,7 +190,7 @@ public final class Fleet implements Generators {
     @Override
     public void close() {
         try (loop) {
-            ask(Command.LEAVE);
+            members.forEach(Member::dismiss);
         } finally {
             members.forEach(Member::close);
             threads.shutdown();

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.checker.Tape;
+import kestrel.cluster.CommandException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,14 @@ final class Member implements AutoCloseable {
         Spool spool = new Spool(roomBytes);
         spools.add(spool);
         return spool;
+    }
+
+    void dismiss() {
+        try {
+            ask(Command.LEAVE, _ -> {});
+        } catch (CommandException _) {
+            // It hangs up both lines as it leaves, and the fetching thread may notice before the answer is read.
+        }
     }
 
     @Override

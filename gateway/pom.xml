@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-pipeline</artifactId>
+      <artifactId>kestrel-history</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -41,9 +41,6 @@ fee account's bucket, which has a row for every entry.
 A search takes 60 to 170 ms even on an overloaded host. The rest of a command's time is the JVM's start, where leaving out the
 optimising compiler saved a third of the CPU time.
 
-Fills older than the shard log are not slipped into a resumed stream. The ledger has no `resting` or `done` events, so the stream
-would have a silent gap. The client still gets `cursor_expired`, and reads the fills from `/v1/history`.
-
 ## Deposits
 
 Ten million deposits took 13 s. The guess was parsing; that was under 3 s. A profile of the funds leader showed 39% in splitting hash

@@ -8,7 +8,8 @@ import kestrel.protocol.client.ReportCursor;
 
 /** What a restarted client needs: the session id, the cursor and the open requests. It holds no secret. */
 public final class Checkpoint {
-    private static final int VERSION = 1;
+    /** The first version had no stamps in its cursor, and no last flag. */
+    private static final int VERSION = 2;
 
     private final byte[] bytes;
 
@@ -22,7 +23,7 @@ public final class Checkpoint {
         if (length < 1 || Bytes.getInt(saved, length) != Bytes.crc32c(saved, 0, length)) {
             throw new MalformedException("the checkpoint is damaged");
         }
-        if (saved[0] != VERSION) {
+        if (saved[0] < 1 || saved[0] > VERSION) {
             throw new MalformedException("unknown checkpoint version " + saved[0]);
         }
         return new Checkpoint(saved.clone());
@@ -36,7 +37,12 @@ public final class Checkpoint {
     public ReportCursor cursor() {
         Decoder in = body();
         in.i64();
-        return ReportCursor.read(in);
+        return readCursor(in);
+    }
+
+    ReportCursor readCursor(Decoder body) {
+        ReportCursor cursor = ReportCursor.read(body);
+        return bytes[0] == 1 ? cursor : cursor.withStampsFrom(body);
     }
 
     static Checkpoint of(Encoder body) {

@@ -17,6 +17,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ClientMessage;
@@ -51,6 +52,7 @@ public final class Client implements Agent {
     private final Calls calls;
     private final Syncs syncs;
     private final Reporter reporter;
+    private final GapSweep sweep;
     private final Timers timers =
             new Timers((account, name, millis) -> query(queries -> queries.cancelAfter(account, name, millis)));
     private final long session;
@@ -80,15 +82,19 @@ public final class Client implements Agent {
         calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
         syncs = new Syncs(gateway);
         reporter = new Reporter(listener, accounts, this::fateOfFirst, this::whileMidFrame);
+        sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
         if (options.checkpoint == null) {
             session = options.session.orElseGet(platform.random()::nextLong);
             cursor = options.from == null ? cursor : options.from.copy();
         } else {
             Decoder saved = options.checkpoint.body();
             session = saved.i64();
-            cursor = ReportCursor.read(saved);
+            cursor = options.checkpoint.readCursor(saved);
             addAttachments(saved.count());
             attachments.forEach(attachment -> attachment.restore(saved));
+            if (saved.hasRemaining() && saved.flag()) {
+                sweep.onGap();
+            }
         }
     }
 
@@ -245,7 +251,8 @@ public final class Client implements Agent {
         }
         Encoder body = new Encoder().i64(session);
         cursor.write(body);
-        return Checkpoint.of(body.list(attachments, Attachment::write));
+        cursor.writeStamps(body);
+        return Checkpoint.of(body.list(attachments, Attachment::write).flag(sweep.isDue()));
     }
 
     /** A copy, for {@link ClientOptions#from}. Inside {@link ReportListener#onReport} it lies before that report's frame. */
@@ -303,6 +310,7 @@ public final class Client implements Agent {
             whenReady.complete(markets());
         }
         refuseUnsent();
+        sweep.step(nowNanos);
         workDue = !unsent.isEmpty();
         long renewalDue = failure == null ? timers.step(nowNanos) : IDLE;
         boolean waiting = calls.isWaiting() || syncs.isWaiting();
@@ -445,7 +453,7 @@ public final class Client implements Agent {
                 when reached.shards() == cursor.shards() -> {
                     subscribed = true;
                     for (int shard = 0; shard < cursor.shards(); shard++) {
-                        cursor.advance(shard, reached.position(shard), reached.chain(shard));
+                        cursor.advance(shard, reached);
                     }
                     listener.onCursor(cursor);
                 }
@@ -453,6 +461,12 @@ public final class Client implements Agent {
                 case GatewayMessage.Reattach(int partition)
                 when partition < attachments.size() -> attachment(partition).attachAgain();
                 case GatewayMessage.Synced(long id) -> syncs.onSynced(id);
+                case GatewayMessage.Gap(int shard, long afterStamp, long toStamp) ->
+                    onGap(new Gap(shard, Stamp.micros(afterStamp), Stamp.micros(toStamp)));
+                case GatewayMessage.Missed missed -> {
+                    whileMidFrame(() -> reporter.onMissed(missed, cursor));
+                    listener.onCursor(cursor);
+                }
                 default -> {}
             }
         }
@@ -463,6 +477,16 @@ public final class Client implements Agent {
                 refuseUnsent();
                 attachments.forEach(attachment -> reporter.abandon(attachment.window));
                 listener.onFailure(cause);
+            }
+        }
+
+        private void onGap(Gap gap) {
+            if (listener.onGap(gap)) {
+                sweep.onGap();
+            } else {
+                onFailure(new ClientException(
+                        "cursor_expired",
+                        "the log of shard " + gap.shard() + " is trimmed; the ledger has only its fills"));
             }
         }
 

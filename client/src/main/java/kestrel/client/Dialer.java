@@ -1,6 +1,7 @@
 package kestrel.client;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
@@ -69,6 +70,9 @@ final class Dialer {
     private long silenceSeenNanos;
     private long venueVersion = -1;
     private long connections;
+    /** The gateways that have last been found to speak only the protocol's first version. */
+    private final BitSet older = new BitSet();
+
     private String lastProblem = "no gateway has answered yet";
     private boolean closed;
 
@@ -113,7 +117,11 @@ final class Dialer {
     }
 
     void send(ClientMessage message) {
-        message.write(out.clear());
+        if (current != null && current.firstVersion) {
+            message.writeFirstVersion(out.clear());
+        } else {
+            message.write(out.clear());
+        }
         send(out);
     }
 
@@ -172,6 +180,7 @@ final class Dialer {
         final int index;
         final Connection connection;
         final long startNanos;
+        final boolean firstVersion;
         int impairment;
         boolean silent;
 
@@ -189,6 +198,9 @@ final class Dialer {
 
         Line(int index, long nowNanos) {
             this.index = index;
+            firstVersion = older.get(index);
+            // By the next connection it may have been upgraded.
+            older.clear(index);
             startNanos = nowNanos;
             pingNanos = nowNanos;
             connection = network.connect(address(), this);
@@ -256,7 +268,8 @@ final class Dialer {
         @Override
         public void onOpen(Connection opened) {
             opened.limitFrames(Frames.MAX_GATEWAY_BYTES);
-            new ClientMessage.Logon(Frames.VERSION, keyId, secret, venueVersion).write(out.clear());
+            new ClientMessage.Logon(firstVersion ? Frames.FIRST_VERSION : Frames.VERSION, keyId, secret, venueVersion)
+                    .write(out.clear());
             opened.send(out.array(), 0, out.size());
         }
 
@@ -299,7 +312,8 @@ final class Dialer {
         private void onMessage(GatewayMessage message) {
             switch (message) {
                 case GatewayMessage.Closing(Closure closure, String detail) -> {
-                    if (closure.retryable()) {
+                    older.set(index, closure == Closure.UNSUPPORTED_VERSION && !firstVersion);
+                    if (closure.retryable() || older.get(index)) {
                         onClose(Words.of(closure) + ": " + detail);
                     } else {
                         owner.onFailure(new ClientException(Words.of(closure), detail));

@@ -7,6 +7,7 @@ import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
+import kestrel.protocol.client.MissedFill;
 import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,13 @@ public final class Report {
     /** For {@link Reason#REPEATED}: what became of the first request. Null if funds could not be asked in time. */
     public @Nullable Fate fate;
 
-    /** For matching events: the shard, and where the event's entry ends in that shard's log. */
+    /** On a fill from a {@link Gap}, which has no request and no order state. */
+    public @Nullable MissedFill missed;
+
+    /** For a maker's fill: the order's whole quantity in lots. Zero from a gateway of the protocol's first version. */
+    public long makerTotal;
+
+    /** For matching events: the shard, and where the event's entry ends in its log, or in a gap the first byte gone. */
     public int shard;
 
     public long position;
@@ -90,6 +97,8 @@ public final class Report {
         copy.order = order;
         copy.removal = removal;
         copy.fate = fate;
+        copy.missed = missed;
+        copy.makerTotal = makerTotal;
         copy.shard = shard;
         copy.position = position;
         return copy;
@@ -122,6 +131,8 @@ public final class Report {
         order = null;
         removal = null;
         fate = null;
+        missed = null;
+        makerTotal = 0;
         shard = 0;
         position = 0;
         return this;

@@ -11,6 +11,15 @@ public interface ReportListener {
     /** Every report up to the cursor has been told, and no later one. The client goes on changing that object. */
     default void onCursor(ReportCursor cursor) {}
 
+    /**
+     * Returns whether to go on with only the gap's fills, which then come in their order, each once. Otherwise the client
+     * stops as {@code cursor_expired}, since a program that waits for the other events would wait for ever. After a
+     * reconnect within a gap, this is called again for the rest of it.
+     */
+    default boolean onGap(Gap gap) {
+        return false;
+    }
+
     /** The client has stopped for good, after reporting each request with no answer as {@link Event#UNKNOWN}. */
     default void onFailure(ClientException failure) {
         throw failure;

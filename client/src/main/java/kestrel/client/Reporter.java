@@ -13,6 +13,8 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.GatewayMessage;
+import kestrel.protocol.client.MissedFill;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportReader;
 import kestrel.protocol.client.ReportRecord;
@@ -112,7 +114,43 @@ final class Reporter {
                 case DONE -> done();
             }
         }
-        cursor.advance(events.shard, events.positionAfter, events.chainAfter);
+        cursor.advance(events.shard, events.positionAfter, events.chainAfter, events.stamp);
+    }
+
+    void onMissed(GatewayMessage.Missed missed, ReportCursor cursor) {
+        int shard = missed.shard();
+        if (shard >= cursor.shards() || missed.stamp() <= cursor.stamp(shard)) {
+            throw new MalformedException("missed fills do not follow the cursor");
+        }
+        for (MissedFill fill : missed.fills()) {
+            report.start(Event.FILL, fill.account(), fill.clientOrderId(), fill.pair());
+            report.missed = fill;
+            report.pairSeq = fill.pairSeq();
+            report.tradeSeq = fill.tradeSeq();
+            report.side = fill.side();
+            report.maker = fill.maker();
+            report.price = fill.price();
+            report.quantity = fill.quantity();
+            report.fee = fill.fee();
+            report.makerTotal = fill.maker() ? fill.total() : 0;
+            report.shard = shard;
+            report.position = cursor.position(shard) + 1;
+            listener.onReport(report);
+        }
+        cursor.passStamp(shard, missed.stamp());
+    }
+
+    /** Closes the accepted requests up to a number, whose events will never come. */
+    void giveUpOnEvents(Window window, long lastNumber) {
+        for (Window.Slot slot : window.openSlots()) {
+            if (slot.state != Window.State.CLOSED && slot.request.number <= lastNumber) {
+                boolean untold = slot.state == Window.State.ACCEPTED_QUIETLY;
+                window.close(slot);
+                if (untold) {
+                    listener.onReport(answer(Event.ACCEPTED, slot.request, true, slot.tag));
+                }
+            }
+        }
     }
 
     /** The request stays unanswered meanwhile, so that a checkpoint still holds it. */
@@ -229,6 +267,7 @@ final class Reporter {
         fill.tradeSeq = events.tradeSeq;
         fill.fee = events.fee;
         fill.maker = maker;
+        fill.makerTotal = maker ? events.makerTotal : 0;
         listener.onReport(fill);
     }
 

@@ -2,14 +2,13 @@ package kestrel.fix;
 
 import static java.util.Objects.requireNonNull;
 
-import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
-import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
+import kestrel.client.Gap;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.doors.DoorLoop;
@@ -33,6 +32,7 @@ final class Desk implements ReportListener {
     private final Journal journal;
     private final Executions executions;
     private final Questions questions;
+    private final GapRepair repair;
     private @Nullable Client client;
     private @Nullable FreshStart fresh;
     private @Nullable Runnable onOpen;
@@ -49,6 +49,7 @@ final class Desk implements ReportListener {
         Rejects rejects = new Rejects(host, journal);
         executions = new Executions(journal, rejects, logon.isDropCopy());
         questions = new Questions(this, logon, journal, rejects, host);
+        repair = new GapRepair(this, host, logon, journal);
         entry = new OrderEntry(this, host, logon, journal, rejects, questions);
     }
 
@@ -106,8 +107,8 @@ final class Desk implements ReportListener {
             return;
         }
         stopped = true;
-        if (onOpen == null && caughtUp && isSettled() && !logon.isDropCopy() && journal.orders.orders() == 0) {
-            journal.setIdle(true);
+        if (onOpen == null && caughtUp && isSettled() && !logon.isDropCopy() && journal.doubt() == Doubt.NONE) {
+            journal.setEnding(true, journal.orders.orders() == 0);
         }
         if (client != null) {
             client.close();
@@ -130,6 +131,17 @@ final class Desk implements ReportListener {
         }
     }
 
+    /** The logs hold nothing for an idle session, which is spared the search. */
+    @Override
+    public boolean onGap(Gap gap) {
+        boolean opening = onOpen != null;
+        if ((opening && journal.isIdle()) || (fresh != null && !fresh.isDone())) {
+            return false;
+        }
+        repair.onGap(!(opening && journal.isSettled()));
+        return true;
+    }
+
     @Override
     public void onFailure(ClientException failure) {
         host.then(CompletableFuture.completedFuture(failure), this::recover);
@@ -149,6 +161,7 @@ final class Desk implements ReportListener {
         followPartitions();
         executions.onEvent(event);
         questions.onEvent(event);
+        repair.onEvent(event);
     }
 
     private void connect(@Nullable ReportCursor from) {
@@ -177,17 +190,15 @@ final class Desk implements ReportListener {
     /** A gap is never silent. */
     private void skipToPresent() {
         if (journal.cursor() != null && !journal.isIdle()) {
-            journal.send(new Notice(FIX44MsgTypes.News)
-                    .put(FIX44Tags.Headline, "cursor_expired")
-                    .put(FIX44Tags.NoLinesOfText, 1L)
-                    .put(
-                            FIX44Tags.Text,
-                            "reports since the last session are gone; reconcile from order status and trades"));
+            journal.send(GapRepair.news(
+                    "cursor_expired",
+                    "reports since the last session are gone; reconcile from order status and trades"));
         }
         connect(null);
     }
 
     private void catchUp() {
+        repair.start();
         CompletableFuture<Boolean> synced = client().sync().handle((_, failure) -> failure == null);
         then(synced, done -> caughtUp = done);
         CompletableFuture<Boolean> enough = synced.copy();
@@ -196,7 +207,7 @@ final class Desk implements ReportListener {
             Runnable open = onOpen;
             if (open != null) {
                 onOpen = null;
-                journal.setIdle(false);
+                journal.setEnding(false, false);
                 open.run();
             }
         });
@@ -211,8 +222,9 @@ final class Desk implements ReportListener {
         } else if (onOpen != null && (journal.isIdle() || logon.reset())) {
             skipToPresent();
         } else {
-            host.logOut("cursor_expired: the logs no longer reach back to this session's last report;"
-                    + " log on with ResetSeqNumFlag=Y, and reconcile from order status and trades");
+            host.logOut(
+                    "cursor_expired: the logs no longer reach back to this session's last report, and the ledger cannot"
+                            + " stand in; try later, or log on with ResetSeqNumFlag=Y, and reconcile from order status and trades");
         }
     }
 }

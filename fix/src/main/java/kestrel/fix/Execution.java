@@ -21,6 +21,9 @@ final class Execution {
     /** The last byte of a report after which its order rests. */
     static final int WORKING = 1;
 
+    /** The Text of a fill that comes from the ledger. */
+    static final String MISSED = "missed";
+
     private static final Side[] SIDES = Side.values();
     private static final int AVERAGE_EXTRA_DIGITS = 8;
 
@@ -147,10 +150,10 @@ final class Execution {
         Step tick = markets.tickSize(pair);
         Step lot = markets.lotSize(pair);
         wire.put(FIX44Tags.OrderID, orderId);
-        if (order.label().isEmpty()) {
-            wire.put(FIX44Tags.ClOrdID, orderId);
-        } else {
+        if (!order.label().isEmpty()) {
             wire.put(FIX44Tags.ClOrdID, order.label());
+        } else if (!reason.equals(MISSED)) {
+            wire.put(FIX44Tags.ClOrdID, orderId);
         }
         if (!origClOrdId.isEmpty()) {
             wire.put(FIX44Tags.OrigClOrdID, origClOrdId);
@@ -161,11 +164,12 @@ final class Execution {
         wire.put(FIX44Tags.Account, account)
                 .put(FIX44Tags.Symbol, market.name())
                 .put(FIX44Tags.Side, code(side));
-        wire.put(FIX44Tags.OrderQty, order.total(), lot);
-        if (order.price() == 0) {
-            wire.put(FIX44Tags.OrdType, '1');
-        } else {
-            wire.put(FIX44Tags.OrdType, '2').put(FIX44Tags.Price, order.price(), tick);
+        // An order that was placed in a gap may end before its terms are known.
+        if (order.total() != 0) {
+            wire.put(FIX44Tags.OrderQty, order.total(), lot).put(FIX44Tags.OrdType, order.price() == 0 ? '1' : '2');
+        }
+        if (order.price() != 0) {
+            wire.put(FIX44Tags.Price, order.price(), tick);
         }
         boolean ended = status == OrdStatusValues.Canceled || status == OrdStatusValues.Expired;
         wire.put(FIX44Tags.LeavesQty, ended ? 0 : order.total() - order.filled(), lot)

@@ -12,6 +12,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
+import kestrel.protocol.client.MissedFill;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Executions {
     private static final long NO_REPORT = -1;
+    private static final OrderState UNTOUCHED = new OrderState("", 0, 0, 0, 0);
 
     private final Journal journal;
     private final OrderTable orders;
@@ -53,6 +55,10 @@ final class Executions {
     }
 
     void onEvent(Report event) {
+        if (event.missed != null) {
+            onMissed(event, event.missed);
+            return;
+        }
         Request request = event.request;
         if (request != null && (event.pair != pair || event.pairSeq != pairSeq)) {
             begin(event, request);
@@ -64,9 +70,46 @@ final class Executions {
         }
         Request cause = request != null && request.order() == event.clientOrderId ? request : null;
         int row = orders.find(event.account, event.clientOrderId);
+        if (row == NONE && !dropCopy && cause == null && isStray(event) && side != null) {
+            orders.putOrder(event.account, event.clientOrderId, side, requireNonNull(event.order));
+            row = orders.find(event.account, event.clientOrderId);
+        }
         OrderState state = row != NONE || (cause != null && own) || dropCopy ? stateAfter(event, cause, row) : null;
         if (state != null && side != null) {
             report(event, cause, side, state, row != NONE);
+        }
+    }
+
+    /** Whether the order may be one of this session's that was placed in a gap. All those have labels. */
+    private boolean isStray(Report event) {
+        return journal.doubt() == Doubt.GAP_WITH_STRAYS
+                && event.order != null
+                && !event.order.label().isEmpty();
+    }
+
+    /** An order without a row has had no fill before the gap, unless it is not this session's. */
+    private void onMissed(Report event, MissedFill fill) {
+        long account = fill.account();
+        long id = fill.clientOrderId();
+        int row = orders.find(account, id);
+        if (row == NONE && !dropCopy && journal.doubt() != Doubt.GAP_WITH_STRAYS) {
+            return;
+        }
+        OrderState before = row == NONE ? UNTOUCHED : orders.state(row);
+        OrderState after = new OrderState(
+                before.label(),
+                fill.limit(),
+                fill.total(),
+                before.filled() + fill.quantity(),
+                valueAfter(before, fill.price(), fill.quantity()));
+        startFill(event, fill.side(), after.label().isEmpty() ? labelled(after, Ids.textOf(id)) : after).reason =
+                Execution.MISSED;
+        send(event);
+        if (after.filled() < after.total()) {
+            orders.putOrder(account, id, fill.side(), after);
+        } else {
+            orders.remove(account, id, id);
+            removeAlias(account, after.label(), id);
         }
     }
 
@@ -80,9 +123,7 @@ final class Executions {
             return;
         }
         OrderState state = new OrderState(request.options.label(), request.price, request.quantity, 0, 0);
-        if (own) {
-            orders.putOrder(request.account, request.clientOrderId, request.side);
-        } else if (!request.options.isTracked()) {
+        if (own || !request.options.isTracked()) {
             orders.putOrder(request.account, request.clientOrderId, request.side, state);
         }
         execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side, state);
@@ -92,22 +133,26 @@ final class Executions {
 
     /** Null for a plain order that ended before a drop copy began. */
     private @Nullable OrderState stateAfter(Report event, @Nullable Request cause, int row) {
-        if (!dropCopy || row == NONE) {
-            return event.order;
+        OrderState told = event.order;
+        if (!dropCopy || (told != null && (row == NONE || !told.label().isEmpty()))) {
+            return told;
         }
-        OrderState before = orders.state(row);
+        if (row == NONE && !journal.doubt().isGap()) {
+            return null;
+        }
+        // Without a row it was placed in the gap, and has had no fill.
+        OrderState before = row == NONE ? UNTOUCHED : orders.state(row);
+        if (event.makerTotal != 0) {
+            before = new OrderState("", event.price, event.makerTotal, before.filled(), before.filledValue());
+        }
         boolean amended = cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED;
         long lots = event.event == Event.FILL ? event.quantity : 0;
-        OrderState after = new OrderState(
+        return new OrderState(
                 "",
                 cause != null && amended ? cause.price : before.price(),
                 cause != null && amended ? cause.quantity : before.total(),
                 before.filled() + lots,
                 valueAfter(before, event.price, lots));
-        if (event.event != Event.DONE && !after.equals(before)) {
-            orders.putOrder(event.account, event.clientOrderId, orders.side(row), after);
-        }
-        return after;
     }
 
     /** {@code cause} is the request if the event is about that request's own order. */
@@ -131,10 +176,8 @@ final class Executions {
         }
         long position = NO_REPORT;
         if (event.event == Event.FILL) {
-            position = reportFill(event, side, named);
-            if (held && !dropCopy && state.filled() == event.quantity) {
-                orders.putOrder(account, id, side, state);
-            }
+            startFill(event, side, named);
+            position = send(event);
         } else if (event.event == Event.DONE) {
             execution.locked = cause != null && cancelled ? cause.locked : 0;
             reportEnd(event, side, named, cancelled ? before : "");
@@ -146,6 +189,12 @@ final class Executions {
             }
         } else if (lastReport != NO_REPORT) {
             journal.markWorking(lastReport);
+        }
+        boolean changed = event.event == Event.FILL || (amends && event.event == Event.RESTING);
+        if (changed
+                && (held || (dropCopy && (state.filled() > 0 || state.label().isEmpty())))) {
+            // A replace does not give a plain order a label.
+            orders.putOrder(account, id, side, state.label().isEmpty() ? state : named);
         }
         if (cause != null && position != NO_REPORT) {
             lastReport = position;
@@ -163,14 +212,14 @@ final class Executions {
         lastReport = send(event);
     }
 
-    private long reportFill(Report fill, Side side, OrderState state) {
+    private Execution startFill(Report fill, Side side, OrderState state) {
         execution.start(ExecTypeValues.Trade, fill.account, fill.clientOrderId, fill.pair, side, state);
         execution.tradeSeq = fill.tradeSeq;
         execution.lastPrice = fill.price;
         execution.lastQuantity = fill.quantity;
         execution.fee = fill.fee;
         execution.maker = fill.maker;
-        return send(fill);
+        return execution;
     }
 
     /** The last fill has already said that an order is filled. */

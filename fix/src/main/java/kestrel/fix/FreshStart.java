@@ -13,12 +13,16 @@ import kestrel.fix.wire.Kestrel;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
+import kestrel.state.RecordTable;
 
 /**
  * Starts a session's reports at the present. Its table is first made to agree with the venue's open orders, while the
  * events that arrive meanwhile wait. Those that the listing of their account already reflects are then left out.
  */
 final class FreshStart {
+    static final String TOO_MANY =
+            "at_capacity: these accounts have too many orders for one session; name fewer in tag " + Kestrel.ACCOUNTS;
+
     private static final int MAX_ACCOUNTS = 50_000;
     private static final int MAX_WAITING_EVENTS = 1 << 18;
 
@@ -63,7 +67,9 @@ final class FreshStart {
         }
         Set<Long> accounts = new HashSet<>();
         CompletableFuture<Void> found = desk.client().listOrders(order -> {
-            if (isPlain(order) && logon.accounts().contains(order.account()) && accounts.size() <= MAX_ACCOUNTS) {
+            if (isFollowedByCopy(order)
+                    && logon.accounts().contains(order.account())
+                    && accounts.size() <= MAX_ACCOUNTS) {
                 accounts.add(order.account());
             }
         });
@@ -95,8 +101,9 @@ final class FreshStart {
         }
         journal.orders.retain(logon.isDropCopy() ? List.of() : open);
         for (OpenOrder order : open) {
-            if (logon.isDropCopy() && isPlain(order)) {
-                journal.orders.putOrder(order.account(), order.clientOrderId(), order.side(), order.state());
+            boolean own = journal.orders.find(order.account(), order.clientOrderId()) != RecordTable.NONE;
+            if (logon.isDropCopy() ? isFollowedByCopy(order) : own) {
+                journal.orders.putListed(order, own);
             }
         }
         journal.startAfresh(logon.accounts(), desk.client().cursor());
@@ -108,12 +115,11 @@ final class FreshStart {
     }
 
     private void giveUp() {
-        host.logOut("at_capacity: these accounts have too many orders for one session; name fewer in tag "
-                + Kestrel.ACCOUNTS);
+        host.logOut(TOO_MANY);
     }
 
-    /** An order with a label is tracked by its shard. One without may be too, and then its row is never read. */
-    private static boolean isPlain(OpenOrder order) {
-        return order.state().label().isEmpty();
+    /** An order with a label is tracked by its shard. One without may be too, and then its row agrees with that. */
+    static boolean isFollowedByCopy(OpenOrder order) {
+        return order.state().label().isEmpty() || order.state().filled() > 0;
     }
 }

@@ -10,17 +10,29 @@ import kestrel.protocol.Key;
 final class Ids {
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Key::newDigest);
 
+    private static final long HASHED = 1L << 62;
+
     private Ids() {}
 
     /** A positive number in its usual form stands for itself, so that the other doors know the order by it too. */
     static long of(String clOrdId) {
-        long number = Fields.parse(clOrdId);
-        return number > 0 && clOrdId.charAt(0) != '0' ? number : hash(clOrdId);
+        long number = numberOf(clOrdId);
+        return number > 0 ? number : hash(clOrdId);
+    }
+
+    /** Not positive unless the text stands for itself. */
+    static long numberOf(String clOrdId) {
+        return clOrdId.startsWith("0") ? 0 : Fields.parse(clOrdId);
+    }
+
+    /** The ClOrdID that an id shows, or an empty string if it may be a hash. */
+    static String textOf(long id) {
+        return id < HASHED ? Long.toString(id) : "";
     }
 
     /** Positive, and above the numbers that clients commonly count with. */
     static long hash(String text) {
         byte[] digest = SHA_256.get().digest(text.getBytes(StandardCharsets.ISO_8859_1));
-        return Bytes.getLong(digest, 0) >>> 1 | 1L << 62;
+        return Bytes.getLong(digest, 0) >>> 1 | HASHED;
     }
 }

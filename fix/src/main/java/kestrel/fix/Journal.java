@@ -30,7 +30,9 @@ final class Journal {
 
     private static final int TIGHT_HISTORY_BYTES = 16 << 10;
 
-    private static final int FORMAT_VERSION = 1;
+    /** The first had no stamps, labels or doubt. */
+    private static final int FORMAT_VERSION = 2;
+
     /** A session's short numbers change only when funds evicts it, so older ones are long finished with. */
     private static final int MAX_SENDERS = 4 * Stamp.MAX_PARTITIONS;
 
@@ -53,6 +55,9 @@ final class Journal {
     private long decidedSeq;
     private long confirmedSeq;
     private boolean idle;
+    private boolean settled;
+    private Doubt doubt = Doubt.NONE;
+    private int loadedVersion = FORMAT_VERSION;
     private long restatedBytes;
     private boolean changed;
 
@@ -69,6 +74,10 @@ final class Journal {
             load(tape.kindAt(at), in, at);
         }
         cursor = isNew() || !isAnyShardStarted() ? null : recorded.copy();
+        if (loadedVersion != FORMAT_VERSION) {
+            doubt = Doubt.OLD_ROWS;
+            restate();
+        }
     }
 
     boolean isNew() {
@@ -87,6 +96,20 @@ final class Journal {
     /** Whether the session ended with no order open or on its way, so that the logs hold nothing for it since. */
     boolean isIdle() {
         return idle;
+    }
+
+    /** Whether the session ended with a report for every request, so that the table has all its orders. */
+    boolean isSettled() {
+        return settled;
+    }
+
+    Doubt doubt() {
+        return doubt;
+    }
+
+    void setDoubt(Doubt value) {
+        changed |= doubt != value;
+        doubt = value;
     }
 
     Accounts accounts() {
@@ -138,6 +161,7 @@ final class Journal {
     void startAfresh(Accounts wanted, ReportCursor from) {
         accounts = wanted;
         cursor = from;
+        doubt = Doubt.NONE;
         restate();
     }
 
@@ -146,9 +170,10 @@ final class Journal {
         cursor = live;
     }
 
-    void setIdle(boolean value) {
-        changed |= idle != value;
-        idle = value;
+    void setEnding(boolean isSettled, boolean isIdle) {
+        changed |= settled != isSettled || idle != isIdle;
+        settled = isSettled;
+        idle = isIdle;
     }
 
     void addSenders(List<Integer> shortSessions) {
@@ -272,10 +297,13 @@ final class Journal {
     private void logProgress() {
         Encoder out =
                 tape.begin(Kind.PROGRESS).varint(nextSeq).varint(decidedSeq).flag(idle);
+        out.flag(settled).code(doubt);
         for (int shard = 0; cursor != null && shard < cursor.shards(); shard++) {
-            if (cursor.position(shard) > recorded.position(shard)) {
-                recorded.advance(shard, cursor.position(shard), cursor.chain(shard));
-                out.varint(shard).varint(cursor.position(shard)).i32(cursor.chain(shard));
+            long stamp = recorded.stamp(shard);
+            if (cursor.position(shard) > recorded.position(shard) || cursor.stamp(shard) > stamp) {
+                recorded.advance(shard, cursor);
+                out.varint(shard).varint(recorded.position(shard)).i32(recorded.chain(shard));
+                out.signed(recorded.stamp(shard) - stamp).flag(recorded.isInGap(shard));
             }
         }
         tape.finish();
@@ -289,7 +317,8 @@ final class Journal {
     private void load(Kind kind, Decoder in, long position) {
         switch (kind) {
             case RESTATEMENT -> {
-                if (in.u8() != FORMAT_VERSION) {
+                loadedVersion = in.u8();
+                if (loadedVersion > FORMAT_VERSION) {
                     throw new MalformedException("the tape has another format");
                 }
                 marks.add(new Mark(position, in.varint()));
@@ -302,8 +331,10 @@ final class Journal {
                 nextSeq = in.varint();
                 setDecided(in.varint());
                 idle = in.flag();
+                settled = loadedVersion > 1 && in.flag();
+                doubt = loadedVersion > 1 ? in.code(Doubt.values()) : Doubt.NONE;
                 while (in.hasRemaining()) {
-                    recorded.advance(in.count(), in.varint(), in.i32());
+                    loadPlace(in.count(), in);
                 }
             }
             case SENDER -> addSender(in.varint());
@@ -311,6 +342,17 @@ final class Journal {
             default -> {}
         }
         orders.load(kind, in);
+    }
+
+    private void loadPlace(int shard, Decoder in) {
+        if (loadedVersion == 1) {
+            recorded.advance(shard, in.varint(), in.i32());
+            return;
+        }
+        recorded.advance(shard, in.varint(), in.i32(), recorded.stamp(shard) + in.signed());
+        if (in.flag()) {
+            recorded.passStamp(shard, recorded.stamp(shard));
+        }
     }
 
     private void setDecided(long seq) {

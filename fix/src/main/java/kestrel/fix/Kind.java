@@ -6,7 +6,7 @@ enum Kind {
     PADDING,
     /** Format version, accounts. The state is empty here, and the records that follow state all of it again. */
     RESTATEMENT,
-    /** Next MsgSeqNum out, the number in up to which all is decided, whether idle, and where the cursor has moved. */
+    /** Next MsgSeqNum out, the number in up to which all is decided, how the session ended, its doubt, and where the cursor has moved. */
     PROGRESS,
     /** Partition and short number of a session in funds whose orders are this session's. */
     SENDER,

@@ -2,15 +2,20 @@ package kestrel.fix;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Memory;
@@ -20,7 +25,8 @@ import kestrel.state.RecordTable;
  * What a session knows by account and id. Each change goes to its tape. A row is one of:
  *
  * <ul>
- *   <li>an open order of a trading session, or one that a drop copy must follow because its reports carry no state;
+ *   <li>an open order of a trading session, or one that a drop copy must follow: because its reports carry no state, or
+ *       because it has fills, which those from a gap would have to be added to;
  *   <li>an <em>alias</em>: the id of a replace, by which FIX names the order from then on;
  *   <li>a <em>guard</em>: an account that has a timer running, to cancel its orders on disconnect.
  * </ul>
@@ -41,14 +47,23 @@ final class OrderTable {
     private static final int VALUE = 5;
     private static final int FIELDS = 6;
 
+    /** A label's characters, eight to a field. */
+    private static final int LABEL_FIELDS = RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
+
+    record Id(long account, long order) {}
+
     private final Tape tape;
     private final RecordTable rows;
+    /** Of the orders whose label is not their own number. */
+    private final RecordTable labels;
+
     private int orders;
 
     OrderTable(Tape tape, long salt) {
         this.tape = tape;
         Memory memory = new Memory();
         rows = memory.newTable(FIELDS);
+        labels = memory.newTable(LABEL_FIELDS);
         memory.salt(salt);
     }
 
@@ -76,14 +91,10 @@ final class OrderTable {
         return rows.get(row, SELLS) == 0 ? Side.BUY : Side.SELL;
     }
 
+    /** Its label is empty if the order's number is its name. */
     OrderState state(int row) {
         return new OrderState(
-                "", rows.get(row, PRICE), rows.get(row, TOTAL), rows.get(row, FILLED), rows.get(row, VALUE));
-    }
-
-    /** For a trading session's order, which needs no more than its side. */
-    void putOrder(long account, long id, Side side) {
-        log(put(account, id, id, side));
+                label(row), rows.get(row, PRICE), rows.get(row, TOTAL), rows.get(row, FILLED), rows.get(row, VALUE));
     }
 
     void putOrder(long account, long id, Side side, OrderState state) {
@@ -92,7 +103,37 @@ final class OrderTable {
         rows.set(row, TOTAL, state.total());
         rows.set(row, FILLED, state.filled());
         rows.set(row, VALUE, state.filledValue());
+        putLabel(account, id, state.label());
         log(row);
+    }
+
+    /** Takes the venue's word for an order, and keeps a value that only this table has. */
+    void putListed(OpenOrder order, boolean withAlias) {
+        long account = order.account();
+        long id = order.clientOrderId();
+        int row = find(account, id);
+        OrderState listed = order.state();
+        putOrder(account, id, order.side(), row == NONE ? listed : valued(listed, row));
+        if (withAlias && !listed.label().isEmpty()) {
+            putAlias(account, Ids.of(listed.label()), id);
+        }
+    }
+
+    /** The venue keeps no value for a plain order's fills, but the row has one if it has counted them all. */
+    OrderState valued(OrderState state, int row) {
+        return state.filledValue() != 0 || rows.get(row, FILLED) != state.filled()
+                ? state
+                : new OrderState(state.label(), state.price(), state.total(), state.filled(), rows.get(row, VALUE));
+    }
+
+    /** With their aliases. */
+    void removeOrders(Predicate<Id> hasEnded) {
+        Set<Id> ended = slots().filter(this::isOrder)
+                .mapToObj(this::orderOf)
+                .filter(hasEnded)
+                .collect(Collectors.toSet());
+        slots().filter(row -> ended.contains(orderOf(row)))
+                .forEach(row -> remove(rows.keyA(row), rows.keyB(row), rows.get(row, ORDER)));
     }
 
     /** Returns false, having done nothing, if the id is in use. */
@@ -140,9 +181,9 @@ final class OrderTable {
 
     /** Keeps the guards, and the rows about these orders. The tape needs a restatement afterwards. */
     void retain(List<OpenOrder> open) {
-        Set<List<Long>> kept = new HashSet<>();
-        open.forEach(order -> kept.add(List.of(order.account(), order.clientOrderId())));
-        slots().filter(row -> rows.keyB(row) != GUARD && !kept.contains(List.of(rows.keyA(row), rows.get(row, ORDER))))
+        Set<Id> kept = new HashSet<>();
+        open.forEach(order -> kept.add(new Id(order.account(), order.clientOrderId())));
+        slots().filter(row -> rows.keyB(row) != GUARD && !kept.contains(orderOf(row)))
                 .forEach(this::drop);
     }
 
@@ -161,6 +202,7 @@ final class OrderTable {
             for (int field = ORDER + 1; field < FIELDS; field++) {
                 rows.set(row, field, in.varint());
             }
+            putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
         } else if (kind == Kind.ROW_GONE) {
             drop(rows.find(in.varint(), in.varint()));
         }
@@ -178,8 +220,45 @@ final class OrderTable {
     private void drop(int row) {
         if (row != NONE) {
             orders -= isOrder(row) ? 1 : 0;
+            int label = labelRow(row);
+            if (label != NONE) {
+                labels.remove(label);
+            }
             rows.remove(row);
         }
+    }
+
+    private Id orderOf(int row) {
+        return new Id(rows.keyA(row), rows.get(row, ORDER));
+    }
+
+    private int labelRow(int row) {
+        return labels.size() == 0 ? NONE : labels.find(rows.keyA(row), rows.keyB(row));
+    }
+
+    private void putLabel(long account, long id, String label) {
+        if (!label.isEmpty() && Ids.numberOf(label) != id) {
+            int row = labels.insert(account, id);
+            byte[] bytes = Arrays.copyOf(label.getBytes(StandardCharsets.US_ASCII), RequestOptions.MAX_LABEL_CHARS);
+            for (int field = 0; field < LABEL_FIELDS; field++) {
+                labels.set(row, field, Bytes.getLong(bytes, field * Long.BYTES));
+            }
+        }
+    }
+
+    private String label(int row) {
+        int label = labelRow(row);
+        if (label == NONE) {
+            return "";
+        }
+        byte[] bytes = new byte[RequestOptions.MAX_LABEL_CHARS];
+        int length = 0;
+        for (int field = 0; field < LABEL_FIELDS; field++) {
+            for (long chars = labels.get(label, field); chars != 0; chars >>>= Byte.SIZE) {
+                bytes[length++] = (byte) chars;
+            }
+        }
+        return new String(bytes, 0, length, StandardCharsets.US_ASCII);
     }
 
     private boolean isOrder(int row) {
@@ -191,6 +270,10 @@ final class OrderTable {
         out.varint(rows.keyB(row) ^ rows.get(row, ORDER));
         for (int field = ORDER + 1; field < FIELDS; field++) {
             out.varint(rows.get(row, field));
+        }
+        String label = label(row);
+        if (!label.isEmpty()) {
+            out.text(label);
         }
         tape.finish();
     }

@@ -102,7 +102,7 @@ final class Questions {
     }
 
     void onEvent(Report event) {
-        if (watches.isEmpty() || event.side == null) {
+        if (watches.isEmpty() || event.side == null || event.missed != null) {
             return;
         }
         watches.forEach((ticket, watch) -> {
@@ -217,11 +217,8 @@ final class Questions {
     }
 
     private void start(Ticket ticket, long id, int pair, Side side, String label, OrderState order) {
-        // The venue keeps no value for a plain order's fills, but a drop copy may have seen them all.
-        int row = order.filledValue() == 0 ? journal.orders.find(ticket.account, id) : NONE;
-        OrderState seen = row == NONE ? order : journal.orders.state(row);
-        long value = seen.filled() == order.filled() ? seen.filledValue() : 0;
-        OrderState state = new OrderState(label, order.price(), order.total(), order.filled(), value);
+        int row = journal.orders.find(ticket.account, id);
+        OrderState state = Executions.labelled(row == NONE ? order : journal.orders.valued(order, row), label);
         execution.start(ExecTypeValues.OrderStatus, ticket.account, id, pair, side, state);
         execution.questionId = ticket.questionId;
         execution.count = 0;

@@ -1,10 +1,13 @@
 package kestrel.gateway;
 
 import java.util.function.Consumer;
+import kestrel.history.Page;
+import kestrel.history.Search;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway needs from the rest of the cluster. */
@@ -26,6 +29,16 @@ interface Backend extends Agent {
 
         /** No copy has what follows the position. */
         boolean isExpired();
+
+        /** It is expired for its age, and not for being false. */
+        default boolean isTrimmed() {
+            return false;
+        }
+
+        /** As {@link ReportCursor#stamp}, for the position. */
+        default long stamp() {
+            return 0;
+        }
 
         /** The next entry's payload, or null for now. The stream is then after that entry. */
         @Nullable
@@ -67,6 +80,11 @@ interface Backend extends Agent {
      * other accounts may be left out.
      */
     default void wantPartitions(long partitions) {}
+
+    /** Asks one of settlement's twins, the next after each failure. The page is null if that one cannot answer now. */
+    default void searchLedger(Search search, int failures, Consumer<@Nullable Page> page) {
+        page.accept(null);
+    }
 
     ShardStream openAtEnd(int shard);
 

@@ -16,6 +16,7 @@ import kestrel.protocol.client.ClientMessage;
 import kestrel.protocol.client.Closure;
 import kestrel.protocol.client.Frames;
 import kestrel.protocol.client.GatewayMessage;
+import kestrel.protocol.client.MissedFill;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportWriter;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private @Nullable Subscription subscription;
     private @Nullable Encoder frame;
     private boolean turningAway;
+    private boolean firstVersion;
     private int toldImpairment;
     private long heardSweep;
     private long countedBacklogBytes;
@@ -102,9 +104,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     @Override
-    public void startEntry(int shard, long positionAfter, int chainAfter) {
+    public void startEntry(int shard, long positionAfter, int chainAfter, long stamp) {
         frame = door.spareFrames.isEmpty() ? new Encoder() : door.spareFrames.pop();
-        reports.start(shard, positionAfter, chainAfter, frame);
+        reports.start(shard, positionAfter, chainAfter, stamp, frame);
     }
 
     @Override
@@ -141,6 +143,25 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     @Override
     public void onExpired(int shard) {
         close(Closure.CURSOR_EXPIRED, "the log of shard " + shard + " does not hold the cursor's position");
+    }
+
+    @Override
+    public void onGap(int shard, long afterStamp, long toStamp) {
+        if (firstVersion) {
+            onExpired(shard);
+        } else {
+            send(new GatewayMessage.Gap(shard, afterStamp, toStamp));
+        }
+    }
+
+    @Override
+    public void onMissed(int shard, long stamp, List<MissedFill> fills) {
+        send(new GatewayMessage.Missed(shard, stamp, fills));
+    }
+
+    @Override
+    public void onLedgerUnavailable() {
+        close(Closure.CURSOR_EXPIRED, "the logs are trimmed and the ledger does not answer; the cursor may work later");
     }
 
     @Override
@@ -189,9 +210,13 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             close(Closure.BAD_KEY, "the first frame must be a logon, with a key");
             return;
         }
-        if (logon.version() != Frames.VERSION) {
-            close(Closure.UNSUPPORTED_VERSION, "this gateway speaks version " + Frames.VERSION);
+        if (!Frames.isSpoken(logon.version())) {
+            close(Closure.UNSUPPORTED_VERSION, "this gateway speaks up to version " + Frames.VERSION);
             return;
+        }
+        firstVersion = logon.version() == Frames.FIRST_VERSION;
+        if (firstVersion) {
+            reports.useFirstVersion();
         }
         Services services = door.services;
         if (services == null) {
@@ -238,7 +263,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     private void send(GatewayMessage message) {
-        message.write(door.out.clear());
+        if (firstVersion) {
+            message.writeFirstVersion(door.out.clear());
+        } else {
+            message.write(door.out.clear());
+        }
         send(door.out);
     }
 

@@ -63,7 +63,7 @@ final class EntryRouter {
         if (!subscription.inEntry) {
             subscription.inEntry = true;
             served.add(subscription);
-            subscription.sink.startEntry(feed.shard, feed.stream.position(), feed.stream.chain());
+            subscription.sink.startEntry(feed.shard, feed.stream.position(), feed.stream.chain(), feed.stream.stamp());
         }
         return subscription.sink;
     }

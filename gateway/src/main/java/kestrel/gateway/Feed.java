@@ -35,7 +35,7 @@ final class Feed {
     }
 
     void advance(ReportCursor cursor) {
-        cursor.advance(shard, stream.position(), stream.chain());
+        cursor.advance(shard, stream.position(), stream.chain(), stream.stamp());
     }
 
     /** The subscription must not be behind the stream. */

@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import kestrel.history.Historian;
+import kestrel.history.Page;
+import kestrel.history.Search;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Leaders;
 import kestrel.pipeline.Link;
@@ -18,6 +21,7 @@ import kestrel.pipeline.Upstreams;
 import kestrel.pipeline.Wiring;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +114,20 @@ final class MeshBackend implements Backend {
     }
 
     @Override
+    public void searchLedger(Search search, int failures, Consumer<@Nullable Page> page) {
+        Placement placement = Objects.requireNonNull(leaders.venue()).placement();
+        List<String> twins = placement.twins().get(placement.settlementIndex());
+        mesh.link(twins.get((turn + failures) % twins.size()))
+                .call(
+                        MessageType.SEARCH,
+                        Historian.question(ServiceNames.SETTLEMENT, search.toStamp() - 1, search),
+                        answer -> page.accept(
+                                answer != null && answer.code(Historian.Answer.values()) == Historian.Answer.FOUND
+                                        ? Page.read(answer)
+                                        : null));
+    }
+
+    @Override
     public ShardStream openAtEnd(int shard) {
         return new Stream(shard, null);
     }
@@ -174,6 +192,7 @@ final class MeshBackend implements Backend {
         private boolean reachable;
         private long checkedPosition;
         private long movedNanos;
+        private long takenStamp;
 
         Stream(int shard, @Nullable Cursor from) {
             this.shard = shard;
@@ -219,12 +238,24 @@ final class MeshBackend implements Backend {
         }
 
         @Override
+        public boolean isTrimmed() {
+            return upstream.isTrimmed();
+        }
+
+        /** A copy that is still recovering can have entries beyond its watermark. */
+        @Override
+        public long stamp() {
+            return takenStamp != 0 || upstream.isCaughtUp() ? Math.max(takenStamp, upstream.watermark()) : 0;
+        }
+
+        @Override
         public @Nullable Decoder next() {
             if (!upstream.hasNext()) {
                 return null;
             }
             // The bytes stay where they are until the next message arrives, which is in a later turn.
             Decoder payload = upstream.entry();
+            takenStamp = upstream.stamp();
             upstream.advance();
             return payload;
         }

@@ -1,12 +1,14 @@
 package kestrel.gateway;
 
+import java.util.List;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.client.MissedFill;
 
 /** Where a door takes one subscription's reports. It may close the subscription from any of these calls. */
 interface ReportSink {
     /** The records up to {@link #endEntry} are all that this entry of the shard's log has for the subscription. */
-    void startEntry(int shard, long positionAfter, int chainAfter);
+    void startEntry(int shard, long positionAfter, int chainAfter, long stamp);
 
     void forRequester(LaneRecord kind, ResultReader result);
 
@@ -17,10 +19,17 @@ interface ReportSink {
     /** Whether old reports should wait. Live ones never do. */
     boolean isCongested();
 
-    /** A shard that had no position in the cursor has one now. */
+    /** A shard's position in the cursor has been set, or has jumped a gap. */
     void onStarted();
 
     void onExpired(int shard);
+
+    /** Of the shard's entries after one stamp and up to another, only the fills will come. */
+    void onGap(int shard, long afterStamp, long toStamp);
+
+    void onMissed(int shard, long stamp, List<MissedFill> fills);
+
+    void onLedgerUnavailable();
 
     void onSynced(long id);
 }

@@ -33,6 +33,7 @@ final class Reports implements Agent {
     private final Map<Subscription, Sync> syncs = new LinkedHashMap<>();
     private final ShardFeeds[] shards;
     private final Interest interest;
+    private final Gaps gaps;
     private boolean untidy;
     private long tidyNanos;
 
@@ -40,7 +41,8 @@ final class Reports implements Agent {
         interest = new Interest(backend);
         EntryRouter router = new EntryRouter(index, stopwatch);
         shards = new ShardFeeds[shardCount];
-        Arrays.setAll(shards, shard -> new ShardFeeds(shard, backend, router, all));
+        gaps = new Gaps(backend, (subscription, shard) -> shards[shard].add(subscription));
+        Arrays.setAll(shards, shard -> new ShardFeeds(shard, backend, router, all, gaps));
     }
 
     void onListing(Listing listing) {
@@ -103,6 +105,7 @@ final class Reports implements Agent {
         for (ShardFeeds shard : shards) {
             due = Math.min(due, shard.step(nowNanos));
         }
+        due = Math.min(due, gaps.step(nowNanos));
         interest.review(nowNanos);
         if (!syncs.isEmpty()) {
             finishSyncs();

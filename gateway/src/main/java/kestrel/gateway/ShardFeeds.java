@@ -30,6 +30,7 @@ final class ShardFeeds {
     private final Backend backend;
     private final EntryRouter router;
     private final Set<Subscription> all;
+    private final Gaps gaps;
     private final List<Feed> catchUps = new ArrayList<>();
     private List<Subscription> waiting = new ArrayList<>();
     private Feed live;
@@ -37,11 +38,12 @@ final class ShardFeeds {
     private long placeNanos;
     private long openedNanos;
 
-    ShardFeeds(int shard, Backend backend, EntryRouter router, Set<Subscription> all) {
+    ShardFeeds(int shard, Backend backend, EntryRouter router, Set<Subscription> all, Gaps gaps) {
         this.shard = shard;
         this.backend = backend;
         this.router = router;
         this.all = all;
+        this.gaps = gaps;
         live = new Feed(shard, backend.openAtEnd(shard));
     }
 
@@ -51,6 +53,7 @@ final class ShardFeeds {
 
     void add(Subscription subscription) {
         if (!joinLive(subscription)) {
+            var _ = notePresent(subscription);
             waiting.add(subscription);
         }
     }
@@ -136,6 +139,7 @@ final class ShardFeeds {
 
     private void disband(Feed feed) {
         boolean expired = feed.stream.isExpired();
+        boolean trimmed = expired && feed.stream.isTrimmed();
         long position = feed.stream.position();
         int chain = feed.stream.chain();
         List<Subscription> homeless = new ArrayList<>();
@@ -144,16 +148,40 @@ final class ShardFeeds {
             if (subscription.closed) {
                 continue;
             }
-            if (expired && position(subscription) == position && subscription.cursor.chain(shard) == chain) {
+            if (!expired || position(subscription) != position || subscription.cursor.chain(shard) != chain) {
+                add(subscription);
+            } else if (!trimmed || subscription.cursor.stamp(shard) == 0) {
                 subscription.sink.onExpired(shard);
             } else {
-                add(subscription);
+                startGap(subscription);
             }
         }
     }
 
+    private void startGap(Subscription subscription) {
+        if (notePresent(subscription)) {
+            gaps.add(subscription, shard);
+        } else {
+            waiting.add(subscription);
+        }
+    }
+
+    /** Returns whether there is a place ahead of the subscription at which a gap could end. */
+    private boolean notePresent(Subscription subscription) {
+        if (!isBehindPresent(subscription) && live.stream.isOpen() && live.stream.stamp() != 0) {
+            live.advance(subscription.present());
+        }
+        return isBehindPresent(subscription);
+    }
+
+    private boolean isBehindPresent(Subscription subscription) {
+        ReportCursor present = subscription.present();
+        return present.position(shard) > position(subscription)
+                && present.stamp(shard) >= subscription.cursor.stamp(shard);
+    }
+
     private boolean joinLive(Subscription subscription) {
-        if (!live.stream.isOpen()) {
+        if (!live.stream.isOpen() || subscription.cursor.isInGap(shard)) {
             return false;
         }
         if (position(subscription) == ReportCursor.UNSET) {
@@ -179,6 +207,8 @@ final class ShardFeeds {
                 if (unset) {
                     subscription.sink.onStarted();
                 }
+            } else if (subscription.cursor.isInGap(shard)) {
+                startGap(subscription);
             } else if (subscription.sink.isCongested() || !joinCatchUp(subscription, nowNanos)) {
                 waiting.add(subscription);
             }

@@ -15,6 +15,7 @@ final class Subscription {
     /** Its place where it has no feed; elsewhere as of the last {@link #reached}. */
     final ReportCursor cursor;
 
+    private @Nullable ReportCursor present;
     boolean closed;
     boolean inEntry;
     long lastLookup;
@@ -24,6 +25,17 @@ final class Subscription {
         this.cursor = cursor;
         this.sink = sink;
         feeds = new Feed[cursor.shards()];
+    }
+
+    /**
+     * Where the live feeds were when it was found to be behind them. A gap ends there, so that it swallows nothing that
+     * the connection has asked for since.
+     */
+    ReportCursor present() {
+        if (present == null) {
+            present = new ReportCursor(feeds.length);
+        }
+        return present;
     }
 
     /** Every report up to here has gone to the sink. Not for use between an entry's start and end. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import kestrel.platform.Connection;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestCodec;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ClientMessage;
 import kestrel.protocol.client.Closure;
@@ -58,7 +60,9 @@ class DoorTest {
 
     @Test
     void anotherVersionIsToldSo() {
-        assertThat(new Wire().send(new Encoder().u8('K').varint(2).i64(7)).closure())
+        assertThat(new Wire()
+                        .send(new Encoder().u8('K').varint(Frames.VERSION + 1).i64(7))
+                        .closure())
                 .isEqualTo(Closure.UNSUPPORTED_VERSION);
     }
 
@@ -134,6 +138,28 @@ class DoorTest {
     }
 
     @Test
+    void aClientOfTheFirstVersionGetsItsFramesAsTheyWere() {
+        Encoder subscribe = new Encoder();
+        new ClientMessage.Subscribe(Accounts.all(), new ReportCursor(FakeVenue.SHARDS)).writeFirstVersion(subscribe);
+        Wire wire = new Wire()
+                .send(new ClientMessage.Logon(1, "trader", "secret", -1))
+                .send(subscribe);
+        rig.run(50);
+        rig.venue.match(buy(1, 1, 0));
+        rig.await(() -> wire.heard.size() == 3);
+
+        Decoder status = Decoder.of(wire.heard.get(1));
+        assertThat(List.of(status.u8(), status.count(), status.count())).startsWith(4, 0);
+        assertThat(ReportCursor.read(status).position(0)).isZero();
+        assertThat(status.hasRemaining()).isFalse();
+        Decoder reports = Decoder.of(wire.heard.get(2));
+        assertThat(List.of(reports.u8(), reports.count())).containsExactly(Frames.REPORTS, 0);
+        reports.varint();
+        reports.i32();
+        assertThat(RequestCodec.startsRequest(reports.u8())).isTrue();
+    }
+
+    @Test
     void aRevokedKeyLosesItsConnections() {
         Rig.User user = rig.connect(Rig.options());
         rig.venue.venue = FakeVenue.venue(2, List.of(FakeVenue.OPERATOR));
@@ -158,6 +184,7 @@ class DoorTest {
 
     /** A connection to the first gateway that sends whatever it is told to. */
     private final class Wire implements Connection.Listener {
+        final List<byte[]> heard = new ArrayList<>();
         private final List<Encoder> frames = new ArrayList<>();
         private @Nullable Closure closure;
         private boolean closed;
@@ -194,6 +221,7 @@ class DoorTest {
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
             Decoder in = new Decoder().wrap(bytes, offset, length);
+            heard.add(Arrays.copyOfRange(bytes, offset, offset + length));
             int type = in.u8();
             if (type > Frames.REPORTS && GatewayMessage.read(type, in) instanceof GatewayMessage.Closing closing) {
                 closure = closing.closure();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import kestrel.log.Entry;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -17,6 +18,8 @@ import kestrel.protocol.ledger.PostingSink;
 final class LedgerSearch {
     private static final int PROBE_BYTES = 2048;
     private static final int DENSE_ENTRIES = 16;
+    /** With more accounts than this, reading a stretch whole is as quick as looking each up. */
+    private static final int MAX_LOOKED_UP = 256;
 
     private final Search search;
     private final LogFiles ledger;
@@ -30,6 +33,7 @@ final class LedgerSearch {
     private final Map<Integer, Long> opening = new TreeMap<>();
     private final PostingSink open = this::open;
     private final PostingSink notice = this::notice;
+    private final int fullBytes;
     private long position;
     private long foundBytes;
     private long readBytes;
@@ -42,6 +46,7 @@ final class LedgerSearch {
         this.index = index;
         this.lookUp = lookUp;
         position = search.position();
+        fullBytes = search.topic() == Search.Topic.TRADES_OF_ACCOUNTS ? Page.SMALL_BYTES : Page.FULL_BYTES;
     }
 
     Page run() {
@@ -62,7 +67,7 @@ final class LedgerSearch {
     }
 
     private boolean goesOn() {
-        return !ended && foundBytes < Page.FULL_BYTES && readBytes < Page.MAX_READ_BYTES;
+        return !ended && foundBytes < fullBytes && readBytes < Page.MAX_READ_BYTES;
     }
 
     private void search(Stretch stretch) {
@@ -75,6 +80,10 @@ final class LedgerSearch {
                 && (search.topic() != Search.Topic.STATEMENT
                         || (position == stretch.from() && lookUp.sums(stretch, search.owner(), open)))) {
             position = end;
+            return;
+        }
+        if (hasManyAccounts()) {
+            scan(end);
             return;
         }
         findPositions(stretch);
@@ -94,10 +103,22 @@ final class LedgerSearch {
         }
     }
 
+    private boolean hasManyAccounts() {
+        return search.accounts().slices().stream()
+                        .mapToLong(slice -> Math.min(slice.last() - slice.first(), MAX_LOOKED_UP) + 1)
+                        .sum()
+                > MAX_LOOKED_UP;
+    }
+
     private void findPositions(Stretch stretch) {
         long owner = search.owner();
         positions.clear();
-        if (search.topic() == Search.Topic.OPERATIONS) {
+        if (search.topic() == Search.Topic.TRADES_OF_ACCOUNTS) {
+            search.accounts().slices().stream()
+                    .flatMapToLong(slice -> LongStream.rangeClosed(slice.first(), slice.last()))
+                    .forEach(account -> lookUp.positions(stretch, Stretch.Key.ACCOUNT, account, 0, positions));
+            positions.sort();
+        } else if (search.topic() == Search.Topic.OPERATIONS) {
             lookUp.positions(stretch, Stretch.Key.OPERATIONS, 0, 0, positions);
         } else if (search.topic() == Search.Topic.TRADE) {
             lookUp.positions(stretch, Stretch.Key.TRADES, owner, search.id() / Stretch.TRADE_RUN, positions);
@@ -149,6 +170,10 @@ final class LedgerSearch {
             }
             case ORDER -> kind == LedgerRecord.TRADE && trade.sideOf(owner, search.id()) != null;
             case TRADE -> kind == LedgerRecord.TRADE && trade.pair == owner && trade.tradeSeq == search.id();
+            case TRADES_OF_ACCOUNTS ->
+                kind == LedgerRecord.TRADE
+                        && (search.accounts().contains(trade.takerAccount)
+                                || search.accounts().contains(trade.makerAccount));
             case OPERATIONS -> kind == LedgerRecord.OPERATION;
         };
     }

@@ -20,6 +20,7 @@ public record Page(List<Found> entries, Map<Integer, Long> opening, long next) {
     /** A page ends with the entry that takes it past one of these. */
     static final int FULL_BYTES = 256 * 1024;
 
+    static final int SMALL_BYTES = 16 * 1024;
     static final int MAX_READ_BYTES = 64 << 20;
 
     public record Found(long stamp, Encoder payload) {

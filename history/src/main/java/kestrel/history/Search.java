@@ -2,6 +2,7 @@ package kestrel.history;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.client.Accounts;
 
 /**
  * What to look for in a log.
@@ -10,9 +11,10 @@ import kestrel.protocol.Encoder;
  * @param id a client order id, or a trade's number
  * @param fromStamp of the first entry wanted
  * @param toStamp just after the last
+ * @param accounts only for {@link Topic#TRADES_OF_ACCOUNTS}
  * @param position where the search goes on from: zero, and then each page's {@link Page#next}
  */
-public record Search(Topic topic, long owner, long id, long fromStamp, long toStamp, long position) {
+public record Search(Topic topic, long owner, long id, long fromStamp, long toStamp, Accounts accounts, long position) {
     public enum Topic {
         /** Every record that posts to the account. */
         ACCOUNT,
@@ -21,27 +23,45 @@ public record Search(Topic topic, long owner, long id, long fromStamp, long toSt
         /** The order's trades. A shard's log has only this topic, and gives every entry that mentions the order. */
         ORDER,
         TRADE,
-        OPERATIONS
+        OPERATIONS,
+        /** In small pages, since a gateway's own thread reads them. */
+        TRADES_OF_ACCOUNTS
     }
 
     /** Over all time. */
     public static Search of(Topic topic, long owner, long id) {
-        return new Search(topic, owner, id, 0, Long.MAX_VALUE, 0);
+        return new Search(topic, owner, id, 0, Long.MAX_VALUE, Accounts.none(), 0);
+    }
+
+    public static Search tradesOf(Accounts accounts) {
+        return new Search(Topic.TRADES_OF_ACCOUNTS, 0, 0, 0, Long.MAX_VALUE, accounts, 0);
     }
 
     public Search between(long from, long to) {
-        return new Search(topic, owner, id, from, to, position);
+        return new Search(topic, owner, id, from, to, accounts, position);
     }
 
     public Search from(long next) {
-        return new Search(topic, owner, id, fromStamp, toStamp, next);
+        return new Search(topic, owner, id, fromStamp, toStamp, accounts, next);
     }
 
     public void write(Encoder out) {
-        out.code(topic).varint(owner).varint(id).i64(fromStamp).i64(toStamp).varint(position);
+        out.code(topic).varint(owner).varint(id).i64(fromStamp).i64(toStamp);
+        if (topic == Topic.TRADES_OF_ACCOUNTS) {
+            accounts.write(out);
+        }
+        out.varint(position);
     }
 
     static Search read(Decoder in) {
-        return new Search(in.code(Topic.values()), in.varint(), in.varint(), in.i64(), in.i64(), in.varint());
+        Topic topic = in.code(Topic.values());
+        return new Search(
+                topic,
+                in.varint(),
+                in.varint(),
+                in.i64(),
+                in.i64(),
+                topic == Topic.TRADES_OF_ACCOUNTS ? Accounts.read(in) : Accounts.none(),
+                in.varint());
     }
 }

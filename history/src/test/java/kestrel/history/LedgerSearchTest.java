@@ -21,6 +21,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Side;
 import kestrel.protocol.Transfer;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -104,6 +105,11 @@ class LedgerSearchTest {
     }
 
     private void requireRightAnswers() {
+        for (Accounts accounts : List.of(
+                Accounts.range(BUSY, BUSY), Accounts.range(5, 9).plus(Accounts.range(8, 30)), Accounts.modulo(7, 3))) {
+            require(Search.tradesOf(accounts));
+            require(Search.tradesOf(accounts).between(ENTRIES / 3, ENTRIES / 2));
+        }
         Random random = new Random(3);
         for (int i = 0; i < 40; i++) {
             long account = i < 8 ? i % 2 : random.nextInt(ACCOUNTS);
@@ -154,6 +160,9 @@ class LedgerSearchTest {
                         record.postings.stream().anyMatch(posting -> posting.account == search.owner());
                     case ORDER -> record.orders.contains(List.of(search.owner(), search.id()));
                     case TRADE -> record.tradeSeq == search.id();
+                    case TRADES_OF_ACCOUNTS ->
+                        record.orders.stream()
+                                .anyMatch(order -> search.accounts().contains(order.getFirst()));
                     case OPERATIONS -> record.kind == LedgerRecord.OPERATION;
                 };
     }

@@ -1,7 +1,6 @@
 package kestrel.simulator;
 
 import java.time.Duration;
-import kestrel.client.ClientException;
 import kestrel.pipeline.ServiceNames;
 import kestrel.pipeline.Setting;
 import kestrel.protocol.client.ReportCursor;
@@ -22,7 +21,7 @@ final class Grace {
         this.cluster = cluster;
     }
 
-    void requireOver(String client, ReportCursor cursor, ClientException expiry) {
+    void requireOver(String client, ReportCursor cursor, String expiry) {
         boolean mayBeShortOfDisk =
                 scenario.faults().contains(Fault.FULL_DISK) && scenario.tuning().get(Setting.DISK_RESERVE_BYTES) > 0;
         if (cluster.isBeyondRepair() || mayBeShortOfDisk) {
@@ -35,6 +34,6 @@ final class Grace {
                 return;
             }
         }
-        throw new Failure(client + "'s cursor expired within the grace period: " + expiry.getMessage());
+        throw new Failure(client + "'s cursor expired within the grace period: " + expiry);
     }
 }

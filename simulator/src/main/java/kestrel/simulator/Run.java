@@ -106,6 +106,27 @@ public final class Run {
         return new Run(seed, 0, Controls.none(), null).play();
     }
 
+    /** The seed's story, in which all traders but the first are also away for most of the storm. */
+    static Result withAbsences(long seed, Trace trace) {
+        Run run = new Run(seed, 0, Controls.draw(seed), trace);
+        run.traders.stream().skip(1).forEach(run::planAbsence);
+        return run.play();
+    }
+
+    /** Restarts follow closely on its return, so that some fall within a gap. */
+    private void planAbsence(Trader trader) {
+        long leaveNanos = Dice.millis(random, 500, 1500).toNanos();
+        world.after(leaveNanos, () -> trader.restart(scenario.storm(), random.nextBoolean()));
+        for (int i = 0; i < 3; i++) {
+            world.after(
+                    leaveNanos
+                            + scenario.storm()
+                                    .plus(Dice.millis(random, 10, 120))
+                                    .toNanos(),
+                    () -> trader.restart(Duration.ofMillis(1), false));
+        }
+    }
+
     private Result play() {
         try {
             weatherStorm();
@@ -220,7 +241,10 @@ public final class Run {
         FinalState state = evidence.finish();
         Closing closing = new Closing(state);
         answer("the listings", () -> treasurer.ask(closing::list));
-        Reckoning reckoning = new Reckoning(closing::ledgerTrade);
+        Reckoning reckoning = new Reckoning(trade -> {
+            closing.ledgerTrade(trade);
+            traders.forEach(trader -> trader.fills.require(trade));
+        });
         Upstream ledger = cluster.inspector.open(
                 StreamSpec.prompt(ServiceNames.SETTLEMENT),
                 cluster.wiring().venue().placement().settlement(),
@@ -235,6 +259,7 @@ public final class Run {
             Evidence.require(state.verdict());
             traders.forEach(Trader::requireTrueStatements);
         }
+        traders.forEach(trader -> trader.fills.requireNoOthers());
         reckoning.require(balances, treasurer.netDeposits());
         clerk.requireLogged(reckoning.operations);
         if (usesControls) {

@@ -10,6 +10,7 @@ import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
+import kestrel.client.Gap;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.platform.Agent;
@@ -24,9 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A firm that trades some accounts through one gateway, and reads their balances through the other. */
 final class Trader {
+    static final String MISSED_FILL = "gets a fill from the ledger";
+
     private static final int MOST_BURST = 30;
     private static final long TIMER = 1;
 
+    final ToldFills fills;
     private final World world;
     private final Host host;
     private final Blueprint blueprint;
@@ -68,6 +72,7 @@ final class Trader {
         random = world.newRandom();
         long firstAccount = 1L + (long) index * scenario.accountsPerTrader();
         accounts = Accounts.range(firstAccount, firstAccount + scenario.accountsPerTrader() - 1);
+        fills = new ToldFills(accounts);
         mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs(), controls.used());
         pairs = scenario.pairs();
         controlRandom = controls.random().split();
@@ -206,6 +211,12 @@ final class Trader {
             evidence.clockReads(platform.wallMicros());
             evidence.heard(host, report);
             statements.heard(report);
+            if (report.event == Event.FILL) {
+                fills.heard(report);
+            }
+            if (report.missed != null) {
+                world.note(host.name(), MISSED_FILL);
+            }
             if (controlMix != null) {
                 controlMix.heard(report);
                 if (trading && controlRandom.nextInt(25) == 0) {
@@ -218,13 +229,22 @@ final class Trader {
             }
         }
 
-        /** A client that stays away for longer than the logs are kept is told so, and has to start afresh. */
+        /** A client that stays away for longer than the logs are kept gets only its fills. */
+        @Override
+        public boolean onGap(Gap gap) {
+            grace.requireOver(host.name(), client.cursor(), gap.toString());
+            evidence.missedReports();
+            return true;
+        }
+
+        /** If the ledger cannot stand in for the logs, it is told so, and has to start afresh. */
         @Override
         public void onFailure(ClientException failure) {
             if (!failure.code().equals("cursor_expired")) {
                 throw failure;
             }
-            grace.requireOver(host.name(), client.checkpoint().cursor(), failure);
+            grace.requireOver(host.name(), client.checkpoint().cursor(), String.valueOf(failure.getMessage()));
+            fills.cursorLost();
             evidence.missedReports();
             world.after(0, () -> {
                 checkpoint = null;

@@ -7,14 +7,16 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.client.ReportCursor;
 
-/** A cursor as text that fits a URL: a version, the cursor and a checksum, in Base64. */
+/** A cursor as text that fits a URL: a version, the cursor, its stamps and a checksum, in Base64. */
 final class Cursors {
-    private static final int VERSION = 1;
+    /** The first had no stamps. */
+    private static final int VERSION = 2;
 
     private Cursors() {}
 
     static String write(ReportCursor cursor, Encoder scratch) {
         cursor.write(scratch.clear().u8(VERSION));
+        cursor.writeStamps(scratch);
         scratch.i32(Bytes.crc32c(scratch.array(), 0, scratch.size()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(scratch.toArray());
     }
@@ -23,8 +25,12 @@ final class Cursors {
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
             int length = bytes.length - Integer.BYTES;
-            if (length > 1 && bytes[0] == VERSION && Bytes.getInt(bytes, length) == Bytes.crc32c(bytes, 0, length)) {
-                ReportCursor cursor = ReportCursor.read(new Decoder().wrap(bytes, 1, length - 1));
+            if (length > 1
+                    && bytes[0] >= 1
+                    && bytes[0] <= VERSION
+                    && Bytes.getInt(bytes, length) == Bytes.crc32c(bytes, 0, length)) {
+                Decoder in = new Decoder().wrap(bytes, 1, length - 1);
+                ReportCursor cursor = ReportCursor.read(in).withStampsFrom(in);
                 if (cursor.shards() == shards) {
                     return cursor;
                 }

@@ -2,6 +2,7 @@ package kestrel.web;
 
 import java.util.Objects;
 import kestrel.client.Event;
+import kestrel.client.Gap;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
@@ -54,6 +55,15 @@ final class Reports {
             case REFUSED, REJECTED, UNKNOWN -> writeDenied(report, markets, out);
             case RESTING, FILL, DONE -> writeResult(report, markets, out);
         }
+    }
+
+    static Json writeGap(Gap gap, Markets markets, Json out) {
+        out.number("from_us", gap.fromMicros()).number("to_us", gap.toMicros());
+        out.name("pairs").array();
+        markets.listing().pairs().stream()
+                .filter(pair -> pair.shard() == gap.shard())
+                .forEach(pair -> out.text(pair.name()));
+        return out.endArray();
     }
 
     /** For a request that the door turned down itself, and so never sent. */
@@ -168,6 +178,9 @@ final class Reports {
                     report.fee,
                     markets,
                     out);
+        }
+        if (report.missed != null) {
+            out.flag("missed", true).amount("total", report.missed.total(), markets.lotSize(report.pair));
         }
         if (report.removal != null) {
             out.word("removal", report.removal);

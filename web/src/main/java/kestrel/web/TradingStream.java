@@ -8,6 +8,7 @@ import java.util.function.IntSupplier;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
+import kestrel.client.Gap;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.protocol.Key;
@@ -123,6 +124,17 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         } else if (reports.size() == 0 && shift.nanos() - toldCursorNanos >= CURSOR_NANOS) {
             startMessage();
         }
+    }
+
+    @Override
+    public boolean onGap(Gap gap) {
+        if (socket.isOpen()) {
+            sendReports();
+            socket.send(
+                    Reports.writeGap(gap, shift.markets(), shift.json().object().text("type", "gap"))
+                            .endObject());
+        }
+        return true;
     }
 
     @Override

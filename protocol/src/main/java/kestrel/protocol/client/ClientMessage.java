@@ -9,11 +9,17 @@ import kestrel.protocol.MalformedException;
 public sealed interface ClientMessage {
     void write(Encoder out);
 
+    /** For a gateway that speaks only {@link Frames#FIRST_VERSION}. */
+    default void writeFirstVersion(Encoder out) {
+        write(out);
+    }
+
     /** Reads the rest of a frame whose first byte is {@code type}. */
     static ClientMessage read(int type, Decoder in) {
         ClientMessage message = switch (type) {
             case Logon.TYPE -> Logon.read(in);
-            case Subscribe.TYPE -> new Subscribe(Accounts.read(in), ReportCursor.read(in));
+            case Subscribe.TYPE ->
+                new Subscribe(Accounts.read(in), ReportCursor.read(in).withStampsFrom(in));
             case Ping.TYPE -> new Ping();
             case Sync.TYPE -> new Sync(in.varint(), in.list(Decoder::varint));
             default -> throw new MalformedException("unknown frame type " + type);
@@ -39,7 +45,7 @@ public sealed interface ClientMessage {
 
         private static Logon read(Decoder in) {
             int version = in.count();
-            if (version != Frames.VERSION) {
+            if (!Frames.isSpoken(version)) {
                 // Another version may have other fields, and deserves a better answer than "malformed".
                 in.skip(in.remaining());
                 return new Logon(version, "", "", -1);
@@ -59,6 +65,12 @@ public sealed interface ClientMessage {
 
         @Override
         public void write(Encoder out) {
+            writeFirstVersion(out);
+            cursor.writeStamps(out);
+        }
+
+        @Override
+        public void writeFirstVersion(Encoder out) {
             accounts.write(out.u8(TYPE));
             cursor.write(out);
         }

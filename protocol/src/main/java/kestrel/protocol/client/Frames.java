@@ -4,7 +4,10 @@ import kestrel.protocol.Encoder;
 
 /** The limits of frames, and the first bytes of the two kinds that hot paths write without a message object. */
 public final class Frames {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
+
+    /** It has no stamps in its cursors, and so no way over a trimmed log. */
+    public static final int FIRST_VERSION = 1;
 
     /** In either direction: a partition, then a message of {@code kestrel.protocol.funds}. */
     public static final int FUNDS = 0;
@@ -19,6 +22,10 @@ public final class Frames {
     public static final int MAX_GATEWAY_BYTES = 256 << 20;
 
     private Frames() {}
+
+    public static boolean isSpoken(int version) {
+        return version >= FIRST_VERSION && version <= VERSION;
+    }
 
     public static Encoder startFunds(int partition, Encoder out) {
         return out.clear().u8(FUNDS).varint(partition);

@@ -1,5 +1,6 @@
 package kestrel.protocol.client;
 
+import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -10,14 +11,22 @@ import org.jspecify.annotations.Nullable;
 public sealed interface GatewayMessage {
     void write(Encoder out);
 
+    /** For a client that speaks only {@link Frames#FIRST_VERSION}. */
+    default void writeFirstVersion(Encoder out) {
+        write(out);
+    }
+
     /** Reads the rest of a frame whose first byte is {@code type}. */
     static GatewayMessage read(int type, Decoder in) {
         return switch (type) {
             case Closing.TYPE -> new Closing(in.code(Closure.values()), in.text());
             case Welcome.TYPE -> new Welcome(in.count(), in.varint(), in.flag() ? Listing.read(in) : null);
-            case Status.TYPE -> new Status(in.count(), in.count(), ReportCursor.read(in));
+            case Status.TYPE ->
+                new Status(in.count(), in.count(), ReportCursor.read(in).withStampsFrom(in));
             case Reattach.TYPE -> new Reattach(in.count());
             case Synced.TYPE -> new Synced(in.varint());
+            case Gap.TYPE -> new Gap(in.count(), in.i64(), in.i64());
+            case Missed.TYPE -> new Missed(in.count(), in.i64(), in.list(MissedFill::read));
             default -> throw new MalformedException("unknown frame type " + type);
         };
     }
@@ -63,6 +72,12 @@ public sealed interface GatewayMessage {
 
         @Override
         public void write(Encoder out) {
+            writeFirstVersion(out);
+            cursor.writeStamps(out);
+        }
+
+        @Override
+        public void writeFirstVersion(Encoder out) {
             cursor.write(out.u8(TYPE).varint(impairment).varint(paceMillis));
         }
     }
@@ -74,6 +89,29 @@ public sealed interface GatewayMessage {
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(partition);
+        }
+    }
+
+    /**
+     * The shard's log no longer holds what follows the cursor. The fills with a stamp above {@code afterStamp} and up to
+     * {@code toStamp} come as {@link Missed}, and then a {@link Status} moves the cursor past them.
+     */
+    record Gap(int shard, long afterStamp, long toStamp) implements GatewayMessage {
+        static final int TYPE = 7;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(shard).i64(afterStamp).i64(toStamp);
+        }
+    }
+
+    /** The subscribed accounts' fills in one entry of a gap. It moves the cursor's stamp, and not its position. */
+    record Missed(int shard, long stamp, List<MissedFill> fills) implements GatewayMessage {
+        static final int TYPE = 8;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(shard).i64(stamp).list(fills, MissedFill::write);
         }
     }
 

@@ -6,21 +6,27 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 
 /**
- * How far a client has got in each shard's log: a position, and the log's running checksum there. It is valid on any
- * gateway of the venue. Mutable, as every frame of reports moves it.
+ * How far a client has got in each shard's log: a position, the log's running checksum there, and a stamp, which finds
+ * the place in the ledger once the log is trimmed. It is valid on any gateway of the venue. Mutable, as every frame of
+ * reports moves it.
  */
 public final class ReportCursor {
     /** The position in a shard whose reports have not started. */
     public static final long UNSET = -1;
 
     private static final int MAX_SHARDS = 1024;
+    private static final long MAX_STAMP = Long.MAX_VALUE >> 1;
 
     private final long[] positions;
     private final int[] chains;
+    private final long[] stamps;
+    private final boolean[] inGap;
 
     public ReportCursor(int shards) {
         positions = new long[shards];
         chains = new int[shards];
+        stamps = new long[shards];
+        inGap = new boolean[shards];
         Arrays.fill(positions, UNSET);
     }
 
@@ -36,6 +42,16 @@ public final class ReportCursor {
         return chains[shard];
     }
 
+    /** The shard's entries with a stamp up to this lie before the cursor, and no others. Zero if it is not known. */
+    public long stamp(int shard) {
+        return stamps[shard];
+    }
+
+    /** Whether the stamp has moved on without the position, from which the log must then not be read. */
+    public boolean isInGap(int shard) {
+        return inGap[shard];
+    }
+
     /** Whether the events of the shard's entry that ends at this position lie before the cursor. */
     public boolean covers(int shard, long position) {
         return position <= positions[shard];
@@ -43,17 +59,58 @@ public final class ReportCursor {
 
     public ReportCursor copy() {
         ReportCursor copy = new ReportCursor(positions.length);
-        Arrays.setAll(copy.positions, shard -> positions[shard]);
-        Arrays.setAll(copy.chains, shard -> chains[shard]);
+        for (int shard = 0; shard < positions.length; shard++) {
+            copy.advance(shard, this);
+        }
         return copy;
     }
 
-    /** Never moves back. */
+    /** To a place whose stamp is not known. */
     public void advance(int shard, long position, int chain) {
+        advance(shard, position, chain, 0);
+    }
+
+    public void advance(int shard, ReportCursor to) {
+        advance(shard, to.positions[shard], to.chains[shard], to.stamps[shard]);
+        inGap[shard] |= to.inGap[shard] && to.positions[shard] == positions[shard];
+    }
+
+    /** Never moves back. */
+    public void advance(int shard, long position, int chain, long stamp) {
         if (position > positions[shard]) {
             positions[shard] = position;
             chains[shard] = chain;
+            stamps[shard] = stamp;
+            inGap[shard] = false;
+        } else if (position == positions[shard]) {
+            stamps[shard] = Math.max(stamps[shard], stamp);
         }
+    }
+
+    /** Moves through a gap, where there are no positions. */
+    public void passStamp(int shard, long stamp) {
+        stamps[shard] = Math.max(stamps[shard], stamp);
+        inGap[shard] = true;
+    }
+
+    /** What {@link #write} leaves out. Forms that have the stamps put them last. */
+    public void writeStamps(Encoder out) {
+        for (int shard = 0; shard < stamps.length; shard++) {
+            out.signed((stamps[shard] - (shard == 0 ? 0 : stamps[shard - 1])) << 1 | (inGap[shard] ? 1 : 0));
+        }
+    }
+
+    /** Takes the stamps, if anything is left to read. */
+    public ReportCursor withStampsFrom(Decoder in) {
+        for (int shard = 0, count = in.hasRemaining() ? stamps.length : 0; shard < count; shard++) {
+            long step = in.signed();
+            stamps[shard] = (step >> 1) + (shard == 0 ? 0 : stamps[shard - 1]);
+            inGap[shard] = (step & 1) != 0;
+            if (stamps[shard] < 0 || stamps[shard] > MAX_STAMP || (inGap[shard] && positions[shard] == UNSET)) {
+                throw new MalformedException("a cursor has an impossible stamp");
+            }
+        }
+        return this;
     }
 
     public void write(Encoder out) {

@@ -16,6 +16,9 @@ public final class ReportReader {
     public int shard;
     public long positionAfter;
     public int chainAfter;
+    /** Zero in the protocol's first version, as {@link #makerTotal} is. */
+    public long stamp;
+
     public final Request request = new Request();
     public final OrderStates states = new OrderStates();
     public int pair;
@@ -27,6 +30,7 @@ public final class ReportReader {
     public long fee;
     public long makerAccount;
     public long makerOrder;
+    public long makerTotal;
     public Subject subject = Subject.REQUEST;
     public Outcome outcome = Outcome.FILLED;
 
@@ -37,6 +41,9 @@ public final class ReportReader {
         shard = in.count();
         positionAfter = in.varint();
         chainAfter = in.i32();
+        boolean stamped = in.hasRemaining() && in.array()[in.offset()] == ReportRecord.STAMP;
+        in.skip(stamped ? 1 : 0);
+        stamp = stamped ? in.i64() : 0;
         codec.reset();
     }
 
@@ -60,6 +67,7 @@ public final class ReportReader {
                 readFill(in);
                 makerAccount = in.varint();
                 makerOrder = in.varint();
+                makerTotal = (firstByte & ReportRecord.WITH_TOTAL) == 0 ? 0 : in.varint();
             }
             case RESTING -> quantity = in.varint();
             case DONE -> {

@@ -15,6 +15,12 @@ public enum ReportRecord {
     RESTING,
     DONE;
 
+    /** The first byte of the entry's stamp, which comes before the records. */
+    static final int STAMP = 6 << 2;
+
+    /** On a maker's fill: the order's whole quantity follows. */
+    static final int WITH_TOTAL = 1 << 6;
+
     static final int SELL = 1 << 5;
     static final int SUBJECT_SHIFT = 6;
 

@@ -19,13 +19,22 @@ public final class ReportWriter {
     private Encoder out = new Encoder(0);
     private int pair;
     private long pairSeq;
+    private boolean firstVersion;
 
-    public void start(int shard, long positionAfter, int chainAfter, Encoder frame) {
+    /** See {@link Frames#FIRST_VERSION}. */
+    public void useFirstVersion() {
+        firstVersion = true;
+    }
+
+    public void start(int shard, long positionAfter, int chainAfter, long stamp, Encoder frame) {
         out = frame.clear()
                 .u8(Frames.REPORTS)
                 .varint(shard)
                 .varint(positionAfter)
                 .i32(chainAfter);
+        if (!firstVersion) {
+            out.u8(ReportRecord.STAMP).i64(stamp);
+        }
         codec.reset();
         pairSeq = 0;
     }
@@ -40,7 +49,8 @@ public final class ReportWriter {
                 pair = result.request.pair;
                 pairSeq = result.pairSeq;
             }
-            case TRADE -> fill(ReportRecord.TAKER_FILL, result.request.side, result.trade, result.trade.takerFee);
+            case TRADE ->
+                fill(ReportRecord.TAKER_FILL.firstByte(result.request.side), result.trade, result.trade.takerFee);
             case RESTING -> out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
             default -> done(result);
         }
@@ -59,8 +69,12 @@ public final class ReportWriter {
             out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
         }
         state(OrderState.OF_MAKER, result.states.maker);
-        fill(ReportRecord.MAKER_FILL, result.request.side.opposite(), result.trade, result.trade.makerFee);
+        int firstByte = ReportRecord.MAKER_FILL.firstByte(result.request.side.opposite());
+        fill(firstVersion ? firstByte : firstByte | ReportRecord.WITH_TOTAL, result.trade, result.trade.makerFee);
         out.varint(result.trade.makerAccount).varint(result.trade.makerOrder);
+        if (!firstVersion) {
+            out.varint(result.trade.makerTotal);
+        }
     }
 
     private void state(int firstByte, @Nullable OrderState state) {
@@ -69,8 +83,8 @@ public final class ReportWriter {
         }
     }
 
-    private void fill(ReportRecord kind, Side side, Trade trade, long fee) {
-        out.u8(kind.firstByte(side)).varint(trade.tradeSeq).varint(trade.price).varint(trade.quantity);
+    private void fill(int firstByte, Trade trade, long fee) {
+        out.u8(firstByte).varint(trade.tradeSeq).varint(trade.price).varint(trade.quantity);
         out.varint(fee);
     }
 

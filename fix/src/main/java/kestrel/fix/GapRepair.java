@@ -1,0 +1,134 @@
+package kestrel.fix;
+
+import static kestrel.state.RecordTable.NONE;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import kestrel.client.Client;
+import kestrel.client.Report;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.funds.OpenOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a session of a gap, and afterwards makes its table agree with the venue's open orders. Reports go on meanwhile.
+ * The orders are listed between two syncs, so each is either as listed, or has had an event that says how it is.
+ */
+final class GapRepair {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final Desk desk;
+    private final Host host;
+    private final Logon logon;
+    private final Journal journal;
+    private final OrderTable orders;
+    private @Nullable Attempt attempt;
+
+    private static final class Attempt {
+        final Map<OrderTable.Id, OpenOrder> listed = new HashMap<>();
+        final Set<OrderTable.Id> touched = new HashSet<>();
+        boolean listing;
+    }
+
+    GapRepair(Desk desk, Host host, Logon logon, Journal journal) {
+        this.desk = desk;
+        this.host = host;
+        this.logon = logon;
+        this.journal = journal;
+        orders = journal.orders;
+    }
+
+    static Notice news(String headline, String text) {
+        return new Notice(FIX44MsgTypes.News)
+                .put(FIX44Tags.Headline, headline)
+                .put(FIX44Tags.NoLinesOfText, 1L)
+                .put(FIX44Tags.Text, text);
+    }
+
+    void onGap(boolean mayHaveStrays) {
+        if (!journal.doubt().isGap()) {
+            journal.send(
+                    news("gap", "the logs no longer reach back to the last report; only the fills since then follow"));
+        }
+        boolean strays = journal.doubt() == Doubt.GAP_WITH_STRAYS || (mayHaveStrays && !logon.isDropCopy());
+        journal.setDoubt(strays ? Doubt.GAP_WITH_STRAYS : Doubt.GAP);
+        // A gap in each shard comes at once, and needs only one repair.
+        if (attempt == null || attempt.listing) {
+            start();
+        }
+    }
+
+    /** Starts again, if there is anything to repair. */
+    void start() {
+        if (journal.doubt() == Doubt.NONE) {
+            attempt = null;
+            return;
+        }
+        Client client = desk.client();
+        Attempt next = new Attempt();
+        attempt = next;
+        step(next, client.sync(), () -> {
+            next.listing = true;
+            CompletableFuture<Void> listed = client.listOrders(order -> {
+                if (logon.accounts().contains(order.account()) && next.listed.size() <= OrderTable.MAX_ROWS) {
+                    next.listed.put(new OrderTable.Id(order.account(), order.clientOrderId()), order);
+                }
+            });
+            step(next, listed.thenCompose(_ -> client.sync()), () -> finish(next));
+        });
+    }
+
+    void onEvent(Report event) {
+        if (attempt != null && attempt.listing && event.side != null) {
+            attempt.touched.add(new OrderTable.Id(event.account, event.clientOrderId));
+        }
+    }
+
+    /** The calls fail while a shard is down, which must not end the session. */
+    private void step(Attempt of, CompletableFuture<Void> call, Runnable sequel) {
+        desk.then(call.handle((_, failure) -> failure == null), succeeded -> {
+            if (of.equals(attempt) && succeeded) {
+                sequel.run();
+            } else if (of.equals(attempt)) {
+                CompletableFuture<Void> paused = new CompletableFuture<>();
+                host.after(RETRY_DELAY, () -> paused.complete(null));
+                step(of, paused, this::start);
+            }
+        });
+    }
+
+    private void finish(Attempt done) {
+        attempt = null;
+        if (done.listed.size() > OrderTable.MAX_ROWS) {
+            host.logOut(FreshStart.TOO_MANY);
+            return;
+        }
+        orders.removeOrders(id -> !done.listed.containsKey(id) && !done.touched.contains(id));
+        done.listed.forEach((id, order) -> {
+            if (!done.touched.contains(id)) {
+                update(order);
+            }
+        });
+        if (journal.doubt().isGap()) {
+            journal.send(news("gap_closed", "every fill has been sent; ask for the status of open orders"));
+        }
+        journal.setDoubt(Doubt.NONE);
+    }
+
+    private void update(OpenOrder order) {
+        OrderState state = order.state();
+        int row = orders.find(order.account(), order.clientOrderId());
+        boolean wanted = logon.isDropCopy()
+                ? FreshStart.isFollowedByCopy(order)
+                : journal.doubt() == Doubt.GAP_WITH_STRAYS && !state.label().isEmpty();
+        if (row != NONE || wanted) {
+            orders.putListed(order, !logon.isDropCopy());
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AbsenceTest {
+    private static final long RUNS = Long.getLong("absences", 60);
+
+    @Test
+    void tradersWhoOutstayTheShardLogsGetEveryFillOnce() {
+        LongAdder missed = new LongAdder();
+        Run.Trace trace = new Run.Trace(line -> missed.add(line.contains(Trader.MISSED_FILL) ? 1 : 0), false);
+        assertThat(LongStream.range(0, RUNS)
+                        .parallel()
+                        .mapToObj(seed -> Run.withAbsences(seed, trace))
+                        .filter(result -> result.ending() == Result.Ending.FAILED))
+                .isEmpty();
+        assertThat(missed.sum()).isGreaterThan(RUNS);
+    }
+}

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the services of one process share: its disk, workers and links, and the serving of their logs. */
 public final class Host {
+    private static final String WRITER = "log-writer";
     private static final int LOADERS = 4;
     private static final int MOST_SCRUB_HURRY = 16;
     private static final int URGENT_SCRUB_SECONDS = 5;
@@ -60,7 +61,12 @@ public final class Host {
         snapshotPace = new Throttle(tuning.get(Setting.SNAPSHOT_BYTES_PER_SECOND));
         routineScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND));
         urgentScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND));
-        writeWorker = mesh.platform().newWorker("log-writer");
+        // Every acknowledgement waits for a sync of the funds log.
+        boolean urgent = mesh.spec()
+                .find(mesh.self())
+                .filter(self -> self.role() == Role.FUNDS)
+                .isPresent();
+        writeWorker = urgent ? platform().newUrgentWorker(WRITER) : platform().newWorker(WRITER);
         upkeepWorker = mesh.platform().newWorker("log-upkeep");
         readWorker = mesh.platform().newWorker("log-reader");
         snapshotWorker = mesh.platform().newWorker("snapshots");

@@ -22,6 +22,11 @@ public interface Platform {
 
     Worker newWorker(String name);
 
+    /** A worker that clients wait for, whose thread the platform may favour. */
+    default Worker newUrgentWorker(String name) {
+        return newWorker(name);
+    }
+
     /** Tells the operator what happened. */
     void note(String message);
 

@@ -1,7 +1,6 @@
 package kestrel.runtime;
 
 import java.io.IOException;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,19 +8,17 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * On a large host, gives each busy loop a core of its own and keeps the process's other threads off all such cores.
+ * On a large host, gives each busy {@link Tenant} a core of its own and keeps the process's other threads off all such cores.
  * Linux tends to wake a thread on its waker's core, where the two then take turns for milliseconds beside idle cores.
- * A loop gives its core back when it falls quiet, and one that yields also when the host has none to spare.
+ * A tenant gives its core back when it falls quiet, and one that yields also when the host has none to spare.
  */
 final class CoreKeeper {
     static final int LEAST_CORES = 16;
 
-    private static final double BUSY_SHARE = 0.3;
-    private static final double QUIET_SHARE = 0.1;
-    /** A loop that waits this much for its own core shares it with some other program. */
+    private static final double CLAIMABLE_SHARE = 0.8;
+    /** A tenant that waits this much for its own core shares it with some other program. */
     private static final double DISTURBED_SHARE = 0.25;
 
     private static final double IDLE_CORES_TO_CLAIM = 2.5;
@@ -29,27 +26,10 @@ final class CoreKeeper {
     /** The unit of the times in {@code /proc/stat}. */
     private static final long TICK_NANOS = 10_000_000;
 
-    static final class Loop {
-        final EventLoop events;
-        final int threadId;
-        final boolean yields;
-        long ranNanos;
-        long waitedNanos;
-
-        @Nullable
-        FileLock core;
-
-        Loop(EventLoop events, int threadId, boolean yields) {
-            this.events = events;
-            this.threadId = threadId;
-            this.yields = yields;
-        }
-    }
-
     private final Linux linux;
     private final BitSet allowed;
     private final CoreLocks locks;
-    private final List<Loop> loops = new ArrayList<>();
+    private final List<Tenant> tenants = new ArrayList<>();
     private final long[] idleTicks;
     private Map<Integer, BitSet> applied = Map.of();
     private long steppedNanos;
@@ -61,8 +41,8 @@ final class CoreKeeper {
         idleTicks = new long[allowed.length()];
     }
 
-    void watch(Loop loop) {
-        loops.add(loop);
+    void watch(Tenant tenant) {
+        tenants.add(tenant);
     }
 
     void step(long nowNanos) throws IOException {
@@ -70,49 +50,36 @@ final class CoreKeeper {
         steppedNanos = nowNanos;
         BitSet free = locks.unclaimed(allowed);
         double idleCores = idleNanos(free) / passedNanos;
-        for (Loop loop : List.copyOf(loops)) {
-            review(loop, free, loop.yields ? idleCores : Double.MAX_VALUE, passedNanos);
+        for (Tenant tenant : List.copyOf(tenants)) {
+            if (tenant.measure(passedNanos)) {
+                review(tenant, free, tenant.kind == Tenant.Kind.YIELDING_LOOP ? idleCores : Double.MAX_VALUE);
+            } else {
+                tenants.remove(tenant);
+                tenant.release();
+            }
         }
         confineThreads(free.isEmpty() ? allowed : free);
-        loops.forEach(loop -> loop.events.setOwnsCore(loop.core != null));
+        tenants.forEach(Tenant::onConfined);
     }
 
-    private void review(Loop loop, BitSet free, double idleCores, double passedNanos) throws IOException {
-        String[] times;
-        try {
-            times = Files.readString(Path.of("/proc/self/task/" + loop.threadId + "/schedstat"))
-                    .split(" ", 3);
-        } catch (IOException _) {
-            loops.remove(loop);
-            release(loop);
-            return;
-        }
-        long ranNanos = Long.parseLong(times[0]) - loop.events.lingeredNanos();
-        double busy = (ranNanos - loop.ranNanos) / passedNanos;
-        double waiting = (Long.parseLong(times[1]) - loop.waitedNanos) / passedNanos;
-        loop.ranNanos = ranNanos;
-        loop.waitedNanos = Long.parseLong(times[1]);
-        if (busy < QUIET_SHARE || idleCores < IDLE_CORES_TO_KEEP || (loop.core != null && waiting > DISTURBED_SHARE)) {
-            release(loop);
-        } else if (loop.core == null && busy > BUSY_SHARE && idleCores > IDLE_CORES_TO_CLAIM) {
-            claim(loop, free);
+    private void review(Tenant tenant, BitSet free, double idleCores) throws IOException {
+        boolean disturbed = tenant.core != null && tenant.waitingShare > DISTURBED_SHARE;
+        if (tenant.busyShare < tenant.kind.quietShare || idleCores < IDLE_CORES_TO_KEEP || disturbed) {
+            tenant.release();
+        } else if (tenant.core == null && tenant.busyShare > tenant.kind.busyShare && idleCores > IDLE_CORES_TO_CLAIM) {
+            claim(tenant, free);
         }
     }
 
     /** Only from the middle of the range, since the first and last cores often serve interrupts and a share must stay free. */
-    private void claim(Loop loop, BitSet free) throws IOException {
-        int[] claimable =
-                allowed.stream().skip(1).limit(allowed.cardinality() * 3L / 5).toArray();
-        for (int i = 0; i < claimable.length && loop.core == null; i++) {
-            loop.core = locks.claim(claimable[i]);
+    private void claim(Tenant tenant, BitSet free) throws IOException {
+        int[] claimable = allowed.stream()
+                .skip(1)
+                .limit(Math.round(allowed.cardinality() * CLAIMABLE_SHARE))
+                .toArray();
+        for (int i = 0; i < claimable.length && tenant.core == null; i++) {
+            tenant.core = locks.claim(claimable[i]);
             free.clear(claimable[i]);
-        }
-    }
-
-    private static void release(Loop loop) throws IOException {
-        if (loop.core != null) {
-            loop.core.release();
-            loop.core = null;
         }
     }
 
@@ -120,11 +87,11 @@ final class CoreKeeper {
     private void confineThreads(BitSet free) {
         Map<Integer, BitSet> wanted = new HashMap<>();
         Linux.threadIds().forEach(id -> wanted.put(id, free));
-        for (Loop loop : loops) {
-            if (loop.core != null) {
+        for (Tenant tenant : tenants) {
+            if (tenant.core != null) {
                 BitSet own = new BitSet();
-                own.set((int) loop.core.position());
-                wanted.put(loop.threadId, own);
+                own.set((int) tenant.core.position());
+                wanted.put(tenant.threadId, own);
             }
         }
         wanted.entrySet()

@@ -68,6 +68,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final ManualIoEventLoop netty;
     private final SocketNetwork network;
     private final List<ThreadWorker> workers = new ArrayList<>();
+    private final List<Worker> urgentWorkers = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final RandomGenerator random = new SecureRandom();
     private final AtomicLong lingeredNanos = new AtomicLong();
@@ -164,6 +165,12 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public Worker newUrgentWorker(String name) {
+        urgentWorkers.add(newWorker(name));
+        return urgentWorkers.getLast();
+    }
+
+    @Override
     public void note(String message) {
         options.notes().accept(message);
     }
@@ -198,6 +205,10 @@ public final class EventLoop implements Platform, AutoCloseable {
     /** The time spent in such polling so far. Safe from any thread. */
     long lingeredNanos() {
         return lingeredNanos.get();
+    }
+
+    List<Worker> urgentWorkers() {
+        return urgentWorkers;
     }
 
     SocketNetwork sockets() {

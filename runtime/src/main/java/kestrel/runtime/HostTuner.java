@@ -4,20 +4,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import kestrel.platform.Worker;
+import org.jspecify.annotations.Nullable;
 
 /** A background thread that keeps page faults and other threads out of the way of a process's loops, where Linux lets it. */
 public final class HostTuner {
     private static final long STEP_NANOS = 400_000_000;
     private static final long SLICE_NANOS = 300_000;
 
-    /** Every acknowledgement waits for its syncs. */
-    private static final String URGENT_WORKER = "log-writer";
-
-    private final Queue<CoreKeeper.Loop> newLoops = new ConcurrentLinkedQueue<>();
+    private final Queue<Tenant> newcomers = new ConcurrentLinkedQueue<>();
     private final boolean warmsHeap;
     private final boolean keepsCores;
 
@@ -38,13 +36,20 @@ public final class HostTuner {
     }
 
     /**
-     * Called on its thread, lets a loop have a core of its own while it is busy.
+     * Called on its thread, lets a loop and its urgent workers each have a core of their own while they are busy.
      *
      * @param yields whether it is one of many alike, which must share the cores evenly when all are busy
      */
     public void favour(EventLoop loop, boolean yields) {
+        admitThisThread(yields ? Tenant.Kind.YIELDING_LOOP : Tenant.Kind.LOOP, loop);
+        for (Worker worker : loop.urgentWorkers()) {
+            worker.submit(() -> admitThisThread(Tenant.Kind.WORKER, null), () -> {});
+        }
+    }
+
+    private void admitThisThread(Tenant.Kind kind, @Nullable EventLoop loop) {
         try {
-            newLoops.add(new CoreKeeper.Loop(loop, Linux.threadId(), yields));
+            newcomers.add(new Tenant(kind, Linux.threadId(), loop));
         } catch (IOException _) {
             // Not Linux.
         }
@@ -59,14 +64,11 @@ public final class HostTuner {
             CoreKeeper cores = keepsCores && allowed.cardinality() >= CoreKeeper.LEAST_CORES
                     ? new CoreKeeper(linux, allowed, new CoreLocks(lockFile()))
                     : null;
-            for (int writer : threadsNamed(URGENT_WORKER)) {
-                linux.shortenSlice(writer, SLICE_NANOS);
-            }
             while (true) {
-                for (CoreKeeper.Loop loop = newLoops.poll(); loop != null; loop = newLoops.poll()) {
-                    linux.shortenSlice(loop.threadId, SLICE_NANOS);
+                for (Tenant tenant = newcomers.poll(); tenant != null; tenant = newcomers.poll()) {
+                    linux.shortenSlice(tenant.threadId, SLICE_NANOS);
                     if (cores != null) {
-                        cores.watch(loop);
+                        cores.watch(tenant);
                     }
                 }
                 if (heap != null) {
@@ -80,12 +82,6 @@ public final class HostTuner {
         } catch (IOException | RuntimeException _) {
             // Elsewhere the system's own choices stand, which costs only speed.
         }
-    }
-
-    private static List<Integer> threadsNamed(String name) {
-        return Linux.threadIds().stream()
-                .filter(id -> name.equals(Linux.threadName(id)))
-                .toList();
     }
 
     private static Path lockFile() {

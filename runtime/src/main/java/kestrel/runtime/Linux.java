@@ -60,16 +60,6 @@ final class Linux {
                 : Arrays.stream(names).map(Integer::valueOf).toList();
     }
 
-    /** Empty if the thread has ended. */
-    static String threadName(int threadId) {
-        try {
-            return Files.readString(Path.of("/proc/self/task/" + threadId + "/comm"))
-                    .strip();
-        } catch (IOException _) {
-            return "";
-        }
-    }
-
     /** Backs a range of this process's memory as a write would, without changing it. */
     boolean populate(long address, long bytes) {
         return succeeds(madvise, address, bytes, MADV_POPULATE_WRITE);

@@ -51,6 +51,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "external" need programs beyond the JDK and Maven. -->
     <excludedGroups>external</excludedGroups>
+    <test.compiler>-XX:TieredStopAtLevel=4</test.compiler>
   </properties>
 
   <dependencyManagement>
@@ -163,7 +164,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED "-Djava.io.tmpdir=${java.io.tmpdir}"</argLine>
+          <argLine>${test.compiler} -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED "-Djava.io.tmpdir=${java.io.tmpdir}"</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
@@ -193,6 +194,13 @@
       <modules>
         <module>peers</module>
       </modules>
+    </profile>
+    <profile>
+      <!-- Most tests end before the optimising compiler could repay its work, which was half of all the time. -->
+      <id>few-cores</id>
+      <properties>
+        <test.compiler>-XX:TieredStopAtLevel=1</test.compiler>
+      </properties>
     </profile>
     <profile>
       <id>lint</id>

@@ -72,6 +72,38 @@
   </dependencies>
   <profiles>
     <profile>
+      <id>few-cores</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <KESTREL_JAVA_OPTIONS>${test.compiler}</KESTREL_JAVA_OPTIONS>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- Several test classes, and so several clusters, at a time. -->
+      <id>many-cores</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <forkCount>0.17C</forkCount>
+              <systemPropertyVariables>
+                <kestrel.portLane>${surefire.forkNumber}</kestrel.portLane>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <!-- Gathers the jars that the launcher runs. -->
       <id>dist</id>
       <build>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>kestrel-simulator</artifactId>
   <description>The whole cluster in one seeded thread.</description>
+  <properties>
+    <!-- These tests run for long enough to need the optimising compiler, however few the cores. -->
+    <test.compiler>-XX:TieredStopAtLevel=4</test.compiler>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>

@@ -35,6 +35,7 @@ public final class ClusterPlan {
     // Below the ports that systems hand out for outgoing connections.
     private static final int FIRST_AUTOMATIC_PORT = 20_000;
     private static final int LAST_AUTOMATIC_PORT = 32_000;
+    private static final int PORT_LANES = 32;
     private static final int PORT_SEARCHES = 100;
 
     public int matching;
@@ -169,9 +170,13 @@ public final class ClusterPlan {
         return Words.of(role) + "-" + index;
     }
 
+    /** A cluster's ports look free while it is down, so JVMs that make clusters side by side can each take a lane. */
     static int findFreePorts(int count) {
+        Integer lane = Integer.getInteger("kestrel.portLane");
+        int width = (LAST_AUTOMATIC_PORT - FIRST_AUTOMATIC_PORT) / (lane == null ? 1 : PORT_LANES);
+        int lowest = FIRST_AUTOMATIC_PORT + (lane == null ? 0 : Math.floorMod(lane, PORT_LANES) * width);
         for (int search = 0; search < PORT_SEARCHES; search++) {
-            int first = ThreadLocalRandom.current().nextInt(FIRST_AUTOMATIC_PORT, LAST_AUTOMATIC_PORT - count);
+            int first = ThreadLocalRandom.current().nextInt(lowest, lowest + width - count);
             if (IntStream.range(first, first + count).allMatch(ClusterPlan::isFree)) {
                 return first;
             }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
@@ -26,7 +25,7 @@ public final class ArchivePlace {
 
     public ArchivePlace(ClusterFolder cluster) {
         folder = cluster.archiveDir();
-        file = cluster.path().resolve("credentials").resolve("archive.toml");
+        file = cluster.path().resolve(ClusterFolder.CREDENTIALS).resolve("archive.toml");
     }
 
     public Path file() {
@@ -60,14 +59,11 @@ public final class ArchivePlace {
             throw new CommandException(spec + " already holds an archive; choose another prefix or, if it is this"
                     + " cluster's, copy credentials/archive.toml from the host that has it");
         }
-        Path next = Path.of(file + ".new");
         try {
-            ClusterFolder.writeDurably(next, toml(spec), "rw-------");
-            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replace(file, toml(spec), DurableFiles.PRIVATE);
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
         }
-        new FolderDisk(file.resolve("..")).syncFolder("");
     }
 
     /** Copies the folder's segments that the bucket lacks, and returns how many. The folder keeps them. */

@@ -3,11 +3,9 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import kestrel.runtime.FolderDisk;
 import kestrel.runtime.Pem;
 
 /** The TLS files among a cluster's credentials. */
@@ -48,25 +46,18 @@ final class Certificates {
             authority = Authority.parse(read(folder.resolve(AUTHORITY_KEY), Authority::parse));
         } else {
             authority = Authority.generate(clusterId);
-            replace(folder.resolve(AUTHORITY_KEY), authority.privatePem(), "rw-------");
-            replace(folder.resolve(AUTHORITY), authority.publicPem(), "rw-r--r--");
+            DurableFiles.replace(folder.resolve(AUTHORITY_KEY), authority.privatePem(), DurableFiles.PRIVATE);
+            DurableFiles.replace(folder.resolve(AUTHORITY), authority.publicPem(), DurableFiles.READABLE);
         }
         for (String host : hosts) {
-            replace(hostFile(host), authority.certify(names.apply(host)), "rw-------");
+            DurableFiles.replace(hostFile(host), authority.certify(names.apply(host)), DurableFiles.PRIVATE);
         }
-        new FolderDisk(folder).syncFolder("");
     }
 
     private static String readIdentity(Path file) {
         return read(file, pem -> {
             var _ = Pem.key(pem);
         });
-    }
-
-    private static void replace(Path file, String text, String permissions) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        ClusterFolder.writeDurably(draft, text, permissions);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static String read(Path file, Consumer<String> check) {

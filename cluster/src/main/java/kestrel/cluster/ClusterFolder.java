@@ -1,21 +1,14 @@
 package kestrel.cluster;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
@@ -206,6 +199,11 @@ public final class ClusterFolder {
         return credential("trader");
     }
 
+    /** Where a key that is issued later is saved, unless its issuer names another file. */
+    public Path keyFile(String id) {
+        return path.resolve(CREDENTIALS).resolve("keys").resolve(id + ".toml");
+    }
+
     public List<Address> gateways() {
         return members().stream()
                 .map(ProcessSpec::clientAddress)
@@ -298,14 +296,12 @@ public final class ClusterFolder {
     }
 
     private void write(Listing listing) throws IOException {
-        Files.createDirectory(
-                path.resolve(CREDENTIALS),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Files.createDirectory(path.resolve(CREDENTIALS), DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
         for (String id : List.of("cluster", "operator", "trader")) {
-            writeDurably(
+            DurableFiles.write(
                     path.resolve(CREDENTIALS).resolve(id + ".toml"),
                     Credential.generate(id).toml(),
-                    "rw-------");
+                    DurableFiles.PRIVATE);
         }
         if (file.tls()) {
             certify(hosts());
@@ -335,7 +331,8 @@ public final class ClusterFolder {
         for (ProcessSpec member : members()) {
             Files.createDirectories(dataDir(member.name()));
             if (Files.notExists(jvmOptionsFile(member.name()))) {
-                writeDurably(jvmOptionsFile(member.name()), JvmOptions.of(member.role(), members()), "rw-r--r--");
+                DurableFiles.write(
+                        jvmOptionsFile(member.name()), JvmOptions.of(member.role(), members()), DurableFiles.READABLE);
             }
         }
     }
@@ -344,9 +341,7 @@ public final class ClusterFolder {
     void publish() throws IOException {
         FolderDisk disk = new FolderDisk(path);
         List.of(CREDENTIALS, "jvm", "data", "").forEach(disk::syncFolder);
-        writeDurably(path.resolve(CLUSTER_FILE + ".new"), file.toml(), "rw-r--r--");
-        Files.move(path.resolve(CLUSTER_FILE + ".new"), path.resolve(CLUSTER_FILE), StandardCopyOption.ATOMIC_MOVE);
-        disk.syncFolder("");
+        DurableFiles.replace(path.resolve(CLUSTER_FILE), file.toml(), DurableFiles.READABLE);
     }
 
     private void writeGenesis(Venue venue) {
@@ -358,18 +353,5 @@ public final class ClusterFolder {
 
     private static Key key(Credential credential, Key.Access access, long firstAccount) {
         return new Key(credential.id(), Key.hash(credential.secret()), access, firstAccount, Long.MAX_VALUE);
-    }
-
-    static void writeDurably(Path file, String text, String permissions) throws IOException {
-        try (FileChannel channel = FileChannel.open(
-                file,
-                Set.of(StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)))) {
-            ByteBuffer bytes = StandardCharsets.UTF_8.encode(text);
-            while (bytes.hasRemaining()) {
-                channel.write(bytes);
-            }
-            channel.force(true);
-        }
     }
 }

@@ -42,10 +42,9 @@ public record Credential(String id, String secret) {
         Credential made = generate(id);
         try {
             Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-            FolderDisk.createFolders(
-                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            ClusterFolder.writeDurably(file, made.toml(), "rw-------");
+            FolderDisk.createFolders(folder, DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
+            Files.createFile(file, DurableFiles.permitting(DurableFiles.PRIVATE));
+            DurableFiles.write(file, made.toml(), DurableFiles.PRIVATE);
             new FolderDisk(folder).syncFolder("");
         } catch (IOException e) {
             throw CommandException.cannot("create", file, e);

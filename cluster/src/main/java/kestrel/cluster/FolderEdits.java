@@ -1,11 +1,8 @@
 package kestrel.cluster;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,10 +100,10 @@ public final class FolderEdits {
     public static void save(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
         try {
             copySettings(folder.path(), backup);
-            ClusterFolder.writeDurably(
+            DurableFiles.write(
                     backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE),
                     folder.file().withMembers(members).toml(),
-                    "rw-r--r--");
+                    DurableFiles.READABLE);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);
         }
@@ -121,57 +118,19 @@ public final class FolderEdits {
     public static ClusterFolder restore(
             ClusterFolder saved, List<ProcessSpec> members, Path path, Consumer<ClusterFolder> fill) {
         check(saved, members);
-        createEmpty(path, "rwxr-xr-x");
+        DurableFiles.createEmpty(path, "rwxr-xr-x");
         ClusterFolder folder = new ClusterFolder(path, saved.file().withMembers(members));
         try {
             copySettings(saved.path(), path);
-            ClusterFolder.writeDurably(
+            DurableFiles.write(
                     path.resolve(ClusterFolder.CREDENTIALS).resolve("cluster.toml"),
                     Credential.generate("cluster").toml(),
-                    "rw-------");
+                    DurableFiles.PRIVATE);
             fill.accept(folder);
             complete(folder);
             return folder;
         } catch (IOException e) {
             throw CommandException.cannot("write to", path, e);
-        }
-    }
-
-    /** Fails if the folder exists and holds anything. */
-    public static void createEmpty(Path path, String permissions) {
-        try {
-            FolderDisk.createFolders(path);
-            try (Stream<Path> contents = Files.list(path)) {
-                if (contents.findAny().isPresent()) {
-                    throw new CommandException(path + " is not empty; use a new folder");
-                }
-            }
-            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(permissions));
-        } catch (IOException e) {
-            throw CommandException.cannot("create", path, e);
-        }
-    }
-
-    /** Makes the folders above {@code to}, and syncs the file. */
-    public static void copy(Path from, Path to) {
-        try {
-            FolderDisk.createFolders(to.resolve("..").normalize());
-            Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
-            try (FileChannel file = FileChannel.open(to)) {
-                file.force(true);
-            }
-        } catch (IOException e) {
-            throw CommandException.cannot("copy", from + " to " + to, e);
-        }
-    }
-
-    /** Makes the names of all that is under a folder durable. */
-    public static void syncTree(Path path) {
-        // A walk does not enter a link, even the one that it starts from.
-        try (Stream<Path> tree = Files.walk(path.toRealPath())) {
-            tree.filter(Files::isDirectory).forEach(each -> new FolderDisk(each).syncFolder(""));
-        } catch (IOException e) {
-            throw CommandException.cannot("sync", path, e);
         }
     }
 
@@ -222,12 +181,12 @@ public final class FolderEdits {
     }
 
     private static void copySettings(Path from, Path to) {
-        createEmpty(to.resolve(ClusterFolder.CREDENTIALS), "rwx------");
+        DurableFiles.createEmpty(to.resolve(ClusterFolder.CREDENTIALS), DurableFiles.PRIVATE_FOLDER);
         for (String part : List.of(ClusterFolder.CREDENTIALS, "jvm")) {
             for (String name : new FolderDisk(from).list(part)) {
                 Path file = from.resolve(part).resolve(name);
                 if (!NOT_INHERITED.contains(name) && Files.isRegularFile(file)) {
-                    copy(file, to.resolve(part).resolve(name));
+                    DurableFiles.copy(file, to.resolve(part).resolve(name));
                 }
             }
         }

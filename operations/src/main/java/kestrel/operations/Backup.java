@@ -22,6 +22,7 @@ import kestrel.audit.Survey;
 import kestrel.audit.Violation;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Progress;
 import kestrel.log.Block;
@@ -66,7 +67,7 @@ public final class Backup {
         if (partitions != wiring.spec().partitions()) {
             throw new CommandException("a funds partition is being added; finish that first");
         }
-        FolderEdits.createEmpty(path, "rwx------");
+        DurableFiles.createEmpty(path, DurableFiles.PRIVATE_FOLDER);
         root = new Folder(new FolderDisk(path), "", site.folder.file().id());
     }
 
@@ -174,7 +175,7 @@ public final class Backup {
                         : Objects.requireNonNull(
                                 reused.startCursor(reused.starts().last())));
         FolderEdits.save(site.folder, site.processes(), path);
-        FolderEdits.syncTree(path);
+        DurableFiles.syncTree(path);
         Manifest manifest = new Manifest(stamp, List.copyOf(parts));
         manifest.write(root);
         return manifest;
@@ -301,7 +302,7 @@ public final class Backup {
             try {
                 Files.createLink(path.resolve(segments.path(start)), earlier.resolve(segments.path(start)));
             } catch (IOException _) {
-                FolderEdits.copy(earlier.resolve(segments.path(start)), path.resolve(segments.path(start)));
+                DurableFiles.copy(earlier.resolve(segments.path(start)), path.resolve(segments.path(start)));
             }
         }
     }

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import kestrel.audit.Survey;
 import kestrel.cluster.ClusterFolder;
-import kestrel.cluster.FolderEdits;
+import kestrel.cluster.DurableFiles;
 import kestrel.funds.FundsMachine;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -89,10 +89,10 @@ final class Fork {
             }
             written = data.resolve(snapshot);
         } else {
-            FolderEdits.copy(written, data.resolve(snapshot));
+            DurableFiles.copy(written, data.resolve(snapshot));
         }
         Log.beginAt(Manifest.in(root, Store.logPath(added)), Cursor.FORK);
-        FolderEdits.syncTree(data);
+        DurableFiles.syncTree(data);
     }
 
     private Restored<FundsMachine> load(Function<Memory, FundsMachine> factory) {

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Progress;
 import kestrel.log.Block;
@@ -133,7 +134,7 @@ public final class Restore {
                 copy(backup, wiring.service(index), folder.dataDir(twin), from);
             }
         }
-        FolderEdits.syncTree(folder.path());
+        DurableFiles.syncTree(folder.path());
     }
 
     /** Gives each partition's first member its log, and ends that with entries which mark the restore. Returns the venue. */
@@ -210,7 +211,7 @@ public final class Restore {
         Segments ledger = segments(ServiceNames.SETTLEMENT);
         for (long start : ledger.starts().headSet(ledger.starts().last(), false)) {
             Path file = backup.resolve(ledger.path(start));
-            FolderEdits.copy(file, folder.archiveDir().resolve("ledger").resolve(file.getFileName()));
+            DurableFiles.copy(file, folder.archiveDir().resolve("ledger").resolve(file.getFileName()));
         }
         return ledger.starts().last();
     }
@@ -221,10 +222,10 @@ public final class Restore {
         segments.starts()
                 .tailSet(firstSegment, true)
                 .forEach(start ->
-                        FolderEdits.copy(from.resolve(segments.path(start)), to.resolve(segments.path(start))));
+                        DurableFiles.copy(from.resolve(segments.path(start)), to.resolve(segments.path(start))));
         String snapshot = Manifest.snapshotPath(root, service);
         if (new FolderDisk(from).exists(snapshot)) {
-            FolderEdits.copy(from.resolve(snapshot), to.resolve(snapshot));
+            DurableFiles.copy(from.resolve(snapshot), to.resolve(snapshot));
         }
     }
 

@@ -1,6 +1,7 @@
 package kestrel.cli;
 
 import java.util.List;
+import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.protocol.operate.SetFrozen;
 import picocli.CommandLine.Command;

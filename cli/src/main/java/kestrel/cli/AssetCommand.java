@@ -1,5 +1,6 @@
 package kestrel.cli;
 
+import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Asset;

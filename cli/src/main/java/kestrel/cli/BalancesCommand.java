@@ -1,14 +1,11 @@
 package kestrel.cli;
 
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import kestrel.cli.output.Columns;
+import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
-import kestrel.client.Step;
+import kestrel.client.WholeBalances;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Progress;
-import kestrel.protocol.Listing;
-import kestrel.protocol.funds.Balance;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -29,30 +26,17 @@ final class BalancesCommand implements Runnable {
     }
 
     private static void print(BlockingClient client) {
-        Listing listing = client.markets().listing();
-        List<Step> units = Step.units(listing);
-        // Each partition holds a part of the fee account, so its rows are summed and come last.
-        Map<Integer, Balance> fees = new TreeMap<>();
         try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("balances", 0))) {
-            client.listBalances(balance -> {
-                if (balance.account() == Listing.FEE_ACCOUNT) {
-                    fees.merge(balance.asset(), balance, Balance::plus);
-                } else {
-                    write(balance, listing, units, out);
-                }
+            Columns columns = new Columns(client.markets().listing(), out);
+            WholeBalances whole = new WholeBalances(balance -> {
+                out.number(balance.account());
+                columns.assetAndAmount(balance.asset(), balance.total());
+                columns.amount(balance.asset(), balance.available());
+                columns.amount(balance.asset(), balance.locked());
+                columns.amount(balance.asset(), balance.unsettled()).endRow();
             });
-            fees.values().forEach(balance -> write(balance, listing, units, out));
+            client.listBalances(whole);
+            whole.finish();
         }
-    }
-
-    private static void write(Balance balance, Listing listing, List<Step> units, CsvOutput out) {
-        Step unit = units.get(balance.asset());
-        out.number(balance.account())
-                .text(listing.assets().get(balance.asset()).name())
-                .multiple(balance.total(), unit)
-                .multiple(balance.available(), unit)
-                .multiple(balance.locked(), unit)
-                .multiple(balance.unsettled(), unit)
-                .endRow();
     }
 }

@@ -71,7 +71,7 @@ final class BenchCommand implements Runnable {
 
     @Override
     public void run() {
-        Duration time = RunOptions.seconds("--seconds", seconds);
+        Duration time = Arguments.seconds("--seconds", seconds);
         Settings settings = options.settings();
         settings.deepOrders = restingOrders;
         settings.readAfterFills = chaosChecks;
@@ -81,7 +81,7 @@ final class BenchCommand implements Runnable {
                 throw new CommandException(
                         "--generators, from 1 to " + MAX_GENERATORS + ", goes with --listen and --dir");
             }
-            settings.fleet = new Fleet.Plan(GenerateCommand.address("--listen", listen), generators);
+            settings.fleet = new Fleet.Plan(Arguments.address("--listen", listen), generators);
         }
         settings.validate();
         if (dir == null) {

@@ -56,8 +56,8 @@ final class ChaosCommand implements Runnable {
         }
         Chaos chaos = Chaos.named(scenario);
         Scale scale = new Scale(
-                RunOptions.seconds("--seconds", seconds),
-                RunOptions.seconds("--outage", outageSeconds),
+                Arguments.seconds("--seconds", seconds),
+                Arguments.seconds("--outage", outageSeconds),
                 restingOrders,
                 lagRequests);
         Settings settings = options.settings();

@@ -49,7 +49,7 @@ final class Clients {
         try {
             return BlockingClient.connect(folder.clientOptions(key, 0).accounts(Accounts.none()), timeout, _ -> {});
         } catch (ClientException e) {
-            String hint = e.code().equals("timed_out") ? "; is it up?" : "";
+            String hint = e.timedOut() ? "; is it up?" : "";
             throw new CommandException("cannot use the cluster in " + folder.path() + ": " + e.getMessage() + hint, e);
         }
     }

@@ -51,7 +51,7 @@ final class DemoCommand implements Runnable {
             description = "The first of the cluster's ports. Default: a free run.")
     int basePort;
 
-    private final Listing listing = ListingFiles.read(null, null, 1, ClusterPlan.DEFAULT_SHARDS);
+    private final Listing listing = ListingFiles.small(ClusterPlan.DEFAULT_SHARDS);
 
     @Override
     public void run() {

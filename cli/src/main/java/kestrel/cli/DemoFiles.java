@@ -3,6 +3,7 @@ package kestrel.cli;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import kestrel.cli.input.OrderFile;
+import kestrel.cli.output.CsvOutput;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 
@@ -53,10 +54,10 @@ final class DemoFiles {
                             .text("limit")
                             .text("gtc");
                 } else {
-                    out.empty().empty().empty();
+                    out.empty(3);
                 }
                 if (cancelling) {
-                    out.empty().empty();
+                    out.empty(2);
                 } else {
                     out.decimal(MID_CENTS + random.nextLong(-SPREAD_CENTS, SPREAD_CENTS), PLACES);
                     out.decimal(random.nextLong(1, 500), PLACES);

@@ -3,8 +3,6 @@ package kestrel.cli;
 import kestrel.bench.Target;
 import kestrel.bench.fleet.Generator;
 import kestrel.cluster.Cluster;
-import kestrel.cluster.ClusterFolder;
-import kestrel.cluster.CommandException;
 import kestrel.platform.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,18 +16,10 @@ final class GenerateCommand implements Runnable {
     @Option(names = "--join", required = true, paramLabel = "HOST:PORT", description = "The bench's --listen address.")
     String join = "";
 
-    static Address address(String option, String text) {
-        try {
-            return Address.parse(text);
-        } catch (IllegalArgumentException e) {
-            throw new CommandException(option + ": " + e.getMessage(), e);
-        }
-    }
-
     @Override
     public void run() {
-        Address director = address("--join", join);
-        try (Cluster cluster = new Cluster(ClusterFolder.open(dir.path))) {
+        Address director = Arguments.address("--join", join);
+        try (Cluster cluster = new Cluster(dir.open())) {
             Generator.serve(new Target(cluster), director);
         }
     }

@@ -2,6 +2,8 @@ package kestrel.cli;
 
 import kestrel.audit.History;
 import kestrel.audit.OrderHistory;
+import kestrel.cli.output.CsvOutput;
+import kestrel.cli.output.HistoryRows;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Pair;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ final class HistoryCommand implements Runnable {
     public void run() {
         try (History history = Clients.history(dir.open())) {
             History.Moment now = history.now();
-            Pair pair = pairName == null ? null : OperatorCommand.pair(now.listing(), pairName);
+            Pair pair = pairName == null ? null : Arguments.pair(now.listing(), pairName);
             OrderHistory found = OrderHistory.find(now, account, order, pair);
             if (found.isEmpty()) {
                 throw new CommandException(

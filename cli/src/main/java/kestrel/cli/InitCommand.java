@@ -8,6 +8,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
+import kestrel.operations.Growth;
 import kestrel.pipeline.ProcessSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,15 +68,11 @@ final class InitCommand implements Runnable {
     }
 
     private static String withoutZone(String text, ClusterPlan plan) {
-        int slash = text.indexOf('/');
-        if (slash < 0) {
-            return text;
+        Growth.Place place = Arguments.place(text, 0);
+        if (text.contains("/")
+                && !plan.zoneOf.computeIfAbsent(place.host(), _ -> place.zone()).equals(place.zone())) {
+            throw new CommandException(place.host() + " is given two zones");
         }
-        String host = text.substring(0, slash);
-        String zone = text.substring(slash + 1);
-        if (!plan.zoneOf.computeIfAbsent(host, _ -> zone).equals(zone)) {
-            throw new CommandException(host + " is given two zones");
-        }
-        return host;
+        return place.host();
     }
 }

@@ -1,7 +1,14 @@
 package kestrel.cli;
 
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import kestrel.audit.FileDump;
+import kestrel.cli.output.StandardOutput;
 import kestrel.cluster.CommandException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,6 +22,8 @@ import picocli.CommandLine.Parameters;
             "Pairs and assets are ids, and amounts are ticks, lots and units."
         })
 final class InspectCommand implements Runnable {
+    private static final Pattern CONTROL_CODE = Pattern.compile("\\p{Cc}");
+
     @Parameters(paramLabel = "FILE", description = "A .segment or .snapshot file, from a data folder or the archive.")
     Path file = Path.of("");
 
@@ -27,30 +36,19 @@ final class InspectCommand implements Runnable {
 
     @Override
     public void run() {
-        try (TextLines out = new TextLines()) {
-            FileDump.print(file, service, out::add);
+        try (Writer out = new BufferedWriter(new OutputStreamWriter(new StandardOutput(), StandardCharsets.UTF_8))) {
+            FileDump.print(file, service, line -> print(line, out));
+        } catch (IOException e) {
+            throw CommandException.cannot("write", StandardOutput.NAME, e);
         }
     }
 
-    private static final class TextLines implements AutoCloseable {
-        private static final int FLUSH_CHARS = 64 * 1024;
-        private final StringBuilder text = new StringBuilder();
-
-        void add(String line) {
-            // Clients choose some of the text, which must not reach a terminal as control codes.
-            line.chars().forEach(next -> text.append(Character.isISOControl(next) ? '?' : (char) next));
-            if (text.append('\n').length() >= FLUSH_CHARS) {
-                close();
-            }
-        }
-
-        @Override
-        public void close() {
-            System.out.print(text);
-            text.setLength(0);
-            if (System.out.checkError()) {
-                throw new CommandException("cannot write standard output: it is closed or full");
-            }
+    /** Clients choose some of the text, which must not reach a terminal as control codes. */
+    private static void print(String line, Writer out) {
+        try {
+            out.append(CONTROL_CODE.matcher(line).replaceAll("?")).append('\n');
+        } catch (IOException e) {
+            throw CommandException.cannot("write", StandardOutput.NAME, e);
         }
     }
 }

@@ -3,6 +3,7 @@ package kestrel.cli;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
@@ -73,9 +74,7 @@ final class KeyCommand {
             if (client.venue().key(id) != null) {
                 throw new CommandException("a key named " + id + " has been issued before; choose another id");
             }
-            Path file = out != null
-                    ? out
-                    : dir.path.resolve("credentials").resolve("keys").resolve(id + ".toml");
+            Path file = out != null ? out : dir.open().keyFile(id);
             // The secret is saved first, so that no key can exist without it.
             String secret = Credential.create(id, file).secret();
             try {
@@ -90,7 +89,7 @@ final class KeyCommand {
                                 terms.allowance(),
                                 false)));
             } catch (ClientException e) {
-                if (e.code().equals("declined") || e.reason() == Reason.FORBIDDEN) {
+                if (e.wasDeclined() || e.reason() == Reason.FORBIDDEN) {
                     ClusterFolder.deleteTree(file);
                 }
                 throw e;
@@ -105,24 +104,17 @@ final class KeyCommand {
             if (rate < 0 || openOrders < 0) {
                 throw new CommandException("--rate and --open-orders cannot be negative");
             }
-            Allowance allowance = new Allowance(rate, openOrders);
-            if (accounts.equalsIgnoreCase("all")) {
-                return new Key(id, "", access, Listing.FEE_ACCOUNT, Long.MAX_VALUE, allowance, false);
-            }
+            long first = Listing.FEE_ACCOUNT;
+            long last = Long.MAX_VALUE;
             var range = RANGE.matcher(accounts);
-            if (!range.matches()) {
+            if (range.matches()) {
+                first = Long.parseLong(range.group(1));
+                last = range.group(2) == null ? first : Long.parseLong(range.group(2));
+            } else if (!accounts.equalsIgnoreCase("all")) {
                 throw new CommandException(
                         "--accounts takes a number, a range such as 100-199, or all, not " + accounts);
             }
-            long first = Long.parseLong(range.group(1));
-            return new Key(
-                    id,
-                    "",
-                    access,
-                    first,
-                    range.group(2) == null ? first : Long.parseLong(range.group(2)),
-                    allowance,
-                    false);
+            return new Key(id, "", access, first, last, new Allowance(rate, openOrders), false);
         }
     }
 

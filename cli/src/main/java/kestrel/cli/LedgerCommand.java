@@ -1,6 +1,8 @@
 package kestrel.cli;
 
 import kestrel.audit.Ledger;
+import kestrel.cli.output.Columns;
+import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.Progress;
 import kestrel.history.Search;
 import kestrel.protocol.Stamp;

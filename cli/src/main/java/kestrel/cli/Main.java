@@ -2,7 +2,6 @@ package kestrel.cli;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import kestrel.audit.Overtaken;
@@ -34,47 +33,46 @@ public final class Main {
 
     /** In the order in which help lists them. */
     static List<Class<?>> commands() {
-        List<Class<?>> commands = new ArrayList<>();
-        commands.add(DemoCommand.class);
-        commands.add(UpCommand.class);
-        commands.add(DownCommand.class);
-        commands.add(InitCommand.class);
-        commands.add(CertifyCommand.class);
-        commands.add(ArchiveCommand.class);
-        commands.add(NodeCommand.class);
-        commands.add(StatusCommand.class);
-        commands.add(TargetsCommand.class);
-        commands.add(TransferCommand.Deposit.class);
-        commands.add(TransferCommand.Withdraw.class);
-        commands.add(SendCommand.class);
-        commands.add(BalancesCommand.class);
-        commands.add(OrdersCommand.class);
-        commands.add(TradesCommand.class);
-        commands.add(AuditCommand.class);
-        commands.add(HistoryCommand.class);
-        commands.add(StatementCommand.class);
-        commands.add(LedgerCommand.class);
-        commands.add(OperationsCommand.class);
-        commands.add(InspectCommand.class);
-        commands.add(KeyCommand.class);
-        commands.add(AssetCommand.class);
-        commands.add(PairCommand.class);
-        commands.add(AccountCommand.class);
-        commands.add(ReverseCommand.class);
-        commands.add(RestartCommands.HandOver.class);
-        commands.add(RestartCommands.Restart.class);
-        commands.add(RestartCommands.ReadyToStop.class);
-        commands.add(ProcessCommand.class);
-        commands.add(ShardCommand.class);
-        commands.add(PartitionCommand.class);
-        commands.add(BackupCommands.Take.class);
-        commands.add(BackupCommands.Rebuild.class);
-        commands.add(BackupCommands.Force.class);
-        commands.add(BenchCommand.class);
-        commands.add(GenerateCommand.class);
-        commands.add(ChaosCommand.class);
-        commands.add(SimCommand.class);
-        return commands;
+        return List.of(
+                DemoCommand.class,
+                UpCommand.class,
+                DownCommand.class,
+                InitCommand.class,
+                CertifyCommand.class,
+                ArchiveCommand.class,
+                NodeCommand.class,
+                StatusCommand.class,
+                TargetsCommand.class,
+                TransferCommand.Deposit.class,
+                TransferCommand.Withdraw.class,
+                SendCommand.class,
+                BalancesCommand.class,
+                OrdersCommand.class,
+                TradesCommand.class,
+                AuditCommand.class,
+                HistoryCommand.class,
+                StatementCommand.class,
+                LedgerCommand.class,
+                OperationsCommand.class,
+                InspectCommand.class,
+                KeyCommand.class,
+                AssetCommand.class,
+                PairCommand.class,
+                AccountCommand.class,
+                ReverseCommand.class,
+                RestartCommands.HandOver.class,
+                RestartCommands.Restart.class,
+                RestartCommands.ReadyToStop.class,
+                ProcessCommand.class,
+                ShardCommand.class,
+                PartitionCommand.class,
+                BackupCommands.Take.class,
+                BackupCommands.Rebuild.class,
+                BackupCommands.Force.class,
+                BenchCommand.class,
+                GenerateCommand.class,
+                ChaosCommand.class,
+                SimCommand.class);
     }
 
     @Option(

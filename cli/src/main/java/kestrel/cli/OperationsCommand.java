@@ -1,6 +1,8 @@
 package kestrel.cli;
 
 import kestrel.audit.History;
+import kestrel.cli.output.Columns;
+import kestrel.cli.output.CsvOutput;
 import kestrel.history.Search;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.operate.Operated;

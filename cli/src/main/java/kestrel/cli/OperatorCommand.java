@@ -5,8 +5,6 @@ import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
-import kestrel.protocol.Listing;
-import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.operate.Operation;
 import picocli.CommandLine.Mixin;
@@ -32,7 +30,7 @@ abstract class OperatorCommand implements Runnable {
                                 + " may not do that (forbidden): it takes an operator's key that covers the accounts concerned, and no key revokes itself",
                         e);
             }
-            if (e.code().equals("timed_out")) {
+            if (e.timedOut()) {
                 throw new CommandException(e.getMessage() + "; kestrel operations shows whether it took effect", e);
             }
             throw e;
@@ -44,13 +42,5 @@ abstract class OperatorCommand implements Runnable {
     static void operate(BlockingClient client, Operation operation) {
         System.out.println(
                 "done: " + operation.describe(client.operate(operation).listing()));
-    }
-
-    /** Names are in any case, as in files. */
-    static Pair pair(Listing listing, String name) {
-        return listing.pairs().stream()
-                .filter(pair -> pair.name().equalsIgnoreCase(name))
-                .findFirst()
-                .orElseThrow(() -> new CommandException("there is no pair " + name + "; see kestrel pair list"));
     }
 }

@@ -1,11 +1,10 @@
 package kestrel.cli;
 
-import java.util.List;
+import kestrel.cli.output.Columns;
+import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
-import kestrel.client.Step;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Progress;
-import kestrel.protocol.Listing;
 import kestrel.protocol.Words;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,17 +26,14 @@ final class OrdersCommand implements Runnable {
     }
 
     private static void print(BlockingClient client) {
-        Listing listing = client.markets().listing();
-        List<Step> ticks = Step.ticks(listing);
-        List<Step> lots = Step.lots(listing);
         try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("orders", 0))) {
-            client.listOrders(order -> out.number(order.account())
-                    .number(order.clientOrderId())
-                    .text(listing.pairs().get(order.pair()).name())
-                    .text(Words.of(order.side()))
-                    .multiple(order.price(), ticks.get(order.pair()))
-                    .multiple(order.quantity(), lots.get(order.pair()))
-                    .endRow());
+            Columns columns = new Columns(client.markets().listing(), out);
+            client.listOrders(order -> {
+                out.number(order.account()).number(order.clientOrderId());
+                columns.pair(order.pair()).text(Words.of(order.side()));
+                columns.priceAndQuantity(order.pair(), order.price(), order.quantity())
+                        .endRow();
+            });
         }
     }
 }

@@ -2,6 +2,7 @@ package kestrel.cli;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import kestrel.cli.output.CsvOutput;
 import kestrel.client.Amount;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
@@ -171,7 +172,9 @@ final class PairCommand {
 
         @Override
         void run(BlockingClient client) {
-            operate(client, new SetFees(pair(client.markets().listing(), name).id(), bps(makerBps), bps(takerBps)));
+            operate(
+                    client,
+                    new SetFees(Arguments.pair(client.markets().listing(), name).id(), bps(makerBps), bps(takerBps)));
         }
     }
 
@@ -195,7 +198,8 @@ final class PairCommand {
         void run(BlockingClient client) {
             operate(
                     client,
-                    new SetPairState(pair(client.markets().listing(), name).id(), state(state)));
+                    new SetPairState(
+                            Arguments.pair(client.markets().listing(), name).id(), state(state)));
         }
     }
 }

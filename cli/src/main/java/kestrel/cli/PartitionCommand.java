@@ -48,7 +48,7 @@ final class PartitionCommand {
                 throw new CommandException("--hosts takes three hosts");
             }
             List<Growth.Place> places = IntStream.range(0, ClusterSpec.MEMBERS)
-                    .mapToObj(i -> ProcessCommand.place(
+                    .mapToObj(i -> Arguments.place(
                             hosts.isEmpty() ? "127.0.0.1" : hosts.get(i), basePort == 0 ? 0 : basePort + 2 * i))
                     .toList();
             try (Cluster cluster = new Cluster(options.dir.open())) {

@@ -1,6 +1,5 @@
 package kestrel.cli;
 
-import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ThisMachine;
 import kestrel.operations.Growth;
@@ -17,17 +16,6 @@ import picocli.CommandLine.Parameters;
         subcommands = {ProcessCommand.Add.class, ProcessCommand.Replace.class, ProcessCommand.Remove.class})
 final class ProcessCommand {
     private ProcessCommand() {}
-
-    static Growth.Place place(String text, int basePort) {
-        String[] parts = text.split("/", 2);
-        if (parts[0].isBlank()) {
-            throw new CommandException("'" + text + "' names no host");
-        }
-        if (basePort < 0 || basePort > 65_000) {
-            throw new CommandException("the port must be from 1 to 65000");
-        }
-        return new Growth.Place(parts[0], parts[parts.length - 1], basePort);
-    }
 
     private static void tell(ProcessSpec process) {
         System.out.println(process.name() + " " + process.address()
@@ -57,7 +45,7 @@ final class ProcessCommand {
 
         @Override
         public void run() {
-            Growth.Place place = place(host, basePort);
+            Growth.Place place = Arguments.place(host, basePort);
             options.use(site -> tell(new Growth(site).add(role, place)));
         }
     }
@@ -83,7 +71,7 @@ final class ProcessCommand {
 
         @Override
         public void run() {
-            Growth.Place place = place(host, port);
+            Growth.Place place = Arguments.place(host, port);
             options.use(site -> tell(new Growth(site).replace(name, place)));
         }
     }

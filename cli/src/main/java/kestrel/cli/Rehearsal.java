@@ -27,7 +27,7 @@ public final class Rehearsal {
 
     public static void main(String[] args) {
         Path path = Path.of(args[0]);
-        Listing listing = ListingFiles.read(null, null, 1, SHARDS);
+        Listing listing = ListingFiles.small(SHARDS);
         ClusterFolder folder = ClusterFolder.create(path, plan(), listing);
         Path deposits = DemoFiles.writeDeposits(path.resolve("deposits.csv"), listing);
         Path orders = DemoFiles.writeOrders(path.resolve("orders.csv"), listing, 0, REQUESTS, 2 * REQUESTS);

@@ -23,7 +23,7 @@ final class ReverseCommand extends OperatorCommand {
 
     @Override
     void run(BlockingClient client) {
-        Pair pair = pair(client.markets().listing(), pairName);
+        Pair pair = Arguments.pair(client.markets().listing(), pairName);
         List<ReverseTrade> found = new ArrayList<>();
         try (History history = new History(dir.open().spec())) {
             history.now()

@@ -23,7 +23,6 @@ import picocli.CommandLine.Option;
 final class RunOptions {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final long SEEDS = 1_000_000_000;
-    private static final double MAX_SECONDS = 1e7;
 
     @Option(names = "--layout", paramLabel = "L", description = "The cluster to start: small or venue.")
     @Nullable
@@ -79,13 +78,6 @@ final class RunOptions {
     @Option(names = "--json", description = "End with the figures as one line of JSON.")
     boolean json;
 
-    static Duration seconds(String option, double seconds) {
-        if (!(seconds >= 0 && seconds <= MAX_SECONDS)) {
-            throw new CommandException(option + " must be from 0 to " + (long) MAX_SECONDS);
-        }
-        return Duration.ofNanos((long) (seconds * 1e9));
-    }
-
     Settings settings() {
         Settings settings = new Settings();
         try {
@@ -96,7 +88,7 @@ final class RunOptions {
         settings.door = door;
         settings.rate = rate == null ? door.defaultRate() : rate;
         settings.seed = seed;
-        settings.warmUp = seconds("--warmup", warmUpSeconds);
+        settings.warmUp = Arguments.seconds("--warmup", warmUpSeconds);
         settings.accounts = accounts;
         settings.pairs = pairs;
         settings.connections = connections;

@@ -4,16 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import kestrel.bench.Summary;
-import kestrel.cli.input.OrderFile;
+import kestrel.cli.send.FileRun;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
-import kestrel.protocol.Listing;
-import kestrel.runtime.EventLoop;
-import kestrel.runtime.LoopThread;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,34 +71,15 @@ final class SendCommand implements Runnable {
         refuseToOverwriteTheInput();
         ClusterFolder folder = dir.open();
         Credential key = keyFile.or(folder::trader);
-        Sender.Plan plan = new Sender.Plan(
+        FileRun run = new FileRun(
                 parseSpeed(), connections, Duration.ofSeconds(timeoutSeconds), i -> folder.clientOptions(key, i));
-        return send(plan, Clients.with(folder, key, client -> client.markets().listing()));
+        return run.send(
+                file, Clients.with(folder, key, client -> client.markets().listing()), reportsFile);
     }
 
     static void checkNoViolations(Summary summary) {
         if (summary.violations > 0) {
             throw new CommandException(summary.violations + " requests got no clear answer, or answers out of order");
-        }
-    }
-
-    private Summary send(Sender.Plan plan, Listing listing) {
-        try (OrderSpool spool = new OrderSpool()) {
-            LongHashSet accounts = new LongHashSet();
-            OrderFile.read(file, listing, row -> {
-                spool.add(row);
-                accounts.add(row.request.account);
-            });
-            spool.rewind();
-            CompletableFuture<Sender> sender = new CompletableFuture<>();
-            try (CsvOutput out = reportsFile == null ? null : CsvOutput.toFile(reportsFile, ReportFile.HEADER);
-                    LoopThread loop = LoopThread.start("send", EventLoop.Options.defaults(), platform -> {
-                        ReportFile reports = out == null ? null : new ReportFile(out, listing);
-                        sender.complete(new Sender(platform, plan, listing, spool, accounts::contains, reports));
-                        return sender.join();
-                    })) {
-                return loop.await(sender.join().result());
-            }
         }
     }
 

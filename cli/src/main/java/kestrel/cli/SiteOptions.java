@@ -16,7 +16,7 @@ final class SiteOptions {
     double timeoutSeconds = 180;
 
     Duration timeout() {
-        return RunOptions.seconds("--timeout", timeoutSeconds);
+        return Arguments.seconds("--timeout", timeoutSeconds);
     }
 
     void use(Consumer<Site> work) {

@@ -3,6 +3,8 @@ package kestrel.cli;
 import java.util.Map;
 import java.util.TreeMap;
 import kestrel.audit.History;
+import kestrel.cli.output.Columns;
+import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.history.Page;
@@ -105,7 +107,8 @@ final class StatementCommand implements Runnable {
 
         private void totals(String kind) {
             balances.forEach((asset, units) -> {
-                out.empty().text(kind).text(listing.assets().get(asset).name()).empty();
+                out.empty().text(kind);
+                columns.asset(asset).empty();
                 columns.amount(asset, units).empty(2 + DETAIL_COLUMNS).endRow();
             });
         }

@@ -1,8 +1,8 @@
 package kestrel.cli;
 
-import java.util.List;
 import kestrel.audit.Ledger;
-import kestrel.client.Step;
+import kestrel.cli.output.Columns;
+import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -27,24 +27,21 @@ final class TradesCommand implements Runnable {
 
     private static void print(Ledger ledger) {
         Listing listing = ledger.listing();
-        List<Step> ticks = Step.ticks(listing);
-        List<Step> lots = Step.lots(listing);
-        List<Step> units = Step.units(listing);
         try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("trades", 0))) {
+            Columns columns = new Columns(listing, out);
             ledger.forEachTrade((timeMicros, trade) -> {
                 Pair pair = listing.pairs().get(trade.pair);
-                out.text(pair.name())
+                columns.pair(trade.pair)
                         .number(trade.tradeSeq)
                         .number(trade.makerAccount)
                         .number(trade.makerOrder)
                         .number(trade.takerAccount)
-                        .number(trade.takerOrder)
-                        .multiple(trade.price, ticks.get(trade.pair))
-                        .multiple(trade.quantity, lots.get(trade.pair))
+                        .number(trade.takerOrder);
+                columns.priceAndQuantity(trade.pair, trade.price, trade.quantity)
                         .number(timeMicros)
-                        .text(Words.of(trade.takerSide))
-                        .multiple(trade.makerFee, units.get(pair.paidAsset(trade.takerSide)))
-                        .multiple(trade.takerFee, units.get(pair.receivedAsset(trade.takerSide)))
+                        .text(Words.of(trade.takerSide));
+                columns.amount(pair.paidAsset(trade.takerSide), trade.makerFee);
+                columns.amount(pair.receivedAsset(trade.takerSide), trade.takerFee)
                         .endRow();
             });
         }

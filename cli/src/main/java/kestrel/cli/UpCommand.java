@@ -26,7 +26,7 @@ final class UpCommand implements Runnable {
     PlanOptions options = new PlanOptions();
 
     @Option(names = "--timeout", paramLabel = "S", description = "How long to wait for the processes. Default: 180.")
-    int timeoutSeconds = 180;
+    double timeoutSeconds = 180;
 
     @Spec
     @Nullable
@@ -34,9 +34,10 @@ final class UpCommand implements Runnable {
 
     @Override
     public void run() {
+        Duration timeout = Arguments.seconds("--timeout", timeoutSeconds);
         ClusterFolder folder = ClusterFolder.exists(dir.path) ? open() : create();
         try (Cluster cluster = new Cluster(folder)) {
-            cluster.up(Duration.ofSeconds(timeoutSeconds));
+            cluster.up(timeout);
         }
         System.out.println("the cluster in " + folder.path() + " is live; its gateways are at " + folder.gateways());
     }

@@ -51,7 +51,8 @@ class BenchAndChaosTest {
             Path gift = Files.writeString(files.resolve("gift.csv"), "account,asset,amount\n5,USD,0.00000001\n");
             try (Run run = new Run(new Target(scratch.cluster()), settings)) {
                 run.start();
-                assertThat(kestrel("deposit --batch gift --file " + gift + dir).code())
+                assertThat(Invocation.ofLine("deposit --batch gift --file " + gift + dir)
+                                .code())
                         .isZero();
                 assertThat(run.finish().violations).isPositive();
             }
@@ -60,8 +61,8 @@ class BenchAndChaosTest {
 
     @Test
     void benchRefusesAClusterThatIsNotForTests(@TempDir Path dir) {
-        assertThat(kestrel("init --dir " + dir).code()).isZero();
-        Invocation bench = kestrel("bench --dir " + dir);
+        assertThat(Invocation.ofLine("init --dir " + dir).code()).isZero();
+        Invocation bench = Invocation.ofLine("bench --dir " + dir);
         assertThat(bench.code()).isNotZero();
         assertThat(bench.err()).contains("is not a test cluster");
     }
@@ -78,7 +79,7 @@ class BenchAndChaosTest {
         "chaos torn-tail-gateway, no scenario"
     })
     void badOptionsAreNamedBeforeAnyClusterStarts(String line, String cause) {
-        Invocation command = kestrel(line);
+        Invocation command = Invocation.ofLine(line);
         assertThat(command.code()).isNotZero();
         assertThat(command.err().lines()).singleElement().asString().contains(cause);
     }
@@ -106,15 +107,9 @@ class BenchAndChaosTest {
     }
 
     private static JsonNode succeed(String line) {
-        Invocation command = kestrel(line);
-        assertThat(command.code()).as(command.err()).isZero();
-        JsonNode summary =
-                JsonMapper.shared().readTree(command.out().lines().toList().getLast());
+        JsonNode summary = JsonMapper.shared()
+                .readTree(Invocation.ofLine(line).output().lines().toList().getLast());
         assertThat(summary.get("violations").asLong()).isZero();
         return summary;
-    }
-
-    private static Invocation kestrel(String line) {
-        return Invocation.of(line.split(" ", -1));
     }
 }

@@ -194,13 +194,11 @@ class EndToEndTest {
     }
 
     private String succeed(String command, String... options) {
-        Invocation result = run(command, options);
-        assertThat(result.code()).as("%s in %s: %s", command, dir, result.err()).isZero();
-        return result.out();
+        return run(command, options).output();
     }
 
     private Invocation run(String command, String... options) {
-        return Invocation.of(with(options, command, "--dir=" + dir));
+        return Invocation.in(dir, command, options);
     }
 
     private static String[] with(String[] rest, String... first) {

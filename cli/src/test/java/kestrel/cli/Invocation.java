@@ -1,12 +1,31 @@
 package kestrel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** A command run in this JVM, with what it printed. */
-record Invocation(int code, String out, String err) {
+record Invocation(String line, int code, String out, String err) {
+    /** For arguments without spaces. */
+    static Invocation ofLine(String line) {
+        return of(line.split(" ", -1));
+    }
+
+    static Invocation in(Path dir, String command, String... options) {
+        return of(Stream.concat(Stream.of(command, "--dir=" + dir), Stream.of(options))
+                .toArray(String[]::new));
+    }
+
+    /** What it printed, if it succeeded. */
+    String output() {
+        assertThat(code).as("%s%n%s%s", line, out, err).isZero();
+        return out;
+    }
+
     static Invocation of(String... args) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         ByteArrayOutputStream err = new ByteArrayOutputStream();
@@ -16,7 +35,7 @@ record Invocation(int code, String out, String err) {
         System.setErr(new PrintStream(err, true, UTF_8));
         try {
             int code = Main.run(args);
-            return new Invocation(code, out.toString(UTF_8), err.toString(UTF_8));
+            return new Invocation(String.join(" ", args), code, out.toString(UTF_8), err.toString(UTF_8));
         } finally {
             System.setOut(realOut);
             System.setErr(realErr);

@@ -233,11 +233,7 @@ class OperatorCommandsTest {
     }
 
     private String succeed(String line) {
-        Invocation result = run(line);
-        assertThat(result.code())
-                .as("%s: %s%s", line, result.out(), result.err())
-                .isZero();
-        return result.out();
+        return run(line).output();
     }
 
     private String fail(String line) {
@@ -248,7 +244,7 @@ class OperatorCommandsTest {
     }
 
     private Invocation run(String line) {
-        return Invocation.of((line + " --dir=" + folder.path()).split(" ", -1));
+        return Invocation.ofLine(line + " --dir=" + folder.path());
     }
 
     private Path file(String text) throws IOException {

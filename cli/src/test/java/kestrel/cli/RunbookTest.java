@@ -40,7 +40,7 @@ class RunbookTest {
 
     @AfterEach
     void stopClusters() {
-        clusters.stream().filter(ClusterFolder::exists).forEach(dir -> kestrel("down --dir " + dir));
+        clusters.stream().filter(ClusterFolder::exists).forEach(dir -> Invocation.ofLine("down --dir " + dir));
     }
 
     @ParameterizedTest
@@ -71,7 +71,7 @@ class RunbookTest {
             assertThat(run.finish().violations).isZero();
         }
         String all = succeed("trades --dir " + old);
-        assertThat(kestrel("backup --dir " + old + " --to " + files.resolve("first"))
+        assertThat(Invocation.ofLine("backup --dir " + old + " --to " + files.resolve("first"))
                         .err())
                 .contains("is not empty");
         succeed("down --dir " + old);
@@ -91,7 +91,7 @@ class RunbookTest {
             bytes[100] ^= 1;
             Files.write(segment, bytes);
         }
-        assertThat(kestrel("restore --from " + files.resolve("second") + " --dir " + files.resolve("never"))
+        assertThat(Invocation.ofLine("restore --from " + files.resolve("second") + " --dir " + files.resolve("never"))
                         .err())
                 .contains("settlement log is damaged");
         assertThat(files.resolve("never")).doesNotExist();
@@ -106,13 +106,14 @@ class RunbookTest {
         String kept = succeed("trades --dir " + old);
         String balances = succeed("balances --dir " + old);
         String force = "force-recover --dir " + old;
-        assertThat(kestrel(force).err()).contains("nothing to force");
+        assertThat(Invocation.ofLine(force).err()).contains("nothing to force");
 
         ClusterFolder folder = ClusterFolder.open(old);
         LocalProcesses processes = new LocalProcesses(folder);
         succeed("ready-to-stop funds-2 --dir " + old);
         processes.stop(List.of("funds-2"));
-        assertThat(kestrel("ready-to-stop funds-0 --timeout 0.2 --dir " + old).err())
+        assertThat(Invocation.ofLine("ready-to-stop funds-0 --timeout 0.2 --dir " + old)
+                        .err())
                 .contains("funds-2 is not live");
         deposit(old, "second", "3,USD,7");
         trade(old, 5, 8);
@@ -122,7 +123,7 @@ class RunbookTest {
         List.of("funds-0", "funds-1", "funds-2").forEach(processes::start);
 
         Path list = files.resolve("lost.csv");
-        Invocation asked = kestrel(force + " --list " + list);
+        Invocation asked = Invocation.ofLine(force + " --list " + list);
         assertThat(asked.code()).isOne();
         assertThat(asked.out())
                 .as(asked.err())
@@ -133,7 +134,7 @@ class RunbookTest {
                 .containsExactly("6", "7", "8");
         assertThat(Files.readString(list)).contains(",3,,,,,,,,USD,7,deposit");
         String to = " --to " + files.resolve("saved");
-        assertThat(kestrel(force + " --accept-loss 123" + to).err()).contains("not for the loss above");
+        assertThat(Invocation.ofLine(force + " --accept-loss 123" + to).err()).contains("not for the loss above");
         assertThat(files.resolve("saved")).doesNotExist();
         succeed(force + " --accept-loss " + asked.err().replaceAll("(?s).*--accept-loss (\\w+).*", "$1") + to);
         succeed("down --dir " + old);
@@ -195,12 +196,6 @@ class RunbookTest {
     }
 
     private static String succeed(String line) {
-        Invocation command = kestrel(line);
-        assertThat(command.code()).as(line + "\n" + command.err()).isZero();
-        return command.out();
-    }
-
-    private static Invocation kestrel(String line) {
-        return Invocation.of(line.split(" ", -1));
+        return Invocation.ofLine(line).output();
     }
 }

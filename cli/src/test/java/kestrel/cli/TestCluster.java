@@ -22,7 +22,7 @@ final class TestCluster implements AutoCloseable {
     final ClusterFolder folder;
     final Cluster handle;
     private final Path dir;
-    private final Listing listing = ListingFiles.read(null, null, 1, SHARDS);
+    private final Listing listing = ListingFiles.small(SHARDS);
     private long lastId;
 
     TestCluster(Path dir, String... options) {
@@ -65,15 +65,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     String succeed(String command, String... options) {
-        Invocation result = run(command, options);
-        assertThat(result.code()).as(result.err()).isZero();
-        return result.out();
+        return run(command, options).output();
     }
 
     Invocation run(String command, String... options) {
-        List<String> line = new ArrayList<>(List.of(command, "--dir=" + dir));
-        line.addAll(List.of(options));
-        return Invocation.of(line.toArray(String[]::new));
+        return Invocation.in(dir, command, options);
     }
 
     @Override

@@ -84,7 +84,7 @@ public final class BlockingClient implements AutoCloseable {
                     .thenApply(_ -> true)
                     .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
             if (!ready) {
-                throw new ClientException("timed_out", connecting.get(Client::describe));
+                throw new ClientException(ClientException.TIMED_OUT, connecting.get(Client::describe));
             }
             return connecting;
         } catch (RuntimeException e) {

@@ -157,7 +157,9 @@ final class Calls {
         while (!open.isEmpty() && open.firstEntry().getValue().deadlineNanos <= nowNanos) {
             Open late = open.firstEntry().getValue();
             String cause = late.lastRefusal == null ? gateway.describe() : Words.of(late.lastRefusal);
-            remove(late).completeExceptionally(new ClientException("timed_out", "no reply from funds; " + cause));
+            remove(late)
+                    .completeExceptionally(
+                            new ClientException(ClientException.TIMED_OUT, "no reply from funds; " + cause));
         }
         if (open.isEmpty()) {
             return Agent.IDLE;

@@ -101,7 +101,7 @@ final class Queries {
         return calls.make(0, id -> new Call.Operate(id, operationId, operation), Reply.Decided.class)
                 .thenCompose(decided -> {
                     if (decided.venueVersion() == Reply.Decided.DECLINED) {
-                        throw new ClientException("declined", decided.whyDeclined());
+                        throw new ClientException(ClientException.DECLINED, decided.whyDeclined());
                     }
                     CompletableFuture<Venue> all = venue(0, decided.venueVersion());
                     for (int partition = 1; partition < listing.partitions(); partition++) {

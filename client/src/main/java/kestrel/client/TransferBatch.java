@@ -1,10 +1,10 @@
 package kestrel.client;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
 
@@ -35,23 +35,19 @@ public final class TransferBatch {
     }
 
     private static String hash(List<Call.Transfers.Row> rows) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            Encoder bytes = new Encoder();
-            for (Call.Transfers.Row row : rows) {
-                if (bytes.varint(row.account())
-                                .varint(row.asset())
-                                .signed(row.units())
-                                .size()
-                        >= HASHED_AT_ONCE_BYTES) {
-                    digest.update(bytes.array(), 0, bytes.size());
-                    bytes.clear();
-                }
+        MessageDigest digest = Key.newDigest();
+        Encoder bytes = new Encoder();
+        for (Call.Transfers.Row row : rows) {
+            if (bytes.varint(row.account())
+                            .varint(row.asset())
+                            .signed(row.units())
+                            .size()
+                    >= HASHED_AT_ONCE_BYTES) {
+                digest.update(bytes.array(), 0, bytes.size());
+                bytes.clear();
             }
-            digest.update(bytes.array(), 0, bytes.size());
-            return HexFormat.of().formatHex(digest.digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
         }
+        digest.update(bytes.array(), 0, bytes.size());
+        return HexFormat.of().formatHex(digest.digest());
     }
 }

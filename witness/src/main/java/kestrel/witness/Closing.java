@@ -1,12 +1,10 @@
 package kestrel.witness;
 
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import kestrel.checker.FinalState;
 import kestrel.client.BlockingClient;
 import kestrel.client.Client;
-import kestrel.protocol.Listing;
+import kestrel.client.WholeBalances;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -15,8 +13,7 @@ import kestrel.protocol.ledger.LedgerTrade;
 public final class Closing {
     private final FinalState state;
 
-    /** Each funds partition lists its own part of the fee account, and the checker wants the sum. */
-    private final Map<Integer, Balance> fees = new TreeMap<>();
+    private final WholeBalances balances = new WholeBalances(this::tell);
 
     private long lockedRows;
     private long unsettledRows;
@@ -28,14 +25,14 @@ public final class Closing {
     /** Records every balance and open order, through a client whose key reads all accounts. */
     public CompletableFuture<Void> list(Client client) {
         return client.listBalances(this::balance).thenCompose(_ -> {
-            fees.values().forEach(this::tell);
+            balances.finish();
             return client.listOrders(this::openOrder);
         });
     }
 
     public void list(BlockingClient client) {
         client.listBalances(this::balance);
-        fees.values().forEach(this::tell);
+        balances.finish();
         client.listOrders(this::openOrder);
     }
 
@@ -67,11 +64,7 @@ public final class Closing {
     private void balance(Balance row) {
         lockedRows += row.locked() == 0 ? 0 : 1;
         unsettledRows += row.unsettled() == 0 ? 0 : 1;
-        if (row.account() == Listing.FEE_ACCOUNT) {
-            fees.merge(row.asset(), row, Balance::plus);
-        } else {
-            tell(row);
-        }
+        balances.accept(row);
     }
 
     private void tell(Balance row) {

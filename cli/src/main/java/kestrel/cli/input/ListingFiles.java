@@ -37,6 +37,11 @@ public final class ListingFiles {
         this.shards = shards;
     }
 
+    /** A few coins against the dollar, without fees, in one funds partition. */
+    public static Listing small(int shards) {
+        return read(null, null, 1, shards);
+    }
+
     /** Without a pairs file, lists a few coins against the dollar. */
     public static Listing read(@Nullable Path assetsFile, @Nullable Path pairsFile, int partitions, int shards) {
         ListingFiles files = new ListingFiles(shards);

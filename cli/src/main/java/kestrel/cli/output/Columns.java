@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.output;
 
 import java.util.List;
 import kestrel.client.Step;
@@ -9,14 +9,14 @@ import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.operate.ReverseTrade;
 
 /** Writes the venue's ids and whole numbers as the names and decimal amounts that they stand for. */
-final class Columns {
+public final class Columns {
     private final Listing listing;
     private final List<Step> ticks;
     private final List<Step> lots;
     private final List<Step> units;
     private final CsvOutput out;
 
-    Columns(Listing listing, CsvOutput out) {
+    public Columns(Listing listing, CsvOutput out) {
         this.listing = listing;
         this.out = out;
         ticks = Step.ticks(listing);
@@ -25,7 +25,7 @@ final class Columns {
     }
 
     /** What users call a record of the ledger. */
-    static String kindOf(LedgerRecord kind, LedgerReader record) {
+    public static String kindOf(LedgerRecord kind, LedgerReader record) {
         return switch (kind) {
             case TRADE -> "trade";
             case TRANSFER -> record.transfer.units > 0 ? "deposit" : "withdrawal";
@@ -34,27 +34,41 @@ final class Columns {
         };
     }
 
-    CsvOutput pair(int pair) {
+    public CsvOutput pair(int pair) {
         return out.text(listing.pairs().get(pair).name());
     }
 
     /** Two columns. A price of zero, as a market order has, is left empty. */
-    CsvOutput priceAndQuantity(int pair, long price, long quantity) {
-        return (price == 0 ? out.empty() : out.multiple(price, ticks.get(pair))).multiple(quantity, lots.get(pair));
+    public CsvOutput priceAndQuantity(int pair, long price, long quantity) {
+        price(pair, price);
+        return quantity(pair, quantity);
+    }
+
+    /** Empty for zero. */
+    public CsvOutput price(int pair, long count) {
+        return count == 0 ? out.empty() : out.multiple(count, ticks.get(pair));
+    }
+
+    public CsvOutput quantity(int pair, long count) {
+        return out.multiple(count, lots.get(pair));
+    }
+
+    public CsvOutput asset(int asset) {
+        return out.text(listing.assets().get(asset).name());
     }
 
     /** Two columns. */
-    CsvOutput assetAndAmount(int asset, long count) {
-        out.text(listing.assets().get(asset).name());
+    public CsvOutput assetAndAmount(int asset, long count) {
+        asset(asset);
         return amount(asset, count);
     }
 
-    CsvOutput amount(int asset, long count) {
+    public CsvOutput amount(int asset, long count) {
         return out.multiple(count, units.get(asset));
     }
 
     /** Two columns: the pair and number of the trade that a record is, or reverses. */
-    CsvOutput trade(LedgerRecord kind, LedgerReader record) {
+    public CsvOutput trade(LedgerRecord kind, LedgerReader record) {
         if (kind == LedgerRecord.TRADE) {
             return pair(record.trade.pair).number(record.trade.tradeSeq);
         }

@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.output;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Writes millions of rows a second without allocating. Fields are numbers, fixed words and listed names, so none needs
  * quoting, and text that would need it, or could be taken for a spreadsheet formula, is refused.
  */
-final class CsvOutput implements AutoCloseable {
+public final class CsvOutput implements AutoCloseable {
     private static final int FLUSH_BYTES = 64 * 1024;
 
     private final OutputStream out;
@@ -32,11 +32,11 @@ final class CsvOutput implements AutoCloseable {
         endRow();
     }
 
-    static CsvOutput toStandardOutput(String header) {
-        return new CsvOutput(new StandardOutput(), "standard output", header);
+    public static CsvOutput toStandardOutput(String header) {
+        return new CsvOutput(new StandardOutput(), StandardOutput.NAME, header);
     }
 
-    static CsvOutput toFile(Path file, String header) {
+    public static CsvOutput toFile(Path file, String header) {
         try {
             return new CsvOutput(Files.newOutputStream(file), file.toString(), header);
         } catch (IOException e) {
@@ -44,12 +44,12 @@ final class CsvOutput implements AutoCloseable {
         }
     }
 
-    CsvOutput withProgress(Progress rowsWritten) {
+    public CsvOutput withProgress(Progress rowsWritten) {
         progress = rowsWritten;
         return this;
     }
 
-    CsvOutput empty() {
+    public CsvOutput empty() {
         if (inRow) {
             put(',');
         }
@@ -57,7 +57,7 @@ final class CsvOutput implements AutoCloseable {
         return this;
     }
 
-    CsvOutput empty(int columns) {
+    public CsvOutput empty(int columns) {
         for (int left = columns; left > 0; left--) {
             empty();
         }
@@ -65,7 +65,7 @@ final class CsvOutput implements AutoCloseable {
     }
 
     /** Any text, in quotes. What is not printable ASCII becomes a question mark, and what could start a formula gets an apostrophe. */
-    CsvOutput quoted(String text) {
+    public CsvOutput quoted(String text) {
         empty();
         String plain = text.replaceAll("[^ -~]", "?");
         buffer.put('"')
@@ -75,7 +75,7 @@ final class CsvOutput implements AutoCloseable {
         return this;
     }
 
-    CsvOutput text(String text) {
+    public CsvOutput text(String text) {
         empty();
         for (int i = 0; i < text.length(); i++) {
             char next = text.charAt(i);
@@ -88,31 +88,31 @@ final class CsvOutput implements AutoCloseable {
         return this;
     }
 
-    CsvOutput number(long value) {
+    public CsvOutput number(long value) {
         return decimal(value, 0);
     }
 
     /** Writes {@code unscaled / 10^scale}, with no exponent and no trailing zeros. */
-    CsvOutput decimal(long unscaled, int scale) {
+    public CsvOutput decimal(long unscaled, int scale) {
         empty();
         buffer.decimal(unscaled, scale);
         return this;
     }
 
     /** Writes a number of ticks, lots or units as the amount that it stands for. */
-    CsvOutput multiple(long count, Step step) {
+    public CsvOutput multiple(long count, Step step) {
         empty();
         buffer.multiple(count, step);
         return this;
     }
 
-    CsvOutput decimal(BigDecimal value) {
+    public CsvOutput decimal(BigDecimal value) {
         empty();
         buffer.decimal(value);
         return this;
     }
 
-    void endRow() {
+    public void endRow() {
         put('\n');
         inRow = false;
         rows++;
@@ -124,7 +124,7 @@ final class CsvOutput implements AutoCloseable {
         }
     }
 
-    void flush() {
+    public void flush() {
         try {
             out.write(buffer.array(), 0, buffer.size());
         } catch (IOException e) {
@@ -145,21 +145,5 @@ final class CsvOutput implements AutoCloseable {
 
     private void put(int character) {
         buffer.put(character);
-    }
-
-    /** Stays open, and does not hide a full disk or a closed pipe as {@code PrintStream} does. */
-    private static final class StandardOutput extends OutputStream {
-        @Override
-        public void write(int value) throws IOException {
-            write(new byte[] {(byte) value}, 0, 1);
-        }
-
-        @Override
-        public void write(byte[] bytes, int offset, int length) throws IOException {
-            System.out.write(bytes, offset, length);
-            if (System.out.checkError()) {
-                throw new IOException("it is closed or full");
-            }
-        }
     }
 }

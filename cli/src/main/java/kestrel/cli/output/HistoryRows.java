@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.output;
 
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +19,8 @@ import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.ReverseTrade;
 
 /** Writes an order's history as CSV. */
-final class HistoryRows implements OrderHistory.Listener {
-    static final String HEADER =
+public final class HistoryRows implements OrderHistory.Listener {
+    public static final String HEADER =
             "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount";
 
     private final Listing listing;
@@ -31,7 +31,7 @@ final class HistoryRows implements OrderHistory.Listener {
     private final LedgerTrade fill = new LedgerTrade();
     private List<Long> lastTerms = List.of();
 
-    HistoryRows(Listing listing, long account, long order, CsvOutput out) {
+    public HistoryRows(Listing listing, long account, long order, CsvOutput out) {
         this.listing = listing;
         this.account = account;
         this.order = order;

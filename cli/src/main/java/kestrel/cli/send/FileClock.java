@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.send;
 
 import kestrel.cli.input.OrderRow;
 import kestrel.protocol.RequestOptions;

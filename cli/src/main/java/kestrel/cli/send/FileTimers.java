@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.send;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

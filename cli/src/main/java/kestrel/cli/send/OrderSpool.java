@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.send;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;

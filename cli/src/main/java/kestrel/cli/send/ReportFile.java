@@ -1,11 +1,12 @@
-package kestrel.cli;
+package kestrel.cli.send;
 
 import java.util.Arrays;
 import java.util.List;
 import kestrel.cli.input.OrderRow;
+import kestrel.cli.output.Columns;
+import kestrel.cli.output.CsvOutput;
 import kestrel.client.Event;
 import kestrel.client.Report;
-import kestrel.client.Step;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
@@ -27,17 +28,13 @@ final class ReportFile {
 
     private final CsvOutput out;
     private final Listing listing;
-    private final List<Step> ticks;
-    private final List<Step> lots;
-    private final List<Step> units;
+    private final Columns columns;
     private final Report rejection = new Report();
 
     ReportFile(CsvOutput out, Listing listing) {
         this.out = out;
         this.listing = listing;
-        ticks = Step.ticks(listing);
-        lots = Step.lots(listing);
-        units = Step.units(listing);
+        columns = new Columns(listing, out);
     }
 
     void write(long timeMicros, Report report) {
@@ -76,32 +73,26 @@ final class ReportFile {
         Side side = report.side;
         out.number(timeMicros).number(report.account).number(report.clientOrderId);
         out.text(EVENTS.get(report.event.ordinal())).text(reason(report)).text(pairName);
-        unlessZero(report.pairSeq, Step.ONE);
+        var _ = report.pairSeq == 0 ? out.empty() : out.number(report.pairSeq);
         out.text(side == null ? "" : SIDES.get(side.ordinal()));
-        unlessZero(report.price, ticks.get(pair.id()));
-        unlessZero(report.event == Event.DONE ? 0 : report.quantity, lots.get(pair.id()));
+        columns.price(pair.id(), report.price);
+        var _ = report.event == Event.DONE || report.quantity == 0
+                ? out.empty()
+                : columns.quantity(pair.id(), report.quantity);
         if (report.event == Event.FILL && side != null) {
             out.number(report.tradeSeq).text(report.maker ? "maker" : "taker");
-            out.multiple(report.fee, units.get(pair.receivedAsset(side)));
+            columns.amount(pair.receivedAsset(side), report.fee);
         } else {
-            out.empty().empty().empty();
+            out.empty(3);
         }
         if (report.event != Event.ACCEPTED) {
             out.empty();
         } else if (side == null) {
             out.number(report.locked);
         } else {
-            out.multiple(report.locked, units.get(pair.paidAsset(side)));
+            columns.amount(pair.paidAsset(side), report.locked);
         }
         out.endRow();
-    }
-
-    private void unlessZero(long count, Step step) {
-        if (count == 0) {
-            out.empty();
-        } else {
-            out.multiple(count, step);
-        }
     }
 
     private static String reason(Report report) {

@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.send;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

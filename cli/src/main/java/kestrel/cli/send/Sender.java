@@ -1,19 +1,16 @@
-package kestrel.cli;
+package kestrel.cli.send;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import kestrel.bench.GapMeter;
 import kestrel.bench.Summary;
 import kestrel.cli.input.OrderRow;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
-import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.cluster.CommandException;
@@ -28,13 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a spooled file open loop, retries refusals, and finishes when every event that it caused has been told. */
 final class Sender implements Agent {
-    /**
-     * How to send.
-     *
-     * @param patience how long requests may wait, with none of them answered, before the sender gives up
-     */
-    record Plan(double speed, int connections, Duration patience, IntFunction<ClientOptions> options) {}
-
     private static final int MAX_IN_FLIGHT = 1 << 20;
     private static final int ROWS_PER_STEP = 1024;
     private static final long FIRST_RETRY_NANOS = 5_000_000;
@@ -42,7 +32,7 @@ final class Sender implements Agent {
     private static final long CHORES_NANOS = 100_000_000;
 
     private final Platform platform;
-    private final Plan plan;
+    private final FileRun plan;
     private final OrderSpool spool;
     private final @Nullable ReportFile reports;
     private final ReportFilter filter;
@@ -70,7 +60,7 @@ final class Sender implements Agent {
 
     Sender(
             Platform platform,
-            Plan plan,
+            FileRun plan,
             Listing listing,
             OrderSpool spool,
             LongPredicate inFile,

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InputFilesTest {
-    private static final Listing LISTING = ListingFiles.read(null, null, 1, 4);
+    private static final Listing LISTING = ListingFiles.small(4);
     private static final List<Row> TRANSFERS = List.of(new Row(1, 1, 1234_5000_0000L), new Row(2, 0, 1_1250_0000L));
     private static final String TRANSFER_HEADER = "account,asset,amount\n";
     private static final String PAIR_HEADER = "pair,base,quote,tick_size,lot_size";

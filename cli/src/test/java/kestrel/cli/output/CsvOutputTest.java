@@ -1,4 +1,4 @@
-package kestrel.cli;
+package kestrel.cli.output;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;

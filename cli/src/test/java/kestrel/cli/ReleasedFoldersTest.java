@@ -8,26 +8,40 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import kestrel.cli.doors.FixPeer;
+import kestrel.client.BlockingClient;
+import kestrel.client.Checkpoint;
+import kestrel.client.ClientOptions;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.cluster.ClusterFolder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A cluster folder written by any release opens whole, and trades on. */
+/** What any release has stored, as {@link ReleaseSample} wrote it, opens whole and trades on. */
 @Timeout(600)
 class ReleasedFoldersTest {
     private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
+
+    private static final List<String> MONEY = List.of("trades", "balances", "orders");
+
+    /** The first sample has no backup, sessions or controls. */
+    private static final String FOLDER_ONLY = "0.1.0.zip";
 
     @TempDir
     Path work = Path.of("");
 
     static List<Path> releases() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("src/test/resources/releases"))) {
+        try (Stream<Path> files = Files.list(ReleaseSample.FOLDER)) {
             return files.filter(file -> file.toString().endsWith(".zip")).toList();
         }
     }
@@ -36,24 +50,81 @@ class ReleasedFoldersTest {
     @MethodSource("releases")
     void opensWhole(Path release) throws IOException {
         unpack(release);
-        takeFreePorts();
+        Path cluster = work.resolve("cluster");
+        takeFreePorts(cluster);
         try {
-            succeed("up");
-            for (String listing : List.of("trades", "balances", "orders", "operations")) {
-                assertThat(succeed(listing)).isEqualTo(Files.readString(work.resolve(listing + ".expected")));
+            succeed("up", cluster);
+            try (Stream<Path> files = Files.list(work)) {
+                List<String> listings = files.map(file -> file.getFileName().toString())
+                        .filter(name -> name.endsWith(ReleaseSample.EXPECTED))
+                        .map(name -> name.replace(ReleaseSample.EXPECTED, ""))
+                        .toList();
+                assertThat(listings).containsAll(MONEY);
+                assertListings(listings, cluster);
             }
 
             Path order = Files.writeString(work.resolve("order.csv"), """
                     time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id
                     0,2,new,999999,BTC-USD,sell,limit,ioc,1,0.01,
                     """);
-            long before = succeed("trades").lines().count();
-            succeed("send", "--file=" + order);
-            assertThat(succeed("trades").lines().count()).isEqualTo(before + 1);
-            succeed("audit");
+            long before = succeed("trades", cluster).lines().count();
+            succeed("send --file=" + order, cluster);
+            assertThat(succeed("trades", cluster).lines().count()).isEqualTo(before + 1);
+            if (!release.endsWith(FOLDER_ONLY)) {
+                assertThat(succeed("deposit --batch=first --file=" + work.resolve(ReleaseSample.DEPOSITS), cluster))
+                        .contains("an earlier run had decided 90");
+                resumeSessions(ClusterFolder.open(cluster));
+            }
+            succeed("audit", cluster);
         } finally {
-            succeed("down");
+            succeed("down", cluster);
         }
+    }
+
+    static List<Path> releasesWithBackups() throws IOException {
+        return releases().stream()
+                .filter(release -> !release.endsWith(FOLDER_ONLY))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("releasesWithBackups")
+    void aBackupRestores(Path release) throws IOException {
+        unpack(release);
+        Path restored = work.resolve("restored");
+        succeed("restore --from=" + work.resolve("backup"), restored);
+        takeFreePorts(restored);
+        try {
+            succeed("up", restored);
+            assertListings(MONEY, restored);
+            succeed("audit", restored);
+        } finally {
+            succeed("down", restored);
+        }
+    }
+
+    private void assertListings(List<String> listings, Path cluster) throws IOException {
+        for (String listing : listings) {
+            assertThat(succeed(listing, cluster))
+                    .as(listing)
+                    .isEqualTo(Files.readString(work.resolve(listing + ReleaseSample.EXPECTED)));
+        }
+    }
+
+    /** The FIX session resends its old report, and the checkpoint leads on to the one fill made since. */
+    private void resumeSessions(ClusterFolder folder) throws IOException {
+        try (FixPeer peer = ReleaseSample.fixPeer(folder)) {
+            peer.nextOut = 3;
+            peer.logOn(0, "|789=2").expect("34=2|43=Y|150=0|11=" + ReleaseSample.BID);
+        }
+        List<Report> reports = new CopyOnWriteArrayList<>();
+        ClientOptions options = ReleaseSample.watcher(folder)
+                .resume(Checkpoint.fromBytes(Files.readAllBytes(work.resolve("checkpoint"))));
+        try (BlockingClient client =
+                BlockingClient.connect(options, Duration.ofMinutes(1), report -> reports.add(report.copy()))) {
+            client.sync();
+        }
+        assertThat(reports).map(report -> report.event).containsExactly(Event.FILL);
     }
 
     private void unpack(Path release) throws IOException {
@@ -67,24 +138,18 @@ class ReleasedFoldersTest {
     }
 
     /** A new cluster of the same shape lists as many addresses. */
-    private void takeFreePorts() throws IOException {
+    private void takeFreePorts(Path cluster) throws IOException {
         Path fresh = work.resolve("fresh");
-        Invocation init =
-                Invocation.of("init", "--dir=" + fresh, "--test", "--shards=2", "--matching=2", "--gateways=1");
-        assertThat(init.code()).as(init.err()).isZero();
+        succeed("init --test --shards=2 --matching=2 --gateways=1", fresh);
         Iterator<String> free = ADDRESS.matcher(Files.readString(fresh.resolve("cluster.toml")))
                 .results()
                 .map(MatchResult::group)
                 .iterator();
-        Path file = work.resolve("cluster/cluster.toml");
+        Path file = cluster.resolve("cluster.toml");
         Files.writeString(file, ADDRESS.matcher(Files.readString(file)).replaceAll(_ -> free.next()));
     }
 
-    private String succeed(String... command) {
-        Invocation result =
-                Invocation.of(Stream.concat(Stream.of(command), Stream.of("--dir=" + work.resolve("cluster")))
-                        .toArray(String[]::new));
-        assertThat(result.code()).as(result.err()).isZero();
-        return result.out();
+    private static String succeed(String line, Path cluster) {
+        return Invocation.ofLine(line + " --dir=" + cluster).output();
     }
 }

@@ -293,7 +293,8 @@ class AccessTest {
         @Override
         public Verdict attempt(Op op, Credential key) throws IOException {
             String more = op == Op.STREAM ? "|9002=" + account : op == Op.CANCEL_ON_DISCONNECT ? "|9001=3600000" : "";
-            try (FixPeer peer = new FixPeer(venue, key, "S" + ++lastId, op == Op.STREAM ? "KESTREL-COPY" : "KESTREL")) {
+            try (FixPeer peer =
+                    new FixPeer(venue.folder(), key, "S" + ++lastId, op == Op.STREAM ? "KESTREL-COPY" : "KESTREL")) {
                 Map<Integer, String> answer = peer.tryLogOn(0, more);
                 if ("A".equals(answer.get(35))) {
                     peer.send(MESSAGES.getOrDefault(op, "")

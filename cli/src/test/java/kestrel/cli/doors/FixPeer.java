@@ -17,26 +17,27 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import javax.net.SocketFactory;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Credential;
 import kestrel.platform.Address;
 import kestrel.platform.Tls;
 
 /** A FIX client with no engine, so that a test controls every byte. Messages are written with | between fields. */
-final class FixPeer implements AutoCloseable {
+public final class FixPeer implements AutoCloseable {
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    long nextOut = 1;
+    public long nextOut = 1;
     long lastIn;
-    private final TestVenue venue;
+    private final ClusterFolder folder;
     private final Credential key;
     private final String firm;
     private final String target;
     private Socket socket = new Socket();
     private InputStream in = InputStream.nullInputStream();
 
-    FixPeer(TestVenue venue, Credential key, String firm, String target) {
-        this.venue = venue;
+    public FixPeer(ClusterFolder folder, Credential key, String firm, String target) {
+        this.folder = folder;
         this.key = key;
         this.firm = firm;
         this.target = target;
@@ -54,9 +55,9 @@ final class FixPeer implements AutoCloseable {
     /** Drops the last connection, if any, without a Logout. */
     FixPeer connect(int gateway) throws IOException {
         close();
-        Address address = requireNonNull(
-                venue.folder().member("gateway-" + gateway).endpoints().fix());
-        Tls tls = venue.folder().spec().tls();
+        Address address =
+                requireNonNull(folder.member("gateway-" + gateway).endpoints().fix());
+        Tls tls = folder.spec().tls();
         SocketFactory sockets = tls == null
                 ? SocketFactory.getDefault()
                 : WebClient.trusting(tls).getSocketFactory();
@@ -74,12 +75,12 @@ final class FixPeer implements AutoCloseable {
         return next();
     }
 
-    FixPeer logOn(int gateway, String more) throws IOException {
+    public FixPeer logOn(int gateway, String more) throws IOException {
         assertThat(tryLogOn(gateway, more)).containsEntry(35, "A");
         return this;
     }
 
-    FixPeer send(String fields) throws IOException {
+    public FixPeer send(String fields) throws IOException {
         return sendAs(nextOut++, fields);
     }
 
@@ -122,7 +123,7 @@ final class FixPeer implements AutoCloseable {
     }
 
     /** The next message must have these fields. A value that ends in * gives the start. */
-    Map<Integer, String> expect(String fields) throws IOException {
+    public Map<Integer, String> expect(String fields) throws IOException {
         Map<Integer, String> message = next();
         for (String field : fields.split("\\|", -1)) {
             String[] parts = field.split("=", 2);

@@ -58,7 +58,7 @@ abstract class FixStory {
     }
 
     FixPeer peer(Credential key, String firm, String target) {
-        peers.add(new FixPeer(venue, key, firm, target));
+        peers.add(new FixPeer(venue.folder(), key, firm, target));
         return peers.getLast();
     }
 

@@ -39,6 +39,5 @@ per-host archive. The move now waits.
 ## Known, and left
 
 - zstd unpacks its native library into `java.io.tmpdir`. If that is mounted `noexec`, a process stops at its first snapshot.
-- After a leader's clock has been ahead, an order can trade until funds' prompt, up to 20 ms past its expiry time.
 - A restore brings back keys that were revoked after the backup.
 - Funds' limits follow the leader's heap, so a member with a smaller one can run out of memory.

@@ -35,6 +35,9 @@ The figures are thread CPU time for the tenth percentile of 10,000 batches, as t
   ahead would have made every `valid_until` stale, and every expiry immediate, for a month. It would also have emptied the
   window of `once` requests. Reading the simulator's clock faults showed this. Deadlines now use the wall clock, and the window
   counts the time for which leaders have run.
+  An order that only funds could then expire was still matched until the leader's next turn, up to 20 ms late. Its removal now
+  goes ahead of any later order. Across partitions that takes a second clock in every slice and a second heap in every shard,
+  for a state that needs a wrong clock. A rejection was chosen over that, and over trading late.
 - A client that resumed from a checkpoint with a repeat unanswered never became ready. It asked for the first's fate through a
   call that waits for readiness. The simulator found it in the first 100 seeds.
 - The checker gave a refusal to the oldest unanswered copy of a `once` request. In seed 1000072, later copies were refused

@@ -12,7 +12,6 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Envelope;
 import kestrel.state.LeaderContext;
@@ -230,7 +229,7 @@ final class Admission {
         if (!context.isShardLive(shard)) {
             return Reason.SHARD_RECOVERING;
         }
-        if (backlog >= limits.shardBacklog() || context.isFlooded()) {
+        if (backlog >= limits.shardBacklog() || context.isFlooded() || !removals.expireAheadOfOrder()) {
             return Reason.OVERLOADED;
         }
         return request.action == Action.NEW && !hasRoomFor(request) ? Reason.AT_CAPACITY : null;
@@ -268,9 +267,14 @@ final class Admission {
                         request.account, from.openOrders, state.listing().shards())) {
             return pastBarrier ? reject(from, request, Reason.TOO_MANY_ORDERS) : Verdict.WAIT_FOR_MONEY;
         }
-        long expiresAt = request.options.expiresAt();
-        request.expiresByTimer =
-                expiresAt != 0 && expiresAt <= Stamp.micros(context.stampFloor()) && expiresAt > context.micros();
+        request.expiresByTimer = false;
+        if (removals.isOvertakenByStamps(request.options.expiresAt())) {
+            if (state.listing().partitions() > 1) {
+                // Another partition's order could reach the book ahead of this one's removal.
+                return reject(from, request, Reason.BAD_TIME);
+            }
+            removals.time(request);
+        }
         long available = state.balances.available(balance);
         if (!request.market || request.side == Side.SELL) {
             request.locked = pair.paid(request.side, request.price, request.quantity);

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
 import kestrel.state.LeaderContext;
 
 /** Sends the shards the removals by which the venue takes orders off the books. Each order needs only one. */
@@ -19,11 +20,17 @@ final class Removals {
     private final OrderFinder finder;
     private final Request removal = new Request();
 
+    /** No order whose expiry is left to funds has a later expiry time. An earlier leader's lie behind its stamps. */
+    private long timedUpToMicros;
+
+    private int earlyLeftInTurn = MAX_AT_ONCE;
+
     Removals(FundsState state, LeaderContext context, Recorder recorder, OrderFinder finder) {
         this.state = state;
         this.context = context;
         this.recorder = recorder;
         this.finder = finder;
+        timedUpToMicros = Stamp.micros(context.stampFloor());
     }
 
     /** Whether the methods below can be used for the account. If not, waiters are woken when they can. */
@@ -80,15 +87,43 @@ final class Removals {
 
     /** Reminds the shards of orders that have expired. Returns whether more are due. */
     boolean expire() {
+        earlyLeftInTurn = MAX_AT_ONCE;
         if (!state.expiries.isDue(Long.MAX_VALUE)) {
             return false;
         }
         long now = context.micros();
         for (int left = EXPIRIES_PER_TURN; left > 0 && state.expiries.isDue(now); left--) {
-            int order = state.orders.find(state.expiries.firstKeyA(), state.expiries.firstKeyB());
-            recorder.accept(removalOf(order, Removal.EXPIRY_TIMER), order);
+            expireFirst();
         }
         return state.expiries.isDue(now);
+    }
+
+    /** Whether the stamps have passed this expiry time and the clock has not, so that a shard would end the order early. */
+    boolean isOvertakenByStamps(long expiresAt) {
+        return expiresAt != 0 && expiresAt <= Stamp.micros(context.stampFloor()) && expiresAt > context.micros();
+    }
+
+    /** Has {@link #expireAheadOfOrder} look after an order that its shard will not end by itself. */
+    void time(Request order) {
+        order.expiresByTimer = true;
+        timedUpToMicros = Math.max(timedUpToMicros, order.options.expiresAt());
+    }
+
+    /** Ends the expired orders that a shard would still match. Returns false if some are left for a later turn. */
+    boolean expireAheadOfOrder() {
+        if (!state.expiries.isDue(timedUpToMicros)) {
+            return true;
+        }
+        long upTo = Math.min(timedUpToMicros, context.micros());
+        for (; earlyLeftInTurn > 0 && state.expiries.isDue(upTo); earlyLeftInTurn--) {
+            expireFirst();
+        }
+        return !state.expiries.isDue(upTo);
+    }
+
+    private void expireFirst() {
+        int order = state.orders.find(state.expiries.firstKeyA(), state.expiries.firstKeyB());
+        recorder.accept(removalOf(order, Removal.EXPIRY_TIMER), order);
     }
 
     private Request removalOf(int order, Removal why) {

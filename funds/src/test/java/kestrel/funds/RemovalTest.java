@@ -20,6 +20,8 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mass cancels, deadlines and the timers that cancel on disconnect. */
 class RemovalTest extends Story {
@@ -138,6 +140,40 @@ class RemovalTest extends Story {
         assertThat(openIds()).containsExactly(1L);
         passMillis(200);
         assertThat(openIds()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClockThatWasOnceAheadLetsNoOrderTradePastItsExpiry(boolean underANewLeader) {
+        passMillis(5000);
+        answers(cancel(9, BTC_USD, 8));
+        venue.advanceMillis(-4000);
+        answers(buy(1, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(1_200_000)));
+        if (underANewLeader) {
+            failOver();
+        }
+
+        venue.advanceMillis(200);
+        client.send(sell(2, BTC_USD, 1, 1));
+        venue.seal(0);
+        venue.run();
+
+        assertThat(openIds()).containsExactly(2L);
+    }
+
+    @Test
+    void withSeveralPartitionsAnExpiryTimeThatTheStampsHavePassedIsRejected() {
+        FakeVenue split = new FakeVenue(2, Limits.DEFAULT);
+        FakeClient bob = FakeClient.attached(split, split.listing.partitionOf(BOB), FakeVenue.OPERATOR, 5);
+        split.advanceMillis(5000);
+        bob.ask(new Call.Transfers(1, "opening", "hash", 0, List.of(new Call.Transfers.Row(BOB, FakeVenue.BTC, 9))));
+        split.advanceMillis(-4000);
+
+        long passed = bob.send(sell(1, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(1_200_000)));
+        long ahead = bob.send(sell(2, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(6_000_000)));
+        split.run();
+
+        assertThat(List.of(bob.answer(passed), bob.answer(ahead))).containsExactly("bad_time", "locked 1");
     }
 
     @Test

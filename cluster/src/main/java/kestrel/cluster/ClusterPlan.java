@@ -3,6 +3,8 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,10 +34,11 @@ public final class ClusterPlan {
 
     private static final int MAX_RELAYS = 100;
     private static final int MAX_PORT = 65_535;
-    // Below the ports that systems hand out for outgoing connections.
-    private static final int FIRST_AUTOMATIC_PORT = 20_000;
+    private static final int AUTOMATIC_PORTS = 12_000;
     private static final int LAST_AUTOMATIC_PORT = 32_000;
     private static final int PORT_LANES = 32;
+    private static final int FIRST_UNPRIVILEGED_PORT = 1024;
+    private static final Path OUTGOING_PORTS = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int PORT_SEARCHES = 100;
 
     public int matching;
@@ -173,8 +176,9 @@ public final class ClusterPlan {
     /** A cluster's ports look free while it is down, so JVMs that make clusters side by side can each take a lane. */
     static int findFreePorts(int count) {
         Integer lane = Integer.getInteger("kestrel.portLane");
-        int width = (LAST_AUTOMATIC_PORT - FIRST_AUTOMATIC_PORT) / (lane == null ? 1 : PORT_LANES);
-        int lowest = FIRST_AUTOMATIC_PORT + (lane == null ? 0 : Math.floorMod(lane, PORT_LANES) * width);
+        int width = AUTOMATIC_PORTS / (lane == null ? 1 : PORT_LANES);
+        int lowest =
+                endOfAutomaticPorts() - AUTOMATIC_PORTS + (lane == null ? 0 : Math.floorMod(lane, PORT_LANES) * width);
         for (int search = 0; search < PORT_SEARCHES; search++) {
             int first = ThreadLocalRandom.current().nextInt(lowest, lowest + width - count);
             if (IntStream.range(first, first + count).allMatch(ClusterPlan::isFree)) {
@@ -182,6 +186,18 @@ public final class ClusterPlan {
             }
         }
         throw new CommandException("found no " + count + " free ports in a row; give a base port");
+    }
+
+    /** Below the ports of outgoing connections if there is room, since one of those can take a restarting process's port. */
+    private static int endOfAutomaticPorts() {
+        try {
+            int outgoing = Integer.parseInt(
+                    Files.readAllLines(OUTGOING_PORTS).getFirst().split("\\s", 2)[0]);
+            boolean roomBelow = outgoing - AUTOMATIC_PORTS >= FIRST_UNPRIVILEGED_PORT;
+            return roomBelow ? Math.min(outgoing, LAST_AUTOMATIC_PORT) : LAST_AUTOMATIC_PORT;
+        } catch (IOException _) {
+            return LAST_AUTOMATIC_PORT;
+        }
     }
 
     private static boolean isFree(int port) {

@@ -46,6 +46,12 @@ BodyLength, negative ones included, that integers wrap, and that timestamps may 
 has been forgotten. The door asked for the request's fate to tell the cases apart, but funds had just remembered the `stale`
 rejection of this very copy. A session test found it. It is now a BusinessMessageReject, which says nothing about the order.
 
+**Another.** `chaos random --door all --rate 300000` on 8 cores showed tens of thousands of FIX orders that rested after their own
+cancel. Under overload an order was refused and its cancel accepted. The session moved before the refusal reached the tape, so
+the order was resent, and accepted. Holding each cancel until its target's answer is on the tape would stall the session for two
+commits whenever one follows closely. Remembering refusals would cost most when funds has least to spare, and would miss those that the
+gateway makes. Funds instead remembers the target that a cancel misses, and refuses a resent copy of it.
+
 **Speed.** The door [misses its p99](../docs/fix.md#speed). A profile at 30,000 messages a second was flat, with about three young
 collections a second in the gateway. Not yet tried: a second block in flight, so that a report need not wait for the block
 before its own, and recording reports without making strings of their ids.

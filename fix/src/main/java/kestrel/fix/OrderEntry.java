@@ -245,6 +245,7 @@ final class OrderEntry {
 
     private void offer(Ticket ticket, Request next) {
         undecided.put(ticket.seq, ticket);
+        next.resent = ticket.possDup;
         if (next.action != Action.MASS_CANCEL
                 && !startedShards.get(host.markets().pair(next.pair).shard())) {
             onDenied(ticket, next.account, Reason.SHARD_RECOVERING);

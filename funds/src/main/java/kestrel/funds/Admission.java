@@ -106,6 +106,9 @@ final class Admission {
             if (repeat != null) {
                 return answerDenied(from, request, repeat);
             }
+            if (receipts.isOvertaken(request)) {
+                return answerDenied(from, request, Reason.OVERLOADED);
+            }
             long validUntil = request.options.validUntil();
             if (validUntil != 0
                     && !state.isPaused()
@@ -148,6 +151,7 @@ final class Admission {
         if (reserve != NONE) {
             recorder.useReserve(reserve);
         }
+        receipts.noteIfMissed(request);
         return accept(from, request, target);
     }
 

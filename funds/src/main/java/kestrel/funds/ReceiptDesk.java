@@ -21,6 +21,7 @@ final class ReceiptDesk {
     private final Receipts receipts;
 
     private final Recorder recorder;
+    private final Request miss = new Request();
     private final int capacity;
     private final long firstSecond;
     private long dueNanos;
@@ -40,6 +41,26 @@ final class ReceiptDesk {
             return null;
         }
         return receipts.isOf(receipt, request) ? Reason.REPEATED : Reason.DUPLICATE_ID;
+    }
+
+    /** Whether taking this copy would put it after a cancel or replace that followed the first. */
+    boolean isOvertaken(Request request) {
+        return request.options.once() && request.resent && isMissed(request.account, request.clientOrderId);
+    }
+
+    /** For an accepted cancel or replace. A target that funds does not know may have been refused, and be resent. */
+    void noteIfMissed(Request amendment) {
+        if (amendment.options.once()
+                && receipts.find(amendment.account, amendment.target) == NONE
+                && !isMissed(amendment.account, amendment.target)) {
+            // It ages like any receipt, under an account that nobody can name.
+            miss.cancel(-amendment.account, amendment.target, amendment.pair, amendment.target);
+            recorder.keepReceipt(miss, Receipts.kind(miss, Fate.State.DONE, Outcome.TOO_LATE.ordinal()), 0);
+        }
+    }
+
+    private boolean isMissed(long account, long id) {
+        return receipts.find(-account, id) != NONE;
     }
 
     boolean hasRoomFor(Request request) {

@@ -33,6 +33,22 @@ class OnceTest extends Story {
     }
 
     @Test
+    void aResentOrderIsRefusedOnAnyLeaderIfItsCancelHasMissedIt() {
+        answers(cancel(2, BTC_USD, 1).with(ONCE), cancel(3, BTC_USD, 1).with(ONCE));
+        failOver();
+
+        assertThat(answers(resent(1), resent(4))).containsExactly("overloaded", "locked 50");
+        assertThat(fate(1)).isEqualTo(Fate.UNKNOWN);
+        assertThat(answers(buy(1, BTC_USD, 10, 5).with(ONCE), resent(1))).containsExactly("locked 50", "repeated");
+    }
+
+    private static Request resent(long id) {
+        Request order = buy(id, BTC_USD, 10, 5).with(ONCE);
+        order.resent = true;
+        return order;
+    }
+
+    @Test
     void aRepeatHasNoEffectOnAnySessionOrLeaderEvenOnceTheFirstHasFinished() {
         assertThat(answers(
                         buy(1, BTC_USD, 10, 5).with(ONCE),
@@ -114,14 +130,14 @@ class OnceTest extends Story {
         answers(buy(1, BTC_USD, 1, 1).with(ONCE));
         for (long id = 2; id <= 256; id++) {
             client.answeredUpTo = client.nextNumber - 1;
-            answers(cancel(id, BTC_USD, 999).with(ONCE));
+            answers(cancel(id, ETH_USD, 1).with(ONCE));
         }
         group.micros = Long.MAX_VALUE / 2;
         venue.run();
         passMillis(Fate.MIN_WINDOW_SECONDS * 1000 - 100);
         assertThat(answers(
                         buy(300, BTC_USD, 1, 1).with(ONCE),
-                        cancel(2, BTC_USD, 999).with(ONCE),
+                        cancel(2, ETH_USD, 1).with(ONCE),
                         buy(301, BTC_USD, 1, 1)))
                 .containsExactly("at_capacity", "repeated", "locked 1");
 

@@ -44,6 +44,12 @@ public final class Request {
      */
     public boolean expiresByTimer;
 
+    /**
+     * For a request marked once: an earlier copy may have been refused unseen. Funds refuses this one too if a cancel or
+     * replace that is marked once has named it meanwhile, and found nothing.
+     */
+    public boolean resent;
+
     public Request limit(long account, long id, int pair, Side side, TimeInForce tif, long price, long quantity) {
         reset(Action.NEW, account, id, pair);
         this.side = side;
@@ -135,6 +141,7 @@ public final class Request {
             removal = other.removal;
         }
         expiresByTimer = other.expiresByTimer;
+        resent = other.resent;
         return with(other.options);
     }
 
@@ -159,6 +166,7 @@ public final class Request {
         number = 0;
         locked = 0;
         expiresByTimer = false;
+        resent = false;
         with(RequestOptions.NONE);
     }
 

@@ -23,6 +23,7 @@ public final class RequestCodec {
     private static final long MASS_CANCEL = 1 << RequestOptions.FLAG_BITS;
     private static final long REMOVE = MASS_CANCEL << 1;
     private static final long EXPIRES_BY_TIMER = MASS_CANCEL << 2;
+    private static final long RESENT = MASS_CANCEL << 3;
 
     private final boolean accepted;
     private long account;
@@ -128,7 +129,8 @@ public final class RequestCodec {
         return request.options.flags()
                 | (request.action == Action.MASS_CANCEL ? MASS_CANCEL : 0)
                 | (request.action == Action.REMOVE ? REMOVE : 0)
-                | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0);
+                | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
+                | (!accepted && request.resent && request.options.once() && !request.cancels() ? RESENT : 0);
     }
 
     private static void writeUnusual(Request request, Encoder out) {
@@ -143,7 +145,8 @@ public final class RequestCodec {
         request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
         long kind = flags - optionFlags;
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
-        if (kind == 0 || request.expiresByTimer) {
+        request.resent = !accepted && kind == RESENT;
+        if (kind == 0 || request.expiresByTimer || request.resent) {
             return;
         }
         if (request.action != Action.CANCEL || kind != (accepted ? REMOVE : MASS_CANCEL)) {

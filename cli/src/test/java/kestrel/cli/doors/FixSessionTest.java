@@ -97,6 +97,16 @@ class FixSessionTest extends FixStory {
         ann.expectNothing();
     }
 
+    /** As after a failover that loses an order's refusal, while the cancel behind it is accepted. */
+    @Test
+    void aResentOrderDoesNotComeAfterItsCancel() throws IOException {
+        ann.send(cancel("c", "a")).expect("35=9|11=c");
+        ann.resend(3, MOMENT, buy("a", "1", "10")).nextOut = 4;
+        assertThat(ann.expect("150=8|11=a").get(58)).contains("retry=Y");
+
+        ann.send(buy("a", "1", "10")).expect("150=0|11=a");
+    }
+
     @Test
     void messagesBeyondAGapWaitUntilItIsFilled() throws IOException {
         ann.sendAs(4, cancel("c", "a")).expect("35=2|7=2|16=0");

@@ -1,5 +1,6 @@
 package kestrel.cli.input;
 
+import java.math.BigDecimal;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import kestrel.client.Amount;
@@ -17,6 +18,9 @@ final class NumberStyle {
     private static final Pattern POINT_GROUPED = Pattern.compile("[1-9]\\d{0,2}(\\.\\d{3})+(,\\d+)?");
     private static final Pattern NOT_DIGIT_OR_MARK = Pattern.compile("[^\\d.,]");
     private static final Pattern EXPONENT = Pattern.compile("[\\d.,]+[eE][+-]?\\d+");
+
+    /** How spreadsheets and scripts write a small tick or lot, such as 1E-08. With more digits, some may be rounded off. */
+    private static final Pattern SMALL_POWER = Pattern.compile("[1-9][eE]-\\d\\d?");
 
     /** Makes the error for the cell being read. */
     private final Function<String, CommandException> fault;
@@ -61,6 +65,9 @@ final class NumberStyle {
     }
 
     private String normalize(String text) {
+        if (SMALL_POWER.matcher(text).matches()) {
+            return new BigDecimal(text).toPlainString();
+        }
         int comma = text.indexOf(',');
         int point = text.indexOf('.');
         boolean oneMark = (comma < 0 || point < 0) && comma == text.lastIndexOf(',') && point == text.lastIndexOf('.');

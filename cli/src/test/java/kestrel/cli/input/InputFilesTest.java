@@ -65,6 +65,7 @@ class InputFilesTest {
                 Arguments.of(TRANSFER_HEADER + "1,USD,1,234\n", "line 2, column 4: '234' has no heading"),
                 Arguments.of(
                         TRANSFER_HEADER + "\n1,USD,5\n\n1,USD,1e3\n", "line 5, column 3 (amount): '1e3' has an exp"),
+                Arguments.of(TRANSFER_HEADER + "1,USD,1.23E-05\n", "has an exponent"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,-5\n", "is not positive"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,0.000000001\n", "8 decimals"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,90000000000\n2,USD,90000000000\n", "line 3, column 3"),
@@ -91,6 +92,13 @@ class InputFilesTest {
         Listing listing = ListingFiles.read(
                 file("asset,decimals\nUSD,2\n"), file(PAIR_HEADER + ",taker_fee_bps\nX-USD,X,USD,0.05,10,7\n"), 1, 4);
         assertThat(listing.pairs()).containsExactly(new Pair(0, "X-USD", 1, 0, 10_0000_0000L, 50, 0, 7, 1000, 0));
+    }
+
+    @Test
+    void aSmallStepMayHaveAnExponent() throws IOException {
+        assertThat(ListingFiles.read(null, file(PAIR_HEADER + "\nX-USD,X,USD,1E-02,5e-05\n"), 1, 4)
+                        .pairs())
+                .containsExactly(new Pair(0, "X-USD", 0, 1, 5000, 50, 0, 0, 1000, 0));
     }
 
     @ParameterizedTest

@@ -4,7 +4,7 @@
   <parent>
     <groupId>exchange.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>kestrel-audit</artifactId>
   <description>Reads a running cluster's logs and snapshots, and checks them.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>exchange.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>kestrel-protocol</artifactId>
   <description>Messages, log entry formats and the venue's configuration.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>exchange.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>kestrel-simworld</artifactId>
   <description>Clocks, disks and a network that run in one thread, from a seed, and fail on demand.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>exchange.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>kestrel-web</artifactId>
   <description>The HTTP and WebSocket door.</description>

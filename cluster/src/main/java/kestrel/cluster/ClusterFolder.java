@@ -3,13 +3,11 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
 import kestrel.log.Folder;
@@ -22,9 +20,7 @@ import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.platform.Tls;
-import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
-import kestrel.protocol.Venue;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterFolder {
     static final String CLUSTER_FILE = "cluster.toml";
     static final String CREDENTIALS = "credentials";
-    private static final String CREATION_LOCK = "init.lock";
 
     private static final Duration SILENCE_PER_CROWDING = Duration.ofMillis(300);
 
@@ -55,31 +50,9 @@ public final class ClusterFolder {
         return new ClusterFolder(path, ClusterFile.read(path.resolve(CLUSTER_FILE)));
     }
 
-    /** Starts a new history. The cluster file is written last, so a folder that has it is complete. */
+    /** Starts a new history. */
     public static ClusterFolder create(Path path, ClusterPlan plan, Listing listing) {
-        ClusterPlan.checkShards(listing.shards());
-        List<ProcessSpec> members = plan.members(listing.partitions());
-        ClusterFolder folder = new ClusterFolder(
-                path,
-                new ClusterFile(
-                        new SecureRandom().nextLong(),
-                        plan.test,
-                        plan.spin,
-                        plan.usesTls(members),
-                        listing.shards(),
-                        plan.tuning,
-                        members));
-        try {
-            FolderDisk.createFolders(path);
-            try (ProcessLock _ = ProcessLock.acquire(path.resolve(CREATION_LOCK), path.toString())) {
-                folder.refuseToOverwrite();
-                folder.write(listing);
-                Files.delete(path.resolve(CREATION_LOCK));
-            }
-        } catch (IOException e) {
-            throw CommandException.cannot("create", path, e);
-        }
-        return folder;
+        return FolderWriter.create(path, plan, listing);
     }
 
     /** Deletes a folder and all in it. For clusters that a command made for itself, once they have stopped. */
@@ -246,6 +219,10 @@ public final class ClusterFolder {
         }
     }
 
+    Path credentialFile(String id) {
+        return path.resolve(CREDENTIALS).resolve(id + ".toml");
+    }
+
     Path lockFile(String name) {
         return path.resolve("run").resolve(name + ".pid");
     }
@@ -280,38 +257,7 @@ public final class ClusterFolder {
     }
 
     private Credential credential(String id) {
-        return Credential.read(path.resolve(CREDENTIALS).resolve(id + ".toml"));
-    }
-
-    private void refuseToOverwrite() throws IOException {
-        for (String part : List.of(CLUSTER_FILE, CREDENTIALS, "data")) {
-            if (Files.exists(path.resolve(part))) {
-                Files.delete(path.resolve(CREATION_LOCK));
-                throw new CommandException(
-                        exists(path)
-                                ? path + " already holds a cluster"
-                                : path + " has no cluster file but already holds " + part + "; use another folder");
-            }
-        }
-    }
-
-    private void write(Listing listing) throws IOException {
-        Files.createDirectory(path.resolve(CREDENTIALS), DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
-        for (String id : List.of("cluster", "operator", "trader")) {
-            DurableFiles.write(
-                    path.resolve(CREDENTIALS).resolve(id + ".toml"),
-                    Credential.generate(id).toml(),
-                    DurableFiles.PRIVATE);
-        }
-        if (file.tls()) {
-            certify(hosts());
-        }
-        prepareProcesses();
-        List<Key> keys =
-                List.of(key(operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT), key(trader(), Key.Access.TRADE, 1));
-        Venue venue = new Venue(1, listing, keys, Placer.place(members(), listing.lanes()));
-        writeGenesis(venue);
-        publish();
+        return Credential.read(credentialFile(id));
     }
 
     /** Reads the cluster file again, which another command may have changed. */
@@ -320,38 +266,8 @@ public final class ClusterFolder {
         return this;
     }
 
-    /** Takes these as the processes. The cluster file changes only at {@link #publish}. */
+    /** Takes these as the processes. The cluster file changes only at {@link FolderWriter#publish}. */
     void setMembers(List<ProcessSpec> members) {
         file = file.withMembers(members);
-    }
-
-    /** Makes the data folder and JVM options of each process that has none. */
-    void prepareProcesses() throws IOException {
-        Files.createDirectories(path.resolve("jvm"));
-        for (ProcessSpec member : members()) {
-            Files.createDirectories(dataDir(member.name()));
-            if (Files.notExists(jvmOptionsFile(member.name()))) {
-                DurableFiles.write(
-                        jvmOptionsFile(member.name()), JvmOptions.of(member.role(), members()), DurableFiles.READABLE);
-            }
-        }
-    }
-
-    /** Writes the cluster file, once all that it names is durable. */
-    void publish() throws IOException {
-        FolderDisk disk = new FolderDisk(path);
-        List.of(CREDENTIALS, "jvm", "data", "").forEach(disk::syncFolder);
-        DurableFiles.replace(path.resolve(CLUSTER_FILE), file.toml(), DurableFiles.READABLE);
-    }
-
-    private void writeGenesis(Venue venue) {
-        long wallMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-        for (ProcessSpec member : members(Role.FUNDS)) {
-            Node.init(spec(), member.name(), new FolderDisk(dataDir(member.name())), venue, wallMicros);
-        }
-    }
-
-    private static Key key(Credential credential, Key.Access access, long firstAccount) {
-        return new Key(credential.id(), Key.hash(credential.secret()), access, firstAccount, Long.MAX_VALUE);
     }
 }

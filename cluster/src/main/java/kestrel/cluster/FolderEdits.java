@@ -122,10 +122,7 @@ public final class FolderEdits {
         ClusterFolder folder = new ClusterFolder(path, saved.file().withMembers(members));
         try {
             copySettings(saved.path(), path);
-            DurableFiles.write(
-                    path.resolve(ClusterFolder.CREDENTIALS).resolve("cluster.toml"),
-                    Credential.generate("cluster").toml(),
-                    DurableFiles.PRIVATE);
+            new FolderWriter(folder).writeCredential("cluster");
             fill.accept(folder);
             complete(folder);
             return folder;
@@ -168,8 +165,9 @@ public final class FolderEdits {
                     .filter(host -> !isCertified(folder, host))
                     .toList());
         }
-        folder.prepareProcesses();
-        folder.publish();
+        FolderWriter writer = new FolderWriter(folder);
+        writer.prepareProcesses();
+        writer.publish();
     }
 
     private static boolean isCertified(ClusterFolder folder, String host) {

@@ -1,0 +1,120 @@
+package kestrel.cluster;
+
+import static kestrel.cluster.ClusterFolder.CLUSTER_FILE;
+import static kestrel.cluster.ClusterFolder.CREDENTIALS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import kestrel.node.Node;
+import kestrel.pipeline.ProcessSpec;
+import kestrel.pipeline.Role;
+import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Venue;
+import kestrel.runtime.FolderDisk;
+
+/** Writes the parts of a cluster's folder. The cluster file comes last, so a folder that has it is complete. */
+final class FolderWriter {
+    private static final String CREATION_LOCK = "init.lock";
+
+    private final ClusterFolder folder;
+    private final Path path;
+
+    FolderWriter(ClusterFolder folder) {
+        this.folder = folder;
+        path = folder.path();
+    }
+
+    static ClusterFolder create(Path path, ClusterPlan plan, Listing listing) {
+        ClusterPlan.checkShards(listing.shards());
+        List<ProcessSpec> members = plan.members(listing.partitions());
+        ClusterFolder folder = new ClusterFolder(
+                path,
+                new ClusterFile(
+                        new SecureRandom().nextLong(),
+                        plan.test,
+                        plan.spin,
+                        plan.usesTls(members),
+                        listing.shards(),
+                        plan.tuning,
+                        members));
+        try {
+            FolderDisk.createFolders(path);
+            try (ProcessLock _ = ProcessLock.acquire(path.resolve(CREATION_LOCK), path.toString())) {
+                refuseToOverwrite(path);
+                new FolderWriter(folder).writeNew(listing);
+                Files.delete(path.resolve(CREATION_LOCK));
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("create", path, e);
+        }
+        return folder;
+    }
+
+    /** Makes a secret that processes and tools prove, or a key's, under the folder's credentials. */
+    void writeCredential(String id) throws IOException {
+        DurableFiles.write(folder.credentialFile(id), Credential.generate(id).toml(), DurableFiles.PRIVATE);
+    }
+
+    /** Makes the data folder and JVM options of each process that has none. */
+    void prepareProcesses() throws IOException {
+        Files.createDirectories(path.resolve("jvm"));
+        for (ProcessSpec member : folder.members()) {
+            Files.createDirectories(folder.dataDir(member.name()));
+            Path options = folder.jvmOptionsFile(member.name());
+            if (Files.notExists(options)) {
+                DurableFiles.write(options, JvmOptions.of(member.role(), folder.members()), DurableFiles.READABLE);
+            }
+        }
+    }
+
+    /** Writes the cluster file, once all that it names is durable. */
+    void publish() throws IOException {
+        FolderDisk disk = new FolderDisk(path);
+        List.of(CREDENTIALS, "jvm", "data", "").forEach(disk::syncFolder);
+        DurableFiles.replace(path.resolve(CLUSTER_FILE), folder.file().toml(), DurableFiles.READABLE);
+    }
+
+    private static void refuseToOverwrite(Path path) throws IOException {
+        for (String part : List.of(CLUSTER_FILE, CREDENTIALS, "data")) {
+            if (Files.exists(path.resolve(part))) {
+                Files.delete(path.resolve(CREATION_LOCK));
+                throw new CommandException(
+                        ClusterFolder.exists(path)
+                                ? path + " already holds a cluster"
+                                : path + " has no cluster file but already holds " + part + "; use another folder");
+            }
+        }
+    }
+
+    private void writeNew(Listing listing) throws IOException {
+        Files.createDirectory(path.resolve(CREDENTIALS), DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
+        for (String id : List.of("cluster", "operator", "trader")) {
+            writeCredential(id);
+        }
+        if (folder.file().tls()) {
+            folder.certify(folder.hosts());
+        }
+        prepareProcesses();
+        List<Key> keys = List.of(
+                key(folder.operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT),
+                key(folder.trader(), Key.Access.TRADE, 1));
+        writeGenesis(new Venue(1, listing, keys, Placer.place(folder.members(), listing.lanes())));
+        publish();
+    }
+
+    private void writeGenesis(Venue venue) {
+        long wallMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        for (ProcessSpec member : folder.members(Role.FUNDS)) {
+            Node.init(folder.spec(), member.name(), new FolderDisk(folder.dataDir(member.name())), venue, wallMicros);
+        }
+    }
+
+    private static Key key(Credential credential, Key.Access access, long firstAccount) {
+        return new Key(credential.id(), Key.hash(credential.secret()), access, firstAccount, Long.MAX_VALUE);
+    }
+}

@@ -67,8 +67,11 @@ were intact. The first thought was that the simulator had gone beyond one bad di
 nothing was lost: entries whose chain leads to the next segment's header are proved by it. A copy now writes such a
 header again by itself, and the simulator is unchanged.
 
-It does not yet mend the copy of the chain in a header's last four bytes, the newest segment's header, or two damaged
-headers in a row. On both twins at once, those still leave neither whole.
+That left out the copy of the chain in a header's last four bytes, the newest segment's header, and two damaged headers in
+a row. The check that finds the damage has just verified the segment before, so it knows the whole header, and now writes that.
+Only a log's first segment needs proof from further on: an intact header, or the end of the files. If both copies of the chain
+are gone there too, nothing is mended. The chain could be worked back from the first entry's checksum, but that would vouch for
+any damage in that entry.
 
 ## Power loss while taking a peer's snapshot
 

@@ -128,6 +128,19 @@ public final class Block {
      * more than {@code available}. Returns false if the file lacks even the chain before them.
      */
     boolean load(DiskFile file, long offset, long position, int wanted, long available) {
+        boolean read = loadUnchecked(file, offset, position, wanted, available);
+        keepValidEntries();
+        return read;
+    }
+
+    /** As {@link #load}, with the cursor's chain in place of the one in the file. */
+    void loadAfter(DiskFile file, long offset, Cursor from, int wanted, long available) {
+        loadUnchecked(file, offset, from.position(), wanted, available);
+        Bytes.putInt(bytes.array(), 0, from.chain());
+        keepValidEntries();
+    }
+
+    private boolean loadUnchecked(DiskFile file, long offset, long position, int wanted, long available) {
         start = position;
         long inFile = Math.min(available, file.size() - offset);
         if (inFile < 0) {
@@ -139,7 +152,6 @@ public final class Block {
         if (first > wanted && first <= inFile) {
             fill(file, offset, (int) first);
         }
-        keepValidEntries();
         return true;
     }
 

@@ -303,9 +303,14 @@ public final class Log {
         upkeepWorker.submit(() -> SegmentRepair.overwrite(segments, options, block, below), done);
     }
 
-    /** For damage at a segment's start that no other copy can supply. It changes nothing unless only the header is bad. */
-    public void mendHeader(long segment, Runnable done) {
-        upkeepWorker.submit(() -> SegmentRepair.mendHeader(segments, options, segment), done);
+    /**
+     * For damage at a segment's start that no other copy can supply. It changes nothing unless the header is bad and the
+     * first entry is not. {@code known} is the cursor there, if the entries before it have been verified.
+     */
+    public void mendHeader(long segment, @Nullable Cursor known, Runnable done) {
+        Cursor filed =
+                new Cursor(stored, Objects.requireNonNull(cache.find(stored)).chainAt(stored));
+        upkeepWorker.submit(() -> new HeaderRepair(segments, options, filed).mend(segment, known), done);
     }
 
     /** Blocks until the workers have finished with the files. */

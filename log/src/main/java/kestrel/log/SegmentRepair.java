@@ -6,32 +6,6 @@ import kestrel.platform.DiskFile;
 final class SegmentRepair {
     private SegmentRepair() {}
 
-    /**
-     * Writes a damaged header again without another copy's help, if the segment's entries lead to the next segment's
-     * header, which proves them.
-     */
-    static void mendHeader(Segments segments, LogOptions options, long start) {
-        Long next = segments.starts().higher(start);
-        if (next == null
-                || !segments.starts().contains(start)
-                || !segments.folder().disk().exists(segments.path(start))
-                || segments.startCursor(start) != null) {
-            return;
-        }
-        Block block = new Block(0);
-        try (DiskFile file = segments.folder().disk().open(segments.path(start))) {
-            if (!block.load(file, Segments.HEADER_BYTES, start, options.blockBytes(), next - start)
-                    || block.isEmpty()) {
-                return;
-            }
-            Cursor first = new Cursor(start, block.chainAt(start));
-            if (segments.scan(block.endCursor(), next, block).equals(segments.startCursor(next))) {
-                segments.writeHeader(file, first);
-                file.sync();
-            }
-        }
-    }
-
     static void overwrite(Segments segments, LogOptions options, Block block, long limit) {
         long position = block.start();
         Long start = segments.starts().floor(position);

@@ -147,6 +147,15 @@ public final class Segments {
         }
     }
 
+    /** What a header's two copies of the chain say, whether or not it is intact. */
+    static List<Cursor> claimedStarts(DiskFile file, long start) {
+        byte[] header = new byte[HEADER_BYTES];
+        file.read(0, header, 0, HEADER_BYTES);
+        return List.of(
+                new Cursor(start, Bytes.getInt(header, CURSOR_END - Block.CHAIN_BYTES)),
+                new Cursor(start, Bytes.getInt(header, HEADER_BYTES - Block.CHAIN_BYTES)));
+    }
+
     @Nullable
     Cursor readHeader(DiskFile file, long start) {
         byte[] header = new byte[HEADER_BYTES];

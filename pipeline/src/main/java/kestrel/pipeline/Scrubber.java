@@ -148,10 +148,10 @@ final class Scrubber {
     }
 
     private void onAnswer(@Nullable Cursor known, long position, @Nullable Decoder answer) {
-        if (answer == null || isClosed()) {
+        if (isClosed()) {
             retryLater();
-        } else if (!answer.hasRemaining()) {
-            log.mendHeader(position, this::retryLater);
+        } else if (answer == null || !answer.hasRemaining()) {
+            log.mendHeader(position, known, this::retryLater);
         } else if (answer.u8() == CopyServer.TRIMMED) {
             Cursor theirStart = Cursor.read(answer);
             peerStart = theirStart.position();

@@ -85,6 +85,15 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        try {
+            if (args.length > 0 && args[0].equals("node")) {
+                NativeFolder.require();
+            } else {
+                NativeFolder.choose();
+            }
+        } catch (CommandException e) {
+            System.exit(failed(e));
+        }
         System.exit(run(args));
     }
 

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
@@ -30,11 +31,12 @@ final class Calls {
 
     private static final class Open {
         final long id;
-        final int partition;
+        final IntSupplier destination;
         final Call call;
         final long deadlineNanos;
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
         final List<OpenOrder> ordersSoFar = new ArrayList<>(0);
+        int partition;
         int nextPart;
         boolean inFlight;
         long retryNanos;
@@ -51,9 +53,9 @@ final class Calls {
             return isUrgent() ? Long.MIN_VALUE + id : id;
         }
 
-        Open(long id, int partition, Call call, long deadlineNanos) {
+        Open(long id, IntSupplier destination, Call call, long deadlineNanos) {
             this.id = id;
-            this.partition = partition;
+            this.destination = destination;
             this.call = call;
             this.deadlineNanos = deadlineNanos;
         }
@@ -81,6 +83,11 @@ final class Calls {
 
     /** {@code call} is given the call id. */
     <R extends Reply> CompletableFuture<R> make(int partition, LongFunction<Call> call, Class<R> replyType) {
+        return make(() -> partition, call, replyType);
+    }
+
+    /** The partition is asked for at each sending, since an account can move to a new one. */
+    <R extends Reply> CompletableFuture<R> make(IntSupplier partition, LongFunction<Call> call, Class<R> replyType) {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
@@ -187,6 +194,7 @@ final class Calls {
             } else {
                 waiting.remove();
                 call.inFlight = true;
+                call.partition = call.destination.getAsInt();
                 call.call.write(Frames.startFunds(call.partition, out));
                 gateway.send(out);
             }

@@ -336,12 +336,12 @@ public final class Client implements Agent {
 
     private <T> CompletableFuture<T> query(Function<Queries, CompletableFuture<T>> query) {
         return whenReady.thenCompose(
-                _ -> query.apply(new Queries(calls, markets().listing())));
+                _ -> query.apply(new Queries(calls, () -> markets().listing())));
     }
 
     /** It cannot wait for the client to be ready, since a resumed client is ready only once such requests are answered. */
     private CompletableFuture<Fate> fateOfFirst(Request repeated) {
-        return new Queries(calls, markets().listing()).fate(repeated.account, repeated.clientOrderId);
+        return new Queries(calls, () -> markets().listing()).fate(repeated.account, repeated.clientOrderId);
     }
 
     private void whileMidFrame(Runnable reporting) {

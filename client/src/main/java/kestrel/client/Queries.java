@@ -4,8 +4,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
@@ -26,21 +29,21 @@ final class Queries {
     }
 
     private final Calls calls;
-    private final Listing listing;
+    private final Supplier<Listing> listing;
 
-    Queries(Calls calls, Listing listing) {
+    Queries(Calls calls, Supplier<Listing> listing) {
         this.calls = calls;
         this.listing = listing;
     }
 
     CompletableFuture<List<Balance>> balances(long account) {
-        return calls.make(listing.partitionOf(account), id -> new Call.ReadBalances(id, account), Reply.Balances.class)
+        return calls.make(ownerOf(account), id -> new Call.ReadBalances(id, account), Reply.Balances.class)
                 .thenApply(Reply.Balances::rows);
     }
 
     CompletableFuture<Fate> fate(long account, long clientOrderId) {
         return calls.make(
-                        listing.partitionOf(account),
+                        ownerOf(account),
                         id -> new AccountCall.ReadFate(id, account, clientOrderId),
                         AccountReply.FateOf.class)
                 .thenApply(AccountReply.FateOf::fate);
@@ -48,7 +51,7 @@ final class Queries {
 
     CompletableFuture<AccountOrders> openOrders(long account, int pair) {
         return calls.make(
-                        listing.partitionOf(account),
+                        ownerOf(account),
                         id -> new AccountCall.ReadOrders(id, account, pair),
                         AccountReply.OrdersPart.class)
                 .thenApply(all -> new AccountOrders(
@@ -60,7 +63,7 @@ final class Queries {
 
     CompletableFuture<List<Fill>> fills(long account, int limit) {
         return calls.make(
-                        listing.partitionOf(account),
+                        ownerOf(account),
                         id -> new AccountCall.ReadFills(id, account, Math.max(0, limit)),
                         AccountReply.Fills.class)
                 .thenApply(AccountReply.Fills::rows);
@@ -68,7 +71,7 @@ final class Queries {
 
     CompletableFuture<Boolean> cancelAfter(long account, long name, long timeoutMillis) {
         return calls.make(
-                        listing.partitionOf(account),
+                        ownerOf(account),
                         id -> new AccountCall.CancelAfter(id, account, name, timeoutMillis),
                         AccountReply.TimerSet.class)
                 .thenApply(AccountReply.TimerSet::wasRunning);
@@ -91,7 +94,7 @@ final class Queries {
 
     CompletableFuture<Reply.Progress> progress() {
         CompletableFuture<Reply.Progress> all = calls.make(0, Call.ReadProgress::new, Reply.Progress.class);
-        for (int partition = 1; partition < listing.partitions(); partition++) {
+        for (int partition = 1; partition < partitions(); partition++) {
             all = all.thenCombine(calls.make(partition, Call.ReadProgress::new, Reply.Progress.class), Queries::merge);
         }
         return all;
@@ -104,7 +107,7 @@ final class Queries {
                         throw new ClientException(ClientException.DECLINED, decided.whyDeclined());
                     }
                     CompletableFuture<Venue> all = venue(0, decided.venueVersion());
-                    for (int partition = 1; partition < listing.partitions(); partition++) {
+                    for (int partition = 1; partition < partitions(); partition++) {
                         all = all.thenCombine(venue(partition, decided.venueVersion()), (first, _) -> first);
                     }
                     return all;
@@ -114,6 +117,14 @@ final class Queries {
     CompletableFuture<Venue> venue(int partition, long leastVersion) {
         return calls.make(partition, id -> new Call.ReadVenue(id, leastVersion), Reply.Configured.class)
                 .thenApply(Reply.Configured::venue);
+    }
+
+    private IntSupplier ownerOf(long account) {
+        return () -> listing.get().partitionOf(account);
+    }
+
+    private int partitions() {
+        return listing.get().partitions();
     }
 
     private static Reply.Progress merge(Reply.Progress one, Reply.Progress other) {
@@ -126,21 +137,37 @@ final class Queries {
 
     private <T> CompletableFuture<Void> list(Consumer<T> rows, Pages<T> pages) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        listFrom(0, 0, rows, pages, done);
+        listFrom(0, 0, 0, rows, pages, done);
         return done;
     }
 
+    /** {@code partitionsBefore} is how many there were at the page before, or zero for the first. */
     private <T> void listFrom(
-            int partition, int cursor, Consumer<T> rows, Pages<T> pages, CompletableFuture<Void> done) {
+            int partition,
+            int cursor,
+            int partitionsBefore,
+            Consumer<T> rows,
+            Pages<T> pages,
+            CompletableFuture<Void> done) {
         var _ = pages.read(partition, cursor)
                 .thenAccept(page -> {
                     if (done.isDone()) {
                         return;
                     }
-                    boolean last = page.nextCursor == 0 && partition + 1 == listing.partitions();
+                    if (partitionsBefore != 0 && partitionsBefore != partitions()) {
+                        throw new ClientException(
+                                Reason.SHARD_RECOVERING, "a funds partition was added during the listing; list again");
+                    }
+                    boolean last = page.nextCursor == 0 && partition + 1 == partitions();
                     if (!last) {
                         // Funds fills the next page while this one is used.
-                        listFrom(page.nextCursor == 0 ? partition + 1 : partition, page.nextCursor, rows, pages, done);
+                        listFrom(
+                                page.nextCursor == 0 ? partition + 1 : partition,
+                                page.nextCursor,
+                                partitions(),
+                                rows,
+                                pages,
+                                done);
                         calls.sendNow();
                     }
                     page.rows.forEach(rows);

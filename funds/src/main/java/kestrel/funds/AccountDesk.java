@@ -86,7 +86,7 @@ final class AccountDesk {
             return Reason.FORBIDDEN;
         }
         if (!state.owns(call.account())) {
-            return Reason.UNKNOWN_ACCOUNT;
+            return state.whyNotOwned();
         }
         if (call instanceof AccountCall.ReadOrders read
                 && read.pair() != Request.ALL_PAIRS

@@ -6,6 +6,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Venue;
@@ -95,6 +96,12 @@ final class FundsState {
 
     boolean owns(long account) {
         return listing().partitionOf(account) == partition;
+    }
+
+    /** The answer about an account that this partition does not own. */
+    Reason whyNotOwned() {
+        // The account may have just moved to a new partition, or be moving to this one, which is then still paused.
+        return paused || !listing().splits().isEmpty() ? Reason.SHARD_RECOVERING : Reason.UNKNOWN_ACCOUNT;
     }
 
     /** Whether a slot holds an order that its shard has put on the book, as opposed to one still in flight. */

@@ -39,18 +39,18 @@ final class ReadDesk {
         if (!caller.covers(call.account())) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
         } else if (!state.owns(call.account())) {
-            outbox.fail(caller, call.callId(), Reason.UNKNOWN_ACCOUNT);
+            outbox.fail(caller, call.callId(), state.whyNotOwned());
         } else {
             start(caller, call.callId(), barriers.current().waitFor(call.account()), 1, () -> balancesOf(call));
         }
     }
 
     void listBalances(Caller caller, Call.ListBalances call) {
-        start(caller, call.callId(), waitForPage(caller, call.cursor()), PAGE, () -> balancePage(caller, call));
+        startPage(caller, call.callId(), call.cursor(), () -> balancePage(caller, call));
     }
 
     void listOrders(Caller caller, Call.ListOrders call) {
-        start(caller, call.callId(), waitForPage(caller, call.cursor()), PAGE, () -> orderPage(caller, call));
+        startPage(caller, call.callId(), call.cursor(), () -> orderPage(caller, call));
     }
 
     void readProgress(Caller caller, Call.ReadProgress call) {
@@ -78,6 +78,16 @@ final class ReadDesk {
             }
             return reply != null;
         });
+    }
+
+    /** In a pause the partitions may differ on who has an account, so their pages together could miss it or repeat it. */
+    private void startPage(Caller caller, long callId, int cursor, Supplier<Reply> page) {
+        start(
+                caller,
+                callId,
+                waitForPage(caller, cursor),
+                PAGE,
+                () -> state.isPaused() ? new Reply.Failed(callId, Reason.SHARD_RECOVERING) : page.get());
     }
 
     /** Later pages see a later state than the first did, so they need no barrier of their own. */

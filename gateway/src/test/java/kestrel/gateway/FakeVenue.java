@@ -88,6 +88,11 @@ final class FakeVenue {
         return new Venue(version, new Listing(PARTITIONS, SHARDS, assets, pairs), keys, new Placement(List.of()));
     }
 
+    /** Partition 2 takes half of partition 0's accounts, among them 2. */
+    void split() {
+        venue = new Venue(venue.version() + 1, venue.listing().withSplit(0), venue.keys(), venue.placement());
+    }
+
     void evictSessions() {
         sessions.clear();
     }
@@ -115,7 +120,7 @@ final class FakeVenue {
             case Call.Attach attach -> attach(origin, partition, attach);
             case Call.Close(long id, long epoch) -> new Reply.Attached(id, epoch, Reply.Attached.Status.CLOSED, 0, 0);
             case Call.ReadBalances(long id, long account) ->
-                callsToRefuse-- > 0
+                callsToRefuse-- > 0 || venue.listing().partitionOf(account) != partition
                         ? new Reply.Failed(id, Reason.RESULTS_PENDING)
                         : new Reply.Balances(id, 0, List.of(new Balance(account, 1, 500, 0, 0)));
             case Call.ListBalances(long id, int page) ->

@@ -233,6 +233,27 @@ class SessionTest {
     }
 
     @Test
+    void aCallFollowsItsAccountToANewPartition() {
+        Rig.User user = rig.connect(Rig.options().callTimeout(Duration.ofSeconds(2)));
+        CompletableFuture<List<Balance>> read = user.client.balances(2);
+        rig.venue.split();
+
+        assertThat(user.get(read)).containsExactly(new Balance(2, 1, 500, 0, 0));
+    }
+
+    @Test
+    void aListingThatSpansASplitFails() {
+        Rig.User user = rig.connect(Rig.options());
+        CompletableFuture<Void> listing = user.client.listBalances(row -> {
+            if (row.account() == 0 && row.asset() == 0) {
+                rig.venue.split();
+            }
+        });
+
+        assertThatThrownBy(() -> user.get(listing)).hasMessageContaining("added during the listing");
+    }
+
+    @Test
     void aTransferBatchSurvivesItsGatewayAndNamesFailedRowsByIndex() {
         List<Call.Transfers.Row> rows = IntStream.range(0, 50_000)
                 .mapToObj(i -> new Call.Transfers.Row(i + 1, 0, i == 33_333 ? -1 : 1))

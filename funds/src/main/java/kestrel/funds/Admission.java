@@ -41,7 +41,7 @@ final class Admission {
     private final Outbox outbox;
     private final ReceiptDesk receipts;
     private final Removals removals;
-    private final Limits limits;
+    private final Capacity capacity;
 
     Admission(
             FundsState state,
@@ -50,14 +50,14 @@ final class Admission {
             Outbox outbox,
             ReceiptDesk receipts,
             Removals removals,
-            Limits limits) {
+            Capacity capacity) {
         this.receipts = receipts;
         this.removals = removals;
         this.state = state;
         this.context = context;
         this.recorder = recorder;
         this.outbox = outbox;
-        this.limits = limits;
+        this.capacity = capacity;
     }
 
     /** Answers a resent request as before, and returns whether it was one. */
@@ -84,9 +84,7 @@ final class Admission {
             return Reason.UNKNOWN_ACCOUNT;
         }
         if (!state.owns(request.account)) {
-            // Its account may have just moved to a new partition, or be moving to this one, which is then still paused.
-            boolean moving = state.isPaused() || !state.listing().splits().isEmpty();
-            return moving ? Reason.SHARD_RECOVERING : Reason.UNKNOWN_ACCOUNT;
+            return state.whyNotOwned();
         }
         boolean mass = request.action == Action.MASS_CANCEL;
         if (request.clientOrderId <= 0 || (request.order() <= 0 && !mass)) {
@@ -228,12 +226,12 @@ final class Admission {
         }
         long backlog = backlog(shard);
         if (request.action == Action.CANCEL) {
-            return backlog >= 2L * limits.shardBacklog() ? Reason.OVERLOADED : null;
+            return backlog >= 2L * capacity.limits().shardBacklog() ? Reason.OVERLOADED : null;
         }
         if (!context.isShardLive(shard)) {
             return Reason.SHARD_RECOVERING;
         }
-        if (backlog >= limits.shardBacklog() || context.isFlooded() || !removals.expireAheadOfOrder()) {
+        if (backlog >= capacity.limits().shardBacklog() || context.isFlooded() || !removals.expireAheadOfOrder()) {
             return Reason.OVERLOADED;
         }
         return request.action == Action.NEW && !hasRoomFor(request) ? Reason.AT_CAPACITY : null;
@@ -242,13 +240,14 @@ final class Admission {
     private boolean hasRoomForOptions(Request request) {
         boolean noted =
                 request.action == Action.NEW && (request.options.isTracked() || request.options.expiresAt() != 0);
-        return receipts.hasRoomFor(request) && (!noted || state.notes.size() < limits.receipts() / 2);
+        return receipts.hasRoomFor(request)
+                && (!noted || state.notes.size() < capacity.limits().receipts() / 2);
     }
 
     /** A fill cannot be refused, so the balance that it would open counts now. */
     private boolean hasRoomFor(Request order) {
-        return state.orders.size() < limits.openOrders()
-                && (state.balances.size() < limits.balances()
+        return state.orders.size() < capacity.limits().openOrders()
+                && (state.balances.size() < capacity.limits().balances()
                         || state.balances.find(
                                         order.account, state.pair(order.pair).receivedAsset(order.side))
                                 != NONE);
@@ -324,7 +323,8 @@ final class Admission {
 
     private @Nullable Reason refusalOfRepeats(Request massCancel, int[] orders) {
         if (Arrays.stream(orders)
-                .anyMatch(order -> backlog(state.pairOf(order).shard()) >= 2L * limits.shardBacklog())) {
+                .anyMatch(order -> backlog(state.pairOf(order).shard())
+                        >= 2L * capacity.limits().shardBacklog())) {
             return Reason.OVERLOADED;
         }
         return receipts.hasRoomFor(massCancel) ? context.pressure() : Reason.AT_CAPACITY;

@@ -2,7 +2,6 @@ package kestrel.funds;
 
 import java.util.List;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
@@ -19,6 +18,8 @@ import kestrel.state.Leadership;
 /** One term of leadership: hands each input to the part that deals with it. */
 final class FundsLeader implements Leadership {
     private final FundsState state;
+    private final LeaderContext context;
+    private final Capacity capacity;
     private final Recorder recorder;
     private final Outbox outbox;
     private final Barriers barriers;
@@ -39,28 +40,31 @@ final class FundsLeader implements Leadership {
 
     FundsLeader(FundsState state, LeaderContext context, Limits limits) {
         this.state = state;
+        this.context = context;
+        capacity = new Capacity(limits);
+        capacity.follow(context.heaps());
         waiters = new Waiters(limits.waitNanos());
         throttles = new Throttles(waiters);
         finder = new OrderFinder(state, waiters);
         recorder = new Recorder(state, context, finder);
         removals = new Removals(state, context, recorder, finder);
-        receipts = new ReceiptDesk(state, recorder, limits);
+        receipts = new ReceiptDesk(state, recorder, capacity);
         outbox = new Outbox(context);
         barriers = new Barriers(state, context);
 
         feedback = new Feedback(state, recorder);
-        Admission admission = new Admission(state, context, recorder, outbox, receipts, removals, limits);
+        Admission admission = new Admission(state, context, recorder, outbox, receipts, removals, capacity);
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
-        sessions = new SessionDesk(state, recorder, outbox, admission, queues, limits);
+        sessions = new SessionDesk(state, recorder, outbox, admission, queues, capacity);
 
         freezer = new Freezer(state, removals, waiters);
         freezer.follow(state.venue());
         operators = new OperatorDesk(state, context, recorder, outbox, this::configure);
         reads = new ReadDesk(state, outbox, barriers, waiters);
         timers = new TimerDesk(state, recorder, removals, queues, waiters);
-        tapes = new TapeDesk(state, context, recorder, limits);
+        tapes = new TapeDesk(state, context, recorder, capacity);
         accounts = new AccountDesk(state, context, outbox, barriers, waiters, reads, finder, timers);
-        transfers = new TransferDesk(state, context, recorder, outbox, barriers, waiters, limits);
+        transfers = new TransferDesk(state, context, recorder, outbox, barriers, waiters, capacity);
     }
 
     @Override
@@ -70,7 +74,7 @@ final class FundsLeader implements Leadership {
         envelope.read(message);
         if (state.restrictions.isRevoked(envelope.keyTag())) {
             // The gateway has not heard yet. It closes the connection when it does.
-            envelope.access = Key.Access.READ;
+            envelope.revoke();
         }
         if (RequestRun.isNext(message)) {
             sessions.onRequests(origin, message);
@@ -160,6 +164,7 @@ final class FundsLeader implements Leadership {
     @Override
     public boolean work(long nowNanos) {
         flush();
+        capacity.follow(context.heaps());
         finder.work();
         boolean more = waiters.work(nowNanos);
 
@@ -187,7 +192,9 @@ final class FundsLeader implements Leadership {
     }
 
     private void limited(Caller caller, Envelope sender, long callId, Runnable read) {
-        if (throttles.of(sender).admits(Throttle.Kind.CALL)) {
+        if (sender.isRevoked()) {
+            outbox.fail(caller, callId, Reason.FORBIDDEN);
+        } else if (throttles.of(sender).admits(Throttle.Kind.CALL)) {
             read.run();
         } else {
             outbox.fail(caller, callId, Reason.RATE_LIMITED);

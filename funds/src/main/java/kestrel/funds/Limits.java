@@ -1,6 +1,7 @@
 package kestrel.funds;
 
 import kestrel.state.Deadlines;
+import kestrel.state.Heaps;
 import kestrel.state.OrderNotes;
 
 /**
@@ -32,6 +33,14 @@ public record Limits(
     /** The tables leave one part in this many of the heap to waiting requests, buffers and the rest of the process. */
     private static final int SPARE_PART = 8;
 
+    /** A small heap leaves more than its part, up to half, since the log's cache does not shrink with it. */
+    private static final long LEAST_SPARE_BYTES = 512 << 20;
+
+    /** In a shard, with a price level of its own. */
+    private static final int RESTING_ORDER_BYTES = 144;
+
+    private static final int SETTLED_BALANCE_BYTES = 56;
+
     public Limits {
         if (sessions < 1 || sessions > Sessions.MAX_SLOT) {
             throw new IllegalArgumentException("sessions must be from 1 to " + Sessions.MAX_SLOT);
@@ -40,7 +49,7 @@ public record Limits(
 
     /** These limits, with those of the large tables lowered in proportion if they would not fit the heap. */
     public Limits fitting(long heapBytes) {
-        double scale = Math.min(1, (heapBytes - heapBytes / SPARE_PART) / (double) tableBytes());
+        double scale = Math.min(1, room(heapBytes) / tableBytes());
         return new Limits(
                 (int) (openOrders * scale),
                 (int) (accounts * scale),
@@ -51,6 +60,29 @@ public record Limits(
                 shardBacklog,
                 waitingRequests,
                 waitNanos);
+    }
+
+    /** These limits, lowered until what they admit fits every process that must hold it. */
+    Limits fitting(Heaps heaps) {
+        Limits own = fitting(heaps.funds());
+        double settled = room(heaps.settlement()) / heaps.partitions() / SETTLED_BALANCE_BYTES;
+        // Each order may yet open a balance by trading.
+        double scale = Math.min(1, settled / ((double) own.balances + own.openOrders));
+        double resting = room(heaps.matching()) / heaps.partitions() / RESTING_ORDER_BYTES;
+        return new Limits(
+                (int) Math.min(own.openOrders * scale, resting),
+                own.accounts,
+                (int) (own.balances * scale),
+                sessions,
+                own.rememberedAnswers,
+                own.transferRecords,
+                shardBacklog,
+                waitingRequests,
+                waitNanos);
+    }
+
+    private static double room(long heapBytes) {
+        return heapBytes - Math.clamp(LEAST_SPARE_BYTES, heapBytes / SPARE_PART, heapBytes / 2);
     }
 
     /** How many requests marked once are remembered. Half as many open orders may be tracked or have an expiry time. */

@@ -22,15 +22,15 @@ final class ReceiptDesk {
 
     private final Recorder recorder;
     private final Request miss = new Request();
-    private final int capacity;
+    private final Capacity capacity;
     private final long firstSecond;
     private long dueNanos;
 
-    ReceiptDesk(FundsState state, Recorder recorder, Limits limits) {
+    ReceiptDesk(FundsState state, Recorder recorder, Capacity capacity) {
         this.receipts = state.receipts;
         firstSecond = receipts.lastDate();
         this.recorder = recorder;
-        this.capacity = limits.receipts();
+        this.capacity = capacity;
     }
 
     /** The answer that an earlier request with the same id dictates, if any. */
@@ -64,7 +64,7 @@ final class ReceiptDesk {
     }
 
     boolean hasRoomFor(Request request) {
-        return !request.options.once() || receipts.size() < capacity;
+        return !request.options.once() || receipts.size() < capacity.limits().receipts();
     }
 
     /** Returns the reason to answer with. A rejection that cannot be remembered becomes a refusal. */
@@ -94,8 +94,8 @@ final class ReceiptDesk {
         if (receipts.hasUndated()) {
             recorder.dateReceipts(seconds);
         }
-        int surplus =
-                Math.clamp(receipts.size() - (capacity - Math.ceilDiv(capacity, HEADROOM_PART)), 0, DROPS_PER_TURN);
+        int room = capacity.limits().receipts();
+        int surplus = Math.clamp(receipts.size() - (room - Math.ceilDiv(room, HEADROOM_PART)), 0, DROPS_PER_TURN);
         int count = Math.max(
                 receipts.countBefore(seconds - Fate.MAX_WINDOW_SECONDS, DROPS_PER_TURN),
                 receipts.countBefore(seconds - Fate.MIN_WINDOW_SECONDS, surplus));

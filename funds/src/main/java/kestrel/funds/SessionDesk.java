@@ -22,7 +22,7 @@ final class SessionDesk {
     private final Outbox outbox;
     private final Admission admission;
     private final RequestQueues queues;
-    private final Limits limits;
+    private final Capacity capacity;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
     private final RequestRun reader = new RequestRun();
     private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
@@ -49,13 +49,13 @@ final class SessionDesk {
             Outbox outbox,
             Admission admission,
             RequestQueues queues,
-            Limits limits) {
+            Capacity capacity) {
         this.sessions = state.sessions;
         this.recorder = recorder;
         this.outbox = outbox;
         this.admission = admission;
         this.queues = queues;
-        this.limits = limits;
+        this.capacity = capacity;
         this.prefetch = new Prefetch(state);
     }
 
@@ -66,7 +66,7 @@ final class SessionDesk {
         if (slot == NONE && attach.resuming()) {
             status = Status.UNKNOWN_SESSION;
         } else if (slot == NONE || attach.epoch() > sessions.epoch(slot)) {
-            while (slot == NONE && sessions.size() >= limits.sessions()) {
+            while (slot == NONE && sessions.size() >= capacity.limits().sessions()) {
                 evict(sessions.evictions.victimForSession(keyTag));
             }
             slot = recorder.attach(keyTag, attach.session(), attach.epoch());
@@ -167,7 +167,7 @@ final class SessionDesk {
         for (int i = first; i < run.end; i++) {
             onRequest(from, run.sender, group[i]);
         }
-        while (sessions.rememberedAnswers() > limits.rememberedAnswers()) {
+        while (sessions.rememberedAnswers() > capacity.limits().rememberedAnswers()) {
             evict(sessions.evictions.victimForAnswers(keyTag));
         }
     }

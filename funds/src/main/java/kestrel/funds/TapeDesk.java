@@ -32,19 +32,19 @@ final class TapeDesk {
     private final Tapes tapes;
     private final LeaderContext context;
     private final Recorder recorder;
-    private final long roomBytes;
+    private final Capacity capacity;
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap bytesByKey = new Long2LongHashMap(0);
     private long reserveUsedBytes;
     private long venueVersion = -1;
     private long pass;
 
-    TapeDesk(FundsState state, LeaderContext context, Recorder recorder, Limits limits) {
+    TapeDesk(FundsState state, LeaderContext context, Recorder recorder, Capacity capacity) {
         this.state = state;
         this.tapes = state.tapes;
         this.context = context;
         this.recorder = recorder;
-        roomBytes = limits.tapeBytes();
+        this.capacity = capacity;
         tapes.forEach(tape -> {
             add(countsByKey, tapes.keyTag(tape), 1);
             add(bytesByKey, tapes.keyTag(tape), tapes.length(tape));
@@ -72,7 +72,7 @@ final class TapeDesk {
         if (tape == NONE
                 && (tapes.size() >= MAX_TAPES
                         || countsByKey.get(keyTag) >= MAX_TAPES_OF_KEY
-                        || tapes.bytes() >= roomBytes)) {
+                        || tapes.bytes() >= capacity.limits().tapeBytes())) {
             return new TapeReply.Opened(call.callId(), 0, 0, 0);
         }
         if (tape == NONE || tapes.writer(tape) != call.writer()) {
@@ -114,7 +114,7 @@ final class TapeDesk {
             }
         }
         long used = Math.max(tapes.bytes(), bytesByKey.get(tapes.keyTag(tape)) * KEY_PART);
-        return new TapeReply.Appended(call.callId(), used > roomBytes / 2);
+        return new TapeReply.Appended(call.callId(), used > capacity.limits().tapeBytes() / 2);
     }
 
     private @Nullable Reason obstacle(int tape, TapeCall.Append call) {
@@ -124,8 +124,9 @@ final class TapeDesk {
         long length = call.end() - Math.max(tapes.start(tape), call.seal() ? call.start() : 0);
         long growth = length - tapes.length(tape);
         boolean full = length > TapeCall.MAX_TAPE_BYTES
-                || bytesByKey.get(tapes.keyTag(tape)) + growth > roomBytes / KEY_PART
-                || tapes.bytes() + growth > roomBytes;
+                || bytesByKey.get(tapes.keyTag(tape)) + growth
+                        > capacity.limits().tapeBytes() / KEY_PART
+                || tapes.bytes() + growth > capacity.limits().tapeBytes();
         return growth > 0 && full ? Reason.AT_CAPACITY : pressure(call.bytes().remaining());
     }
 

@@ -29,7 +29,7 @@ final class TransferDesk {
     private final Outbox outbox;
     private final Barriers barriers;
     private final Waiters waiters;
-    private final Limits limits;
+    private final Capacity capacity;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private final Transfer transfer = new Transfer();
     private final Prefetch prefetch;
@@ -41,14 +41,14 @@ final class TransferDesk {
             Outbox outbox,
             Barriers barriers,
             Waiters waiters,
-            Limits limits) {
+            Capacity capacity) {
         this.state = state;
         this.context = context;
         this.recorder = recorder;
         this.outbox = outbox;
         this.barriers = barriers;
         this.waiters = waiters;
-        this.limits = limits;
+        this.capacity = capacity;
         this.prefetch = new Prefetch(state);
     }
 
@@ -83,7 +83,7 @@ final class TransferDesk {
         if (state.isPaused()) {
             return Reason.SHARD_RECOVERING;
         }
-        return state.batches.records() >= limits.transferRecords() ? Reason.AT_CAPACITY : context.pressure();
+        return state.batches.records() >= capacity.limits().transferRecords() ? Reason.AT_CAPACITY : context.pressure();
     }
 
     private @Nullable Reason fault(Row row) {
@@ -107,7 +107,7 @@ final class TransferDesk {
         if (state.balances.netDeposits(row.asset()) > share - row.units()) {
             return Reason.OVERFLOW;
         }
-        return state.balances.hasRoomFor(row.account(), row.asset(), limits) ? null : Reason.AT_CAPACITY;
+        return state.balances.hasRoomFor(row.account(), row.asset(), capacity.limits()) ? null : Reason.AT_CAPACITY;
     }
 
     private final class Chunk {

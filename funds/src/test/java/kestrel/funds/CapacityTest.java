@@ -10,7 +10,10 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
+import kestrel.state.Heaps;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How four sessions and four blocks of answers are shared between keys, and how the tables fit the heap. */
 class CapacityTest extends Story {
@@ -86,6 +89,31 @@ class CapacityTest extends Story {
         assertThat(small.tableBytes()).isLessThan(3 * GIB * 9 / 10);
         assertThat(small.accounts()).isGreaterThan(2_000_000);
         assertThat(small.balances()).isGreaterThan(10_000_000);
+    }
+
+    @Test
+    void theDefaultLimitsFitTheDefaultHeapsOfEveryRole() {
+        long large = 22 * GIB - (4 << 20);
+        assertThat(Limits.DEFAULT.fitting(new Heaps(large, 6 * GIB - (4 << 20), large, 1)))
+                .isEqualTo(Limits.DEFAULT);
+    }
+
+    /** With 1,000 bytes for tables: six resting orders, or 17 settled balances, of which half are for orders to open. */
+    @ParameterizedTest
+    @CsvSource({"1000000, 2000, 1000000, 1, 6", "1000000, 2000, 1000000, 2, 3", "1000000, 1000000, 2000, 1, 8"})
+    void aLeaderAdmitsOnlyWhatTheSmallestHeapsHoldAndMoreOnceTheyGrow(
+            long funds, long matching, long settlement, int partitions, int admitted) {
+        group.heaps = new Heaps(funds, matching, settlement, partitions);
+        venue.run();
+        int open = 0;
+        while (open < 20 && answers(buy(open + 1, BTC_USD, 1, 1)).contains("locked 1")) {
+            open++;
+        }
+        assertThat(open).isEqualTo(admitted);
+
+        group.heaps = Heaps.UNKNOWN;
+        venue.run();
+        assertThat(answers(buy(50, BTC_USD, 1, 1))).containsExactly("locked 1");
     }
 
     private static Status resume(FakeClient of) {

@@ -15,6 +15,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
 import kestrel.state.LongArray;
@@ -41,6 +42,7 @@ final class FakeGroup implements LeaderContext {
     @Nullable
     Reason pressure;
 
+    Heaps heaps = Heaps.UNKNOWN;
     Leadership leadership;
     boolean watermarkRequested;
     long bodyBytes;
@@ -66,6 +68,11 @@ final class FakeGroup implements LeaderContext {
         leader = emptyCopy(partition, limits);
         follower = emptyCopy(partition, limits);
         leadership = leader.machine.lead(this);
+    }
+
+    @Override
+    public Heaps heaps() {
+        return heaps;
     }
 
     FundsMachine machine() {

@@ -15,6 +15,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
@@ -90,6 +91,21 @@ class OperatorTest extends Story {
         assertThat(desk.ask(new Call.Transfers(1, "late", "hash", 0, List.of(new Row(ANN, USD, -1)))))
                 .isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
         assertThat(answers(buy(1, BTC_USD, 10, 1))).containsExactly("locked 10");
+    }
+
+    @Test
+    void aRevokedKeyCannotReadThroughAGatewayThatHasNotHeard() {
+        operate(new IssueKey(DESK));
+        FakeClient desk = FakeClient.attached(venue, 0, DESK, 9);
+        List<Call> reads = List.of(
+                new Call.ReadBalances(1, ANN),
+                new Call.ListBalances(1, 0),
+                new Call.ListOrders(1, 0),
+                new AccountCall.ReadFate(1, ANN, 1),
+                new AccountCall.ReadFills(1, ANN, 1));
+        assertThat(reads).map(desk::ask).noneMatch(Reply.Failed.class::isInstance);
+        operate(new RevokeKey("desk"));
+        assertThat(reads).map(desk::ask).containsOnly(new Reply.Failed(1, Reason.FORBIDDEN));
     }
 
     @Test
@@ -169,6 +185,21 @@ class OperatorTest extends Story {
         split.run();
 
         assertThat(stray.answer(cancel.number)).containsIgnoringCase("shard_recovering");
+    }
+
+    @Test
+    void inThePauseOfASplitListingsAndCallsAboutAnotherPartitionsAccountAreRefused() {
+        FakeVenue split = new FakeVenue(2, Limits.DEFAULT);
+        FakeClient stray = FakeClient.attached(split, 0, FakeVenue.OPERATOR, 5);
+        stray.ask(new Call.Operate(1, 1, new SetPaused(true)));
+
+        assertThat(List.<Call>of(
+                        new Call.ReadBalances(1, ANN),
+                        new AccountCall.ReadFate(1, ANN, 1),
+                        new Call.ListBalances(1, 0),
+                        new Call.ListOrders(1, 0)))
+                .map(stray::ask)
+                .containsOnly(new Reply.Failed(1, Reason.SHARD_RECOVERING));
     }
 
     @Test

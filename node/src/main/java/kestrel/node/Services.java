@@ -27,6 +27,7 @@ import kestrel.pipeline.Vital;
 import kestrel.pipeline.Vitals;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
+import kestrel.protocol.Encoder;
 import kestrel.replication.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +146,9 @@ final class Services implements Agent {
         }
         for (Link link : leaders.links()) {
             if (link.isOpen() && !Objects.equals(healthSentOn.put(link, link.generation()), link.generation())) {
-                health.write(link.begin(MessageType.HEALTH));
+                Encoder message = link.begin(MessageType.HEALTH);
+                health.write(message);
+                message.i64(Runtime.getRuntime().maxMemory());
                 link.send();
             }
         }

@@ -13,6 +13,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.state.Heaps;
 import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -126,6 +127,11 @@ final class Sequencer implements LeaderContext {
     @Override
     public boolean isShardLive(int shard) {
         return census.isLive(shard);
+    }
+
+    @Override
+    public Heaps heaps() {
+        return census.heaps();
     }
 
     @Override

@@ -41,6 +41,11 @@ public interface LeaderContext {
         return false;
     }
 
+    /** As far as the processes have said. */
+    default Heaps heaps() {
+        return Heaps.UNKNOWN;
+    }
+
     /** False while neither twin of the shard is live. */
     boolean isShardLive(int shard);
 

@@ -51,6 +51,17 @@ public final class Envelope {
         return access.ordinal() >= wanted.ordinal() && account >= firstAccount && account <= lastAccount;
     }
 
+    /** Takes away every right, that of reading too. */
+    public void revoke() {
+        access = Key.Access.READ;
+        firstAccount = 1;
+        lastAccount = 0;
+    }
+
+    public boolean isRevoked() {
+        return firstAccount > lastAccount;
+    }
+
     /** Valid while the message's bytes are. */
     public String keyId() {
         return new String(keyId.array(), keyId.offset(), keyId.remaining(), StandardCharsets.UTF_8);

@@ -1,0 +1,26 @@
+package kestrel.funds;
+
+import kestrel.state.Heaps;
+
+/** The limits in force, which follow the heaps of the cluster's processes as those come and go. */
+final class Capacity {
+    private final Limits most;
+    private Heaps heaps = Heaps.UNKNOWN;
+    private Limits limits;
+
+    Capacity(Limits most) {
+        this.most = most;
+        limits = most;
+    }
+
+    Limits limits() {
+        return limits;
+    }
+
+    void follow(Heaps now) {
+        if (!now.equals(heaps)) {
+            heaps = now;
+            limits = most.fitting(now);
+        }
+    }
+}

@@ -36,8 +36,19 @@ per-host archive. The move now waits.
 - **`Brake`.** A FIX resend that it refuses is answered with the first copy's fate.
 - **`Linux`, `HeapWarmer`, `CoreKeeper`.** Call numbers and offsets are right, and a wrong guess of the heap's address changes no byte.
 
+## Caveats that stood in for a fix
+
+| Caveat | Now | Not chosen |
+|---|---|---|
+| A restore brought back keys that were revoked after the backup | It revokes every key that the operator does not name | Copying revocations from the old cluster, which may be what was lost; a list in the folder, which misses other hosts and the Java client |
+| Funds' limits followed the leader's heap, so any smaller process could run out of memory | Each process reports its heap, and the smallest counts, also while it is away | Refusing to start with unequal heaps, which would stop a rolling change of them |
+| With `/tmp` mounted `noexec`, zstd could not load, and a process stopped at its first snapshot | Another folder is tried, and with none the process does not start | A zstd in Java, which was not timed |
+| A call on its way while a partition was added failed as `unknown_account`, and a listing could miss or repeat the accounts that moved | The call is refused, and sent again to the account's new partition. A listing waits, or fails if it had begun | |
+| A revoked key could read balances through a gateway that had not heard | Funds takes that right away too | |
+
 ## Known, and left
 
-- zstd unpacks its native library into `java.io.tmpdir`. If that is mounted `noexec`, a process stops at its first snapshot.
-- A restore brings back keys that were revoked after the backup.
-- Funds' limits follow the leader's heap, so a member with a smaller one can run out of memory.
+- A trade can be [reversed](operators-and-history.md) only within partition 0. Any other is declined, and nothing changes.
+- A restore uses again the trade numbers that followed the backup. They cannot be known, and skipping some would leave a gap.
+- A gateway that is cut off from every funds member goes on sending reports to a key that is revoked meanwhile.
+- A twin can be moved to a process whose heap is too small for it. That process stops, and the other twin goes on.

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -65,11 +67,20 @@ final class BackupCommands {
         @Option(names = "--base-port", paramLabel = "N", description = "Moves all ports so that this is the lowest.")
         int basePort;
 
+        @Option(
+                names = "--keep-keys",
+                split = ",",
+                paramLabel = "ID",
+                description = "Keys that you know were not revoked after the backup. All others are revoked.")
+        Set<String> keptKeys = new LinkedHashSet<>();
+
         @Override
         public void run() {
             Restore restore = new Restore(from);
             if (dir != null) {
-                restore.into(dir, hosts, basePort);
+                restore.into(dir, hosts, basePort, keptKeys);
+                Progress.say(
+                        "the backup cannot know of later revocations, so every key that --keep-keys does not name is revoked; the folder's credentials have new ones");
                 Progress.say(
                         "whatever the old cluster did later is not here, and its trade numbers will be used again; stop that cluster for good, then run kestrel up");
             }

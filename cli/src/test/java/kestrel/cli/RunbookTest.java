@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -144,6 +145,63 @@ class RunbookTest {
         assertThat(succeed("balances --dir " + restored)).isEqualTo(balances);
         trade(restored, 5, 6);
         assertThat(succeed("audit --dir " + restored)).contains("6 trades", "audit passed");
+    }
+
+    @Test
+    void aRestoreRevivesNoKeyThatWasRevokedAfterTheBackup() throws IOException {
+        Path old = folder("old");
+        succeed("up --partitions 2 --dir " + old + SHAPE);
+        deposit(old, "first", "1,BTC,100\n2,USD,1000000");
+        String balances = succeed("balances --dir " + old);
+        for (String id : List.of("stolen", "honest")) {
+            succeed("key issue " + id + " --access operate --accounts all --dir " + old);
+        }
+        succeed("backup --dir " + old + " --to " + files.resolve("saved"));
+        String keys = " --key " + old.resolve("credentials") + "/";
+        for (String id : List.of("stolen", "trader", "operator")) {
+            succeed("key revoke " + id + " --dir " + old + keys + "keys/honest.toml");
+        }
+        succeed("down --dir " + old);
+
+        Path restored = folder("restored");
+        String restore = "restore --from " + files.resolve("saved") + " --dir " + restored + " --keep-keys ";
+        assertThat(Invocation.ofLine(restore + "honest,nobody").err()).contains("no active key named nobody");
+        assertThat(restored).isEmptyDirectory();
+        succeed(restore + "honest");
+        succeed("up --dir " + restored);
+
+        for (String file : List.of("keys/stolen.toml", "trader.toml", "operator.toml")) {
+            assertThat(Invocation.ofLine("balances --dir " + restored + keys + file)
+                            .err())
+                    .as(file)
+                    .contains("bad_key");
+        }
+        deposit(restored, "first", "1,BTC,100\n2,USD,1000000");
+        assertThat(succeed("balances --dir " + restored + keys + "keys/honest.toml")
+                        .lines())
+                .containsExactlyInAnyOrderElementsOf(balances.lines().toList());
+        send(restored, "0,1,new,1,BTC-USD,sell,limit,gtc,100,1,\n");
+        send(restored, "0,2,new,1,BTC-USD,buy,limit,ioc,100,1,\n");
+        assertThat(succeed("audit --dir " + restored)).contains("1 trades", "audit passed");
+    }
+
+    @Test
+    void aMemberWithASmallerHeapLowersTheLimitsInPlaceOfRunningOutOfMemory() throws IOException {
+        Path dir = folder("uneven");
+        succeed("init --set funds_cache_bytes=4194304 --dir " + dir + SHAPE);
+        Files.writeString(dir.resolve("jvm/funds-2.options"), "-Xmx128m\n-Xms128m\n", StandardOpenOption.APPEND);
+        succeed("up --dir " + dir);
+        succeed("hand-over --to funds-0 --dir " + dir);
+        Path deposits = Files.writeString(
+                files.resolve("many.csv"),
+                IntStream.rangeClosed(1, 200_000)
+                        .mapToObj(account -> account + ",USD,1\n")
+                        .collect(Collectors.joining("", "account,asset,amount\n", "")));
+
+        assertThat(Invocation.ofLine("deposit --batch many --dir " + dir + " --file " + deposits)
+                        .err())
+                .contains("at_capacity");
+        assertThat(succeed("audit --dir " + dir)).contains("audit passed").doesNotContain("funds-2");
     }
 
     @Test

@@ -219,7 +219,7 @@ public final class ClusterFolder {
         }
     }
 
-    Path credentialFile(String id) {
+    public Path credentialFile(String id) {
         return path.resolve(CREDENTIALS).resolve(id + ".toml");
     }
 

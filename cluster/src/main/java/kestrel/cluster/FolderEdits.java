@@ -114,7 +114,7 @@ public final class FolderEdits {
         return new ClusterFolder(backup, ClusterFile.read(backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE)));
     }
 
-    /** Makes a folder for a backup's cluster. {@code fill} writes the data, and the cluster file comes last. */
+    /** Makes a folder for a backup's cluster. {@code fill} writes the data, and if it objects, the folder is left empty. */
     public static ClusterFolder restore(
             ClusterFolder saved, List<ProcessSpec> members, Path path, Consumer<ClusterFolder> fill) {
         check(saved, members);
@@ -126,6 +126,9 @@ public final class FolderEdits {
             fill.accept(folder);
             complete(folder);
             return folder;
+        } catch (CommandException e) {
+            new FolderDisk(path).list("").forEach(name -> ClusterFolder.deleteTree(path.resolve(name)));
+            throw e;
         } catch (IOException e) {
             throw CommandException.cannot("write to", path, e);
         }

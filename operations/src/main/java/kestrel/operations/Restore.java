@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import kestrel.cluster.ClusterFolder;
@@ -75,8 +76,9 @@ public final class Restore {
      *
      * @param hosts new hosts by old, for those that change
      * @param basePort where the lowest port goes, with all others following, or zero to keep them
+     * @param keptKeys those known not to have been revoked since the backup
      */
-    public ClusterFolder into(Path path, Map<String, String> hosts, int basePort) {
+    public ClusterFolder into(Path path, Map<String, String> hosts, int basePort, Set<String> keptKeys) {
         for (String host : hosts.keySet()) {
             if (!saved.hosts().contains(host)) {
                 throw new CommandException(
@@ -100,7 +102,7 @@ public final class Restore {
                             member.zone().equals(old) ? host : member.zone());
                 })
                 .toList();
-        return FolderEdits.restore(saved, members, path, this::fill);
+        return FolderEdits.restore(saved, members, path, folder -> fill(folder, keptKeys));
     }
 
     private void verify(Manifest.Part part) {
@@ -119,9 +121,15 @@ public final class Restore {
         }
     }
 
-    private void fill(ClusterFolder folder) {
+    private void fill(ClusterFolder folder, Set<String> keptKeys) {
         ClusterSpec spec = folder.spec();
-        Wiring wiring = new Wiring(spec, resumeFunds(folder, spec));
+        List<LogFiles> files = new ArrayList<>();
+        Wiring wiring;
+        try {
+            wiring = new Wiring(spec, resumeFunds(folder, spec, keptKeys, files));
+        } finally {
+            files.forEach(LogFiles::close);
+        }
         for (int partition = 0; partition < spec.partitions(); partition++) {
             List<String> members = spec.members(partition);
             for (String member : members.subList(1, members.size())) {
@@ -138,8 +146,7 @@ public final class Restore {
     }
 
     /** Gives each partition's first member its log, and ends that with entries which mark the restore. Returns the venue. */
-    private Venue resumeFunds(ClusterFolder folder, ClusterSpec spec) {
-        List<LogFiles> files = new ArrayList<>();
+    private Venue resumeFunds(ClusterFolder folder, ClusterSpec spec, Set<String> keptKeys, List<LogFiles> files) {
         List<OfflineLog> logs = new ArrayList<>();
         for (int partition = 0; partition < spec.partitions(); partition++) {
             Manifest.Part part = manifest.parts().get(partition);
@@ -164,7 +171,9 @@ public final class Restore {
                     return new Origin(partition, start.position(), start.chain());
                 })
                 .toList();
-        Venue cleared = last.withPlacement(placement.withOrigins(origins)).nextVersion();
+        Venue cleared = KeyRenewal.apply(last, keptKeys, folder)
+                .withPlacement(placement.withOrigins(origins))
+                .nextVersion();
         long stamp = Math.max(
                 manifest.stamp(),
                 logs.stream().mapToLong(OfflineLog::stamp).max().orElseThrow());
@@ -180,7 +189,6 @@ public final class Restore {
                 leadership.configure(venue);
             });
         }
-        files.forEach(LogFiles::close);
         return venue;
     }
 
@@ -191,7 +199,8 @@ public final class Restore {
             new Call.Operate(
                             1,
                             UUID.randomUUID().getLeastSignificantBits(),
-                            new Remark("restore the backup of " + manifest.time()))
+                            new Remark("restore the backup of " + manifest.time()
+                                    + ", and revoke the keys that were not kept"))
                     .write(message);
             leadership.onMessage(0, new Decoder().wrap(message));
         }

@@ -1,0 +1,60 @@
+package kestrel.operations;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
+import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Venue;
+
+/** A backup cannot know which of its keys were revoked later. So a restore revokes all that nobody vouches for. */
+final class KeyRenewal {
+    private KeyRenewal() {}
+
+    /** Returns the venue with its new keys. The folder's own two get successors, unless they are kept. */
+    static Venue apply(Venue venue, Set<String> kept, ClusterFolder folder) {
+        for (String id : kept) {
+            if (!isActive(venue, id)) {
+                throw new CommandException("the backup has no active key named " + id + "; it has "
+                        + venue.keys().stream()
+                                .filter(key -> !key.revoked())
+                                .map(Key::id)
+                                .toList());
+            }
+        }
+        List<Key> keys = new ArrayList<>();
+        venue.keys().forEach(key -> keys.add(kept.contains(key.id()) ? key : key.revoke()));
+        if (!kept.contains(folder.operator().id())) {
+            keys.add(successor(venue, folder, "operator", Key.Access.OPERATE, Listing.FEE_ACCOUNT));
+        }
+        if (Files.exists(folder.credentialFile("trader"))) {
+            String trader = folder.trader().id();
+            if (isActive(venue, trader) && !kept.contains(trader)) {
+                keys.add(successor(venue, folder, "trader", Key.Access.TRADE, 1));
+            }
+        }
+        return venue.withKeys(keys);
+    }
+
+    private static boolean isActive(Venue venue, String id) {
+        Key key = venue.key(id);
+        return key != null && !key.revoked();
+    }
+
+    private static Key successor(Venue venue, ClusterFolder folder, String name, Key.Access access, long firstAccount) {
+        String id = IntStream.iterate(2, number -> number + 1)
+                .mapToObj(number -> name + "-" + number)
+                .filter(free -> venue.key(free) == null)
+                .findFirst()
+                .orElseThrow();
+        Path file = folder.credentialFile(name);
+        ClusterFolder.deleteTree(file);
+        return new Key(id, Key.hash(Credential.create(id, file).secret()), access, firstAccount, Long.MAX_VALUE);
+    }
+}

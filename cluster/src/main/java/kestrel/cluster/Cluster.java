@@ -74,8 +74,8 @@ public final class Cluster implements AutoCloseable {
                 processes.exitCause(name).ifPresent(cause -> {
                     throw new CommandException(name + " stopped: " + cause);
                 });
-                processes.start(name);
             }
+            processes.start(names);
             List<String> behind = status(names, POLL_PATIENCE).stream()
                     .filter(state -> state.health() != ProcessState.Health.LIVE)
                     .map(ProcessState::name)

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -52,13 +54,32 @@ public final class LocalProcesses {
     }
 
     /** Starts a process unless it is running, and returns at once whether it did. */
-    public synchronized boolean start(String name) {
+    public boolean start(String name) {
+        return start(List.of(name)) > 0;
+    }
+
+    /** Starts those that are not running, and returns at once how many they were. */
+    public synchronized int start(Collection<String> names) {
         if (ended) {
             throw new CommandException("the cluster has been stopped");
         }
-        if (pid(folder.member(name).name()).isPresent()) {
-            return false;
+        List<String> down = names.stream()
+                .distinct()
+                .filter(name -> pid(folder.member(name).name()).isEmpty())
+                .toList();
+        // A start waits for the child to get a core, and would wait ever longer behind those started before it.
+        List<CompletableFuture<Void>> starts = down.stream()
+                .map(name -> CompletableFuture.runAsync(() -> spawn(name), Thread.ofPlatform()::start))
+                .toList();
+        try {
+            CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
+        return down.size();
+    }
+
+    private void spawn(String name) {
         folder.createRunFolder();
         Path output = folder.outputFile(name);
         try {
@@ -73,7 +94,6 @@ public final class LocalProcesses {
                     .redirectErrorStream(true)
                     .start();
             children.put(name, new Child(process, outputStart));
-            return true;
         } catch (IOException e) {
             throw CommandException.cannot("start", name, e);
         }

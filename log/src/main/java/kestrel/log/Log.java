@@ -73,11 +73,18 @@ public final class Log {
      * verify. This blocks, and may run on any thread.
      */
     public static Log open(Segments segments, Cursor from, LogOptions options, Worker writeWorker, Worker upkeep) {
+        return open(LogEnd.read(segments, from, options), writeWorker, upkeep);
+    }
+
+    /** The same, for a log whose files have not changed since they were read. */
+    public static Log open(LogEnd read, Worker writeWorker, Worker upkeep) {
+        Segments segments = read.segments;
+        Cursor from = read.from;
+        BlockCache cache = read.cache;
         Block scratch = new Block(0);
         if (segments.starts().floor(from.position()) == null) {
             segments.beginDurably(Cursor.START);
         }
-        BlockCache cache = BlockCache.load(options, segments, from);
         Cursor tail = cache.last().endCursor();
         segments.removeAfter(tail.position());
         long position = tail.position();
@@ -91,7 +98,7 @@ public final class Log {
             }
         }
         segments.folder().sync();
-        return new Log(segments, options, cache, writeWorker, upkeep);
+        return new Log(segments, read.options, cache, writeWorker, upkeep);
     }
 
     /** Starts a log whose earlier entries are elsewhere, for {@link #open} at the same cursor. */

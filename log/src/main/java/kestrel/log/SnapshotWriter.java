@@ -1,9 +1,6 @@
 package kestrel.log;
 
 import com.github.luben.zstd.ZstdCompressCtx;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -11,7 +8,6 @@ import java.util.function.Supplier;
 import kestrel.platform.Worker;
 import kestrel.protocol.Encoder;
 import kestrel.state.Invariant;
-import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +21,9 @@ public final class SnapshotWriter {
     private static final int SWAMPED_GROUPS = 256;
 
     private final Worker worker;
-    private final ArrayDeque<Group> unused = new ArrayDeque<>();
-    private final byte[] packed = new byte[SnapshotFile.GROUP_BYTES + SnapshotFile.GROUP_BYTES / 64 + 1024];
+    private final ArrayDeque<PageGroup> unused = new ArrayDeque<>();
+    private final byte[] unpacked = new byte[PageGroup.BYTES];
+    private final byte[] packed = new byte[PageGroup.BYTES + PageGroup.BYTES / 64 + 1024];
     private final Encoder unwritten = new Encoder();
     private @Nullable Job job;
     private int queuedGroups;
@@ -83,18 +80,12 @@ public final class SnapshotWriter {
         return bytes;
     }
 
-    private static final class Group {
-        final ByteBuffer bytes = ByteBuffer.allocate(SnapshotFile.GROUP_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        final LongBuffer words = bytes.asLongBuffer();
-        int size;
-    }
-
     /** One snapshot on its way to disk. */
     public final class Job {
         private final Memory memory;
         private final Runnable written;
         private final Output output;
-        private Group filling = newGroup();
+        private PageGroup filling = newGroup();
         private boolean swept;
         private boolean cancelled;
 
@@ -144,27 +135,24 @@ public final class SnapshotWriter {
         }
 
         private void addPage(int array, int page, long[] words, int offset) {
-            if (filling.size == SnapshotFile.GROUP_BYTES) {
+            if (filling.isFull()) {
                 submit(filling);
                 filling = newGroup();
             }
-            filling.bytes.putInt(filling.size, array).putInt(filling.size + Integer.BYTES, page);
-            filling.words.put(filling.size / Long.BYTES + 1, words, offset, LongArray.PAGE_WORDS);
-            filling.size += SnapshotFile.PAGE_BYTES;
+            filling.add(array, page, words, offset);
         }
 
-        private void submit(Group group) {
+        private void submit(PageGroup group) {
             queuedGroups++;
             worker.submit(() -> output.add(group), bytes -> {
                 writtenBytes += bytes;
                 queuedGroups--;
-                group.size = 0;
                 unused.push(group);
             });
         }
 
-        private Group newGroup() {
-            return unused.isEmpty() ? new Group() : unused.pop();
+        private PageGroup newGroup() {
+            return unused.isEmpty() ? new PageGroup() : unused.pop();
         }
     }
 
@@ -191,12 +179,9 @@ public final class SnapshotWriter {
             file.append(small.array(), small.size());
         }
 
-        int add(Group group) {
-            for (int at = 0; at < group.size; at += SnapshotFile.PAGE_BYTES) {
-                RowDeltas.encode(group.words, at / Long.BYTES + 1, memory.width(group.bytes.getInt(at)));
-            }
-            int length = Objects.requireNonNull(zstd)
-                    .compressByteArray(packed, 0, packed.length, group.bytes.array(), 0, group.size);
+        int add(PageGroup group) {
+            int size = group.drainTo(unpacked, memory);
+            int length = Objects.requireNonNull(zstd).compressByteArray(packed, 0, packed.length, unpacked, 0, size);
             Objects.requireNonNull(file).append(packed, length);
             return length;
         }

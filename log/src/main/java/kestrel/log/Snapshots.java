@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import kestrel.platform.DiskFile;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.UnknownFormatException;
@@ -67,10 +68,11 @@ public final class Snapshots {
     }
 
     /** The newest snapshot that is intact, or null. */
-    public <M extends StateMachine> @Nullable Restored<M> loadNewest(Function<Memory, M> factory) {
+    public <M extends StateMachine> @Nullable Restored<M> loadNewest(
+            Function<Memory, M> factory, LongConsumer expectingBytes) {
         for (Kept candidate : kept.reversed()) {
             try {
-                return SnapshotFile.load(folder, path(candidate.number()), factory);
+                return SnapshotFile.load(folder, path(candidate.number()), factory, expectingBytes);
             } catch (UnknownFormatException e) {
                 throw new ForeignDataException(path(candidate.number()) + ": " + e.getMessage());
             } catch (MalformedException e) {

@@ -79,10 +79,12 @@ class SnapshotsTest {
             }
         };
 
-        assertThatThrownBy(() -> open().loadNewest(fresh -> {
-                    fresh.newArray();
-                    return older;
-                }))
+        assertThatThrownBy(() -> open().loadNewest(
+                                fresh -> {
+                                    fresh.newArray();
+                                    return older;
+                                },
+                                _ -> {}))
                 .isInstanceOf(ForeignDataException.class)
                 .hasMessageContaining("has format version 1, and this release reads version 0");
         assertThat(loadedVersion()).isEqualTo(1);
@@ -133,7 +135,7 @@ class SnapshotsTest {
         take(2);
         disk.files("snapshots").forEach(path -> disk.flipBit(path, 200, 0));
 
-        assertThat(open().loadNewest(Versioned::new)).isNull();
+        assertThat(open().loadNewest(Versioned::new, _ -> {})).isNull();
         assertThat(complaints).hasSize(2);
     }
 
@@ -232,7 +234,7 @@ class SnapshotsTest {
     }
 
     private long loadedVersion() {
-        Restored<Versioned> loaded = Objects.requireNonNull(open().loadNewest(Versioned::new));
+        Restored<Versioned> loaded = Objects.requireNonNull(open().loadNewest(Versioned::new, _ -> {}));
         long version = loaded.header().stamp();
         assertThat(loaded.machine().version).isEqualTo(version);
         assertThat(LongStream.range(0, PAGES)

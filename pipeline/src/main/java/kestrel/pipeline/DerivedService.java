@@ -195,6 +195,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     @Override
+    public boolean isReady() {
+        return run != null && run.live;
+    }
+
+    @Override
     public long finalPosition() {
         return Long.MAX_VALUE;
     }

@@ -13,6 +13,8 @@ final class SnapshotSchedule {
     private static final double MOST_OWED = 8;
     /** A slow snapshot must not stretch the replay owed at ordinary rates. */
     private static final long LONGEST_CYCLE_NANOS = 10_000_000_000L;
+    /** A snapshot slows a replay by about half, and most replays are over sooner than this. */
+    private static final long CATCH_UP_CYCLE_NANOS = 30_000_000_000L;
     /** A lull, as after a large deposit, is a cheap time to snapshot. */
     private static final long QUIET_NANOS = 1_000_000_000;
 
@@ -36,6 +38,7 @@ final class SnapshotSchedule {
     private long changedAt;
     private double scale = 1;
     private boolean ofShard;
+    private boolean catchingUp;
 
     SnapshotSchedule(Host host) {
         this.host = host;
@@ -48,6 +51,11 @@ final class SnapshotSchedule {
 
     void useShardLimit() {
         ofShard = true;
+    }
+
+    /** From a start until the service has first caught up. */
+    void setCatchingUp(boolean value) {
+        catchingUp = value;
     }
 
     boolean awaitsLive() {
@@ -127,6 +135,9 @@ final class SnapshotSchedule {
         long interval = host.isStalled() ? Long.MAX_VALUE : host.tuning().nanos(Setting.SNAPSHOT_INTERVAL_MS);
         if (nowNanos - takenAt >= scale * (host.isShortOfDisk() ? Math.min(interval, SHORT_OF_DISK_NANOS) : interval)) {
             return true;
+        }
+        if (catchingUp && nowNanos - takenAt < CATCH_UP_CYCLE_NANOS) {
+            return false;
         }
         double limit = nowNanos < restUntil ? MOST_OWED : nowNanos - changedAt >= QUIET_NANOS ? OWED_WHEN_QUIET : 1;
         return owed(progress) >= limit;

@@ -48,6 +48,9 @@ final class SnapshotTaker<M extends StateMachine> {
             return;
         }
         Store.Progress progress = owner.progress();
+        if (owner.isReady()) {
+            schedule.setCatchingUp(false);
+        }
         Restored<M> state = schedule.takeTurn(nowNanos, progress) ? owner.state() : null;
         if (state == null) {
             return;

@@ -10,6 +10,7 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
+import kestrel.log.LogEnd;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
 import kestrel.log.Segments;
@@ -56,6 +57,11 @@ public final class Store<M extends StateMachine> {
         Restored<M> state();
 
         Progress progress();
+
+        /** Whether the state has caught up with its input. */
+        default boolean isReady() {
+            return true;
+        }
 
         /** Entries before this position will never change. */
         long finalPosition();
@@ -113,7 +119,7 @@ public final class Store<M extends StateMachine> {
         retention = new Retention(host, service, graceNanos);
         archiver = archive == null ? null : new Archiver(host, this, archive);
         loader = host.loader();
-        loader.submit(this::recover, this::onRecovered);
+        recover();
     }
 
     public static String logPath(String service) {
@@ -356,29 +362,51 @@ public final class Store<M extends StateMachine> {
         return archiver != null && archiver.isLacking();
     }
 
-    private Opened<M> recover() {
+    /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */
+    private void recover() {
+        loader.submit(this::findFiles, found -> {
+            if (closed) {
+                return;
+            }
+            host.readWorker.submit(found::readLog, () -> {});
+            loader.submit(
+                    () -> loadState(found.snapshots),
+                    state -> host.readWorker.submit(() -> {}, () -> {
+                        if (!closed) {
+                            loader.submit(() -> open(found, state), this::onRecovered);
+                        }
+                    }));
+        });
+    }
+
+    private Found findFiles() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
         files.finishReplacing(logFolder);
-        Restored<M> state = loadState(files);
-        taker.rehearse(state, files);
         Segments segments = new Segments(logFolder);
         // This stops the process if the files are another cluster's.
         segments.starts().forEach(segments::startCursor);
-        Cursor from = state.header().output();
-        boolean stranded = from.position() == 0
-                && !segments.starts().isEmpty()
-                && segments.starts().first() > 0;
+        return new Found(files, segments, options);
+    }
+
+    private Opened<M> open(Found found, Restored<M> state) {
+        taker.rehearse(state, found.snapshots);
+        LogEnd end = found.logAfter(state.header().output());
         return new Opened<>(
-                files, stranded ? null : Log.open(segments, from, options, host.writeWorker, host.upkeepWorker), state);
+                found.snapshots, end == null ? null : Log.open(end, host.writeWorker, host.upkeepWorker), state);
     }
 
     private Restored<M> loadState(Snapshots files) {
-        Restored<M> loaded = files.loadNewest(owner::newMachine);
+        Restored<M> loaded = files.loadNewest(owner::newMachine, this::expectState);
         if (loaded != null) {
             return loaded;
         }
         Memory memory = new Memory();
         return new Restored<>(owner.newMachine(memory), memory, SnapshotHeader.empty(owner.inputCount()));
+    }
+
+    /** The end of the log is read into memory at the same time. */
+    private void expectState(long bytes) {
+        host.platform().expectMemory(bytes + Math.min(options.cacheBytes(), bytes / 4));
     }
 
     private void onRecovered(Opened<M> opened) {
@@ -405,6 +433,7 @@ public final class Store<M extends StateMachine> {
         }
         scrubber = new Scrubber(host, this, log);
         owner.onOpened(log, opened.state());
+        schedule.setCatchingUp(true);
         schedule.restart(host.platform().nanos(), owner.progress());
     }
 
@@ -423,7 +452,7 @@ public final class Store<M extends StateMachine> {
 
         host.snapshotWorker.submit(() -> old.replaceAll(snapshotFolder.file(FETCHING), logFolder), () -> {
             if (!closed) {
-                loader.submit(this::recover, this::onRecovered);
+                recover();
             }
         });
     }

@@ -36,6 +36,22 @@ class SnapshotScheduleTest {
     }
 
     @Test
+    void aServiceThatIsCatchingUpPutsOffItsSnapshotForHalfAMinuteUnlessADiskIsShort() {
+        Host host = host(Tuning.DEFAULT);
+        SnapshotSchedule schedule = new SnapshotSchedule(host);
+        Store.Progress far = new Store.Progress(4L << 30, 0, 0);
+        schedule.setCatchingUp(true);
+
+        assertThat(schedule.takeTurn(29_000_000_000L, far)).isFalse();
+        assertThat(schedule.takeTurn(30_000_000_000L, far)).isTrue();
+        host.setShortOfDisk(true);
+        assertThat(schedule.takeTurn(1_000_000_000, far)).isTrue();
+        host.setShortOfDisk(false);
+        schedule.setCatchingUp(false);
+        assertThat(schedule.takeTurn(1_000_000_000, far)).isTrue();
+    }
+
+    @Test
     void routineScrubsShareOnePaceAndNeverHoldUpAnUrgentOne() {
         Host host = host(Tuning.DEFAULT);
         long nowNanos = host.platform().nanos();

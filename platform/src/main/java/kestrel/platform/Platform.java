@@ -27,6 +27,9 @@ public interface Platform {
         return newWorker(name);
     }
 
+    /** Says that about this much is going to be allocated at once. It may block, and any thread may call it. */
+    default void expectMemory(long bytes) {}
+
     /** Tells the operator what happened. */
     void note(String message);
 

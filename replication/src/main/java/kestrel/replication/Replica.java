@@ -134,6 +134,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
+    @Override
     public boolean isReady() {
         return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }

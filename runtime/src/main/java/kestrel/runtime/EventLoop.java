@@ -171,6 +171,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public void expectMemory(long bytes) {
+        HeapWarmer.warmAtOnce(bytes);
+    }
+
+    @Override
     public void note(String message) {
         options.notes().accept(message);
     }

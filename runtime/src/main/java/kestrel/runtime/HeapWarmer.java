@@ -3,6 +3,7 @@ package kestrel.runtime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 
 /**
  * Has Linux back the heap with memory just ahead of its use. The first touch of a huge page takes milliseconds on a
@@ -25,12 +26,37 @@ final class HeapWarmer {
         start = findMapping(runtime.totalMemory());
     }
 
+    /**
+     * Backs the next part of the heap on all cores. Threads that allocate side by side cannot do that themselves, since
+     * their arrays share huge pages, and each page's first touch holds up all of them.
+     */
+    static void warmAtOnce(long bytes) {
+        if (bytes > AHEAD_BYTES) {
+            try {
+                new HeapWarmer(new Linux()).warmSideBySide(bytes);
+            } catch (IOException | RuntimeException _) {
+                // Not Linux.
+            }
+        }
+    }
+
     void step() {
-        long used = runtime.totalMemory() - runtime.freeMemory();
-        long wanted = start == 0 ? 0 : Math.min(used + AHEAD_BYTES, runtime.totalMemory() - PIECE_BYTES);
+        long wanted = reach(0);
         while (warmed < wanted && linux.populate(start + warmed, PIECE_BYTES)) {
             warmed += PIECE_BYTES;
         }
+    }
+
+    private void warmSideBySide(long bytes) {
+        LongStream.range(0, reach(bytes) / PIECE_BYTES)
+                .parallel()
+                .forEach(piece -> linux.populate(start + piece * PIECE_BYTES, PIECE_BYTES));
+    }
+
+    /** How much of the heap should be backed once this much more is allocated. */
+    private long reach(long bytes) {
+        long used = runtime.totalMemory() - runtime.freeMemory();
+        return start == 0 ? 0 : Math.min(used + bytes + AHEAD_BYTES, runtime.totalMemory() - PIECE_BYTES);
     }
 
     /** The address of the writable mapping that is large enough to be the heap, or zero. */

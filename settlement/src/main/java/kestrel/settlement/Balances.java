@@ -2,6 +2,8 @@ package kestrel.settlement;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
@@ -17,6 +19,8 @@ final class Balances {
     private static final int FREE = 0;
     private static final int LOCKED = 1;
     private static final int FIELDS = 2;
+    /** How many balances one thread adds up after a load. */
+    private static final int SHARE_SLOTS = 1 << 19;
 
     private final RecordTable table;
     /** By asset: the sum of all free and locked units. */
@@ -95,12 +99,26 @@ final class Balances {
     /** After a load, adds every balance up again, since the running totals could not notice a wrong page. */
     void recount(int limit) {
         assetLimit = limit;
-        long[] totals = new long[limit];
-        forEach((account, asset, free, locked) ->
-                totals[asset] = Math.addExact(totals[asset], Math.addExact(free, locked)));
+        List<long[]> shares = IntStream.range(0, Math.ceilDiv(table.slotLimit(), SHARE_SLOTS))
+                .parallel()
+                .mapToObj(share -> totalsFrom(share * SHARE_SLOTS))
+                .toList();
         for (int asset = 0; asset < limit; asset++) {
-            checkTotal(asset, totals[asset]);
+            long total = 0;
+            for (long[] share : shares) {
+                total = Math.addExact(total, share[asset]);
+            }
+            checkTotal(asset, total);
         }
+    }
+
+    private long[] totalsFrom(int first) {
+        long[] totals = new long[assetLimit];
+        visit(
+                Math.max(first, 1),
+                Math.min(first + SHARE_SLOTS, table.slotLimit()),
+                (_, asset, free, locked) -> totals[asset] = Math.addExact(totals[asset], Math.addExact(free, locked)));
+        return totals;
     }
 
     /** Every asset that was ever deposited has an id below this. */
@@ -125,7 +143,11 @@ final class Balances {
     }
 
     void forEach(BalanceVisitor visitor) {
-        for (int slot = 1; slot < table.slotLimit(); slot++) {
+        visit(1, table.slotLimit(), visitor);
+    }
+
+    private void visit(int first, int limit, BalanceVisitor visitor) {
+        for (int slot = first; slot < limit; slot++) {
             visitor.balance(table.keyA(slot), (int) table.keyB(slot), table.get(slot, FREE), table.get(slot, LOCKED));
         }
     }

@@ -5,7 +5,6 @@ import static kestrel.protocol.Side.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -147,7 +146,7 @@ class SettlementMachineTest {
             long[] altered = Arrays.stream(words, offset, offset + LongArray.PAGE_WORDS)
                     .map(word -> word == 500 ? 501 : word)
                     .toArray();
-            reloaded.loadPage(array, page, LongBuffer.wrap(altered));
+            reloaded.loadPage(array, page, altered);
         });
         memory.sweep(Integer.MAX_VALUE);
         reloaded.finishLoad(new Decoder().wrap(counters));

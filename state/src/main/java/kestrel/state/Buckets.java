@@ -2,6 +2,9 @@ package kestrel.state;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
 /**
  * The buckets of a {@link RecordTable}. Each names up to five records by slot, with ten bits of each one's hash as a
  * <em>tag</em>, so a search seldom reads any record but the one that it wants. Further records form a chain.
@@ -23,6 +26,7 @@ final class Buckets {
     private static final long LOW_BITS = ALL_TAGS / TAG_MASK;
     private static final long HIGH_BITS = LOW_BITS << (TAG_BITS - 1);
     private static final long SLOT_MASK = 0xFFFF_FFFFL;
+    private static final VarHandle SHARED = MethodHandles.arrayElementVarHandle(long[].class);
 
     /** No {@link Memory} knows of it, so no snapshot holds it. */
     private final LongArray rows = new LongArray(-1, WORDS, 0);
@@ -59,8 +63,38 @@ final class Buckets {
     int put(int bucket, int entry, long hash, int slot) {
         long[] words = rows.edit(bucket);
         int at = rows.offset(bucket);
-        words[at] |= entry == CHAIN ? filterBit(hash) : tag(hash) << (entry * TAG_BITS);
+        words[at] |= mark(entry, hash);
         return swap(words, at, entry, slot);
+    }
+
+    /** Lets several threads {@link #claim} in this many buckets. */
+    void allocate(int count) {
+        rows.allocate(count);
+    }
+
+    /** With {@link #fillClaimed}, does what {@link #vacancy} and {@link #put} do, while other threads do the same. */
+    int claim(int bucket, long hash) {
+        long[] words = rows.edit(bucket);
+        int at = rows.offset(bucket);
+        while (true) {
+            long tags = (long) SHARED.getVolatile(words, at);
+            int entry = firstEntry(zeroTags(tags));
+            if (SHARED.compareAndSet(words, at, tags, tags | mark(entry, hash))) {
+                return entry;
+            }
+        }
+    }
+
+    /** Returns the slot that the entry held. */
+    int fillClaimed(int bucket, int entry, int slot) {
+        long[] words = rows.edit(bucket);
+        int at = rows.offset(bucket) + 1 + (entry >> 1);
+        while (true) {
+            long old = (long) SHARED.getVolatile(words, at);
+            if (SHARED.compareAndSet(words, at, old, withSlot(old, entry, slot))) {
+                return (int) (old >>> shift(entry));
+            }
+        }
     }
 
     /** Frees an entry, or gives the chain its next record as its head. */
@@ -84,8 +118,16 @@ final class Buckets {
     private static int swap(long[] words, int bucketAt, int entry, int slot) {
         int at = bucketAt + 1 + (entry >> 1);
         long old = words[at];
-        words[at] = (old & ~(SLOT_MASK << shift(entry))) | (long) slot << shift(entry);
+        words[at] = withSlot(old, entry, slot);
         return (int) (old >>> shift(entry));
+    }
+
+    private static long withSlot(long word, int entry, int slot) {
+        return (word & ~(SLOT_MASK << shift(entry))) | (long) slot << shift(entry);
+    }
+
+    private static long mark(int entry, long hash) {
+        return entry == CHAIN ? filterBit(hash) : tag(hash) << (entry * TAG_BITS);
     }
 
     private static int shift(int entry) {

@@ -2,6 +2,7 @@ package kestrel.state;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +132,11 @@ public final class LongArray {
         synchronized (this) {
             return install(chunk, fresh);
         }
+    }
+
+    /** Makes the chunks of the first rows, so that several threads may then edit those rows. */
+    void allocate(int rows) {
+        IntStream.rangeClosed(0, (rows - 1) >>> rowShift).parallel().forEach(this::chunkToLoad);
     }
 
     void startCapture(PageSink newSink) {

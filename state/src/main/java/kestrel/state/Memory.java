@@ -1,6 +1,5 @@
 package kestrel.state;
 
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Decoder;
@@ -12,8 +11,6 @@ import kestrel.protocol.MalformedException;
  * same order, and the frame captures them page by page while the machine keeps running.
  */
 public final class Memory {
-    private static final int LARGE_TABLE = 1 << 18;
-
     private final List<LongArray> arrays = new ArrayList<>();
     private final List<RecordTable> tables = new ArrayList<>();
 
@@ -84,16 +81,20 @@ public final class Memory {
         return arrays.get(array).width();
     }
 
+    /** About how much memory a snapshot with these counters takes once it is loaded. */
+    public long expectedBytes(Decoder counters) {
+        tables.forEach(table -> table.load(counters));
+        return tables.stream().mapToLong(RecordTable::expectedBytes).sum();
+    }
+
     /** Follows the last page. It builds the tables' indexes, which a snapshot leaves out. */
     public void finishLoad(Decoder counters) {
         tables.forEach(table -> table.load(counters));
-        boolean large =
-                tables.stream().filter(table -> table.size() > LARGE_TABLE).count() > 1;
-        (large ? tables.parallelStream() : tables.stream()).forEach(RecordTable::buildIndex);
+        tables.forEach(RecordTable::buildIndex);
     }
 
-    public void loadPage(int array, int page, LongBuffer words) {
-        new Loader().loadPage(array, page, words);
+    public void loadPage(int array, int page, long[] words) {
+        new Loader().loadPage(array, page, words, 0);
     }
 
     /** Loads pages on one thread. Other threads may use loaders of their own at the same time. */
@@ -102,7 +103,7 @@ public final class Memory {
         private int lastChunk;
         private long[] chunkWords = {};
 
-        public void loadPage(int array, int page, LongBuffer words) {
+        public void loadPage(int array, int page, long[] words, int offset) {
             if (array < 0 || array >= arrays.size() || page < 0) {
                 throw new MalformedException("the machine has no page " + page + " of array " + array);
             }
@@ -112,7 +113,7 @@ public final class Memory {
                 lastChunk = page / chunkPages;
                 chunkWords = arrays.get(array).chunkToLoad(lastChunk);
             }
-            words.get(chunkWords, page % chunkPages * LongArray.PAGE_WORDS, LongArray.PAGE_WORDS);
+            System.arraycopy(words, offset, chunkWords, page % chunkPages * LongArray.PAGE_WORDS, LongArray.PAGE_WORDS);
         }
     }
 }

@@ -1,6 +1,5 @@
 package kestrel.state;
 
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +8,8 @@ import kestrel.protocol.Encoder;
 
 /** A snapshot kept on the heap, for checking a machine without a disk. Its owner may go on writing meanwhile. */
 public final class MemoryImage {
-    private record Page(int array, int number, LongBuffer words) {}
+    @SuppressWarnings("ArrayRecordComponent") // pages are never compared
+    private record Page(int array, int number, long[] words) {}
 
     private final Memory source;
     private final Encoder counters = new Encoder();
@@ -21,7 +21,7 @@ public final class MemoryImage {
         this.source = source;
         source.startCapture(counters, (array, page, words, offset) -> {
             long[] copy = Arrays.copyOfRange(words, offset, offset + LongArray.PAGE_WORDS);
-            pages.add(new Page(array, page, LongBuffer.wrap(copy)));
+            pages.add(new Page(array, page, copy));
         });
     }
 
@@ -33,7 +33,7 @@ public final class MemoryImage {
     /** Finishes the capture, and loads it into a new memory with the same arrays and tables. */
     public void restore(Memory target) {
         source.sweep(Integer.MAX_VALUE);
-        pages.forEach(page -> target.loadPage(page.array, page.number, page.words.duplicate()));
+        pages.forEach(page -> target.loadPage(page.array, page.number, page.words));
         target.finishLoad(new Decoder().wrap(counters));
     }
 

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import java.util.stream.IntStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -31,6 +32,8 @@ public final class RecordTable {
     private static final int FIRST_BUCKETS = 16;
     private static final int SPLITS_FETCHED = FIRST_BUCKETS;
     private static final int RECORDS_PER_BUCKET = 2;
+    private static final int SHARE_SLOTS = 1 << 14;
+    private static final long SHARED_FROM_BYTES = 16 << 20;
 
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
@@ -201,34 +204,58 @@ public final class RecordTable {
         return buckets.bytes();
     }
 
-    /** Enters the loaded records into the empty index, a group at a time so that their cache misses overlap. */
+    /** What the records and the index take, as far as the counters tell. */
+    long expectedBytes() {
+        return ((long) slotLimit * records.width() + (long) bucketCount * Buckets.WORDS) * Long.BYTES;
+    }
+
+    /** Enters the loaded records into the empty index. Several threads share a large table. */
     void buildIndex() {
-        Lookahead lookahead = new Lookahead(this);
-        int indexed = 0;
-        for (int first = 1; first < slotLimit; first += Lookahead.GROUP) {
-            indexed += indexGroup(first, Math.min(slotLimit, first + Lookahead.GROUP), lookahead);
+        IntStream shares = IntStream.range(0, Math.ceilDiv(slotLimit, SHARE_SLOTS));
+        if (records.bytes() > SHARED_FROM_BYTES) {
+            buckets.allocate(bucketCount);
+            shares = shares.parallel();
         }
+        int indexed = shares.map(share -> indexShare(share * SHARE_SLOTS)).sum();
         if (indexed != size) {
             throw new MalformedException("a table of " + size + " records holds " + indexed);
         }
     }
 
-    private int indexGroup(int first, int limit, Lookahead lookahead) {
-        for (int slot = first; slot < limit; slot++) {
-            if (inUse(slot)) {
-                lookahead.addKey(keyA(slot), keyB(slot));
-            }
-        }
-        lookahead.fetchBuckets();
-        lookahead.clear();
+    private int indexShare(int first) {
+        int limit = first + Math.min(SHARE_SLOTS, slotLimit - first);
+        int[] slots = new int[Lookahead.GROUP];
+        long[] hashes = new long[Lookahead.GROUP];
         int indexed = 0;
-        for (int slot = first; slot < limit; slot++) {
-            if (inUse(slot)) {
-                index(slot);
-                indexed++;
-            }
+        for (int slot = first; slot < limit; slot += Lookahead.GROUP) {
+            indexed += indexGroup(Math.max(slot, 1), Math.min(Lookahead.GROUP, limit - slot) + slot, slots, hashes);
         }
         return indexed;
+    }
+
+    /** The buckets are fetched first, so that their cache misses overlap. */
+    private int indexGroup(int first, int limit, int[] slots, long[] hashes) {
+        int count = 0;
+        for (int slot = first; slot < limit; slot++) {
+            if (inUse(slot)) {
+                slots[count] = slot;
+                hashes[count++] = hash(keyA(slot), keyB(slot));
+            }
+        }
+        long loaded = 0;
+        for (int i = 0; i < count; i++) {
+            loaded += touchBucket(bucketOf(hashes[i]));
+        }
+        // Stored seldom, since the threads would fight over the field.
+        if (loaded == ODD_A) {
+            fetched = loaded;
+        }
+        for (int i = 0; i < count; i++) {
+            int bucket = bucketOf(hashes[i]);
+            int entry = buckets.claim(bucket, hashes[i]);
+            records.set(slots[i], LINK, link(bucket, entry, buckets.fillClaimed(bucket, entry, slots[i])));
+        }
+        return count;
     }
 
     private void index(int slot) {
@@ -253,7 +280,10 @@ public final class RecordTable {
     private long enter(int slot, long hash) {
         int bucket = bucketOf(hash);
         int entry = buckets.vacancy(bucket);
-        int next = buckets.put(bucket, entry, hash, slot);
+        return link(bucket, entry, buckets.put(bucket, entry, hash, slot));
+    }
+
+    private static long link(int bucket, int entry, int next) {
         return IN_USE | (long) bucket << BUCKET_SHIFT | (long) entry << ENTRY_SHIFT | next;
     }
 

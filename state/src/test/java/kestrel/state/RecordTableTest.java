@@ -89,6 +89,35 @@ class RecordTableTest {
     }
 
     @Example
+    void aLargeTableThatSeveralThreadsIndexedFindsAndRemovesEveryRecord() {
+        int count = 700_000;
+        Memory memory = new Memory();
+        RecordTable table = memory.newTable(2);
+        for (int key = 1; key <= count; key++) {
+            table.insert(key, key % 7);
+        }
+        for (int slot = 5; slot <= count; slot += 5) {
+            table.remove(slot);
+        }
+        Memory reloaded = new Memory();
+        RecordTable copy = reloaded.newTable(2);
+
+        new MemoryImage(memory).restore(reloaded);
+
+        int wrong = 0;
+        for (int key = 1; key <= count; key++) {
+            int slot = copy.find(key, key % 7);
+            wrong += slot == (key % 5 == 0 ? RecordTable.NONE : key) ? 0 : 1;
+            if (slot != RecordTable.NONE) {
+                copy.remove(slot);
+            }
+            wrong += copy.find(key, key % 7) == RecordTable.NONE ? 0 : 1;
+        }
+        assertThat(wrong).isZero();
+        assertThat(copy.size()).isZero();
+    }
+
+    @Example
     void aSnapshotThatLacksRecordsIsNotLoaded() {
         Memory memory = new Memory();
         memory.newTable(2).insert(1, 2);

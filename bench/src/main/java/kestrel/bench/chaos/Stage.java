@@ -122,7 +122,7 @@ final class Stage {
     }
 
     void start(Collection<String> names) {
-        names.forEach(target.processes()::start);
+        target.processes().start(names);
     }
 
     /** Starts them, and returns how long it took until all were live. */

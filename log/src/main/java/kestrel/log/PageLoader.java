@@ -1,0 +1,84 @@
+package kestrel.log;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.util.stream.IntStream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
+
+/** Loads a snapshot's pages. For a large state several threads take turns at the file, and unpack side by side. */
+final class PageLoader {
+    private static final int MOST_THREADS = 16;
+    private static final long BYTES_PER_THREAD = 16 << 20;
+    /** Threads that meet in one chunk of an array may each allocate it, so a turn covers many chunks. */
+    private static final int GROUPS_PER_TURN = 64;
+
+    private static final int BYTES_PER_TURN = 256 * 1024;
+
+    private final RecordFile file;
+    private final Memory memory;
+    private boolean ended;
+    private @Nullable RuntimeException failure;
+
+    PageLoader(RecordFile file, Memory memory) {
+        this.file = file;
+        this.memory = memory;
+    }
+
+    /** Returns or throws only once every thread has let go of the file. */
+    void load(long expectedBytes) {
+        int most = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
+        int threads = Math.clamp(expectedBytes / BYTES_PER_THREAD, 1, most);
+        if (threads == 1) {
+            takeTurns();
+        } else {
+            IntStream.range(0, threads).parallel().forEach(_ -> takeTurns());
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private void takeTurns() {
+        Memory.Loader loader = memory.new Loader();
+        PageGroup group = new PageGroup();
+        byte[] unpacked = new byte[PageGroup.BYTES];
+        Encoder packed = new Encoder();
+        try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
+            while (read(packed)) {
+                for (Decoder groups = new Decoder().wrap(packed); groups.hasRemaining(); ) {
+                    int length = groups.count();
+                    int size = zstd.decompressByteArray(
+                            unpacked, 0, unpacked.length, groups.array(), groups.skip(length), length);
+                    group.load(unpacked, size, memory, loader);
+                }
+            }
+        } catch (ZstdException e) {
+            fail(new MalformedException("its pages do not decompress: " + e.getMessage()));
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private synchronized boolean read(Encoder packed) {
+        packed.clear();
+        for (int groups = 0; !ended && groups < GROUPS_PER_TURN && packed.size() < BYTES_PER_TURN; groups++) {
+            // It stays so if the read fails.
+            ended = true;
+            Decoder next = file.next();
+            if (next.hasRemaining()) {
+                ended = false;
+                packed.varint(next.remaining()).raw(next);
+            }
+        }
+        return !packed.isEmpty();
+    }
+
+    private synchronized void fail(RuntimeException cause) {
+        ended = true;
+        failure = failure == null ? cause : failure;
+    }
+}

@@ -1,0 +1,43 @@
+package kestrel.pipeline;
+
+import java.util.List;
+import kestrel.log.Cursor;
+import kestrel.log.LogEnd;
+import kestrel.log.LogOptions;
+import kestrel.log.Segments;
+import kestrel.log.Snapshots;
+import org.jspecify.annotations.Nullable;
+
+/** The files that a service finds when it starts. */
+final class Found {
+    final Snapshots snapshots;
+    private final Segments segments;
+    private final LogOptions options;
+    private final Cursor newest;
+    private volatile @Nullable LogEnd read;
+
+    Found(Snapshots snapshots, Segments segments, LogOptions options) {
+        this.snapshots = snapshots;
+        this.segments = segments;
+        this.options = options;
+        List<Snapshots.Kept> kept = snapshots.kept();
+        newest = kept.isEmpty() ? Cursor.START : kept.getLast().header().output();
+    }
+
+    /** Reads the log after the newest snapshot, on any worker. */
+    void readLog() {
+        read = LogEnd.read(segments, newest, options);
+    }
+
+    /** Null if there is no snapshot and the log has been trimmed. This may block. */
+    @Nullable
+    LogEnd logAfter(Cursor loaded) {
+        if (loaded.position() == 0
+                && !segments.starts().isEmpty()
+                && segments.starts().first() > 0) {
+            return null;
+        }
+        LogEnd early = read;
+        return early != null && early.follows(loaded) ? early : LogEnd.read(segments, loaded, options);
+    }
+}

@@ -41,6 +41,9 @@ final class Window {
         int removed;
     }
 
+    /** A ring of this size stays in the processor's cache. */
+    private static final int SMALL_CAPACITY = 4096;
+
     private static final State[] STATES = State.values();
 
     final Brake brake = new Brake();
@@ -51,6 +54,9 @@ final class Window {
     private long next = 1;
     private long answeredUpTo;
     private int open;
+
+    /** The most that were open since the ring last came round. */
+    private int mostOpen;
     /** No closed slot up to this number holds options. Negative until a request has had some. */
     private long releasedUpTo = -1;
 
@@ -74,6 +80,10 @@ final class Window {
         return answeredUpTo() + 1 < next;
     }
 
+    int capacity() {
+        return ring.length;
+    }
+
     int open() {
         return open;
     }
@@ -85,6 +95,9 @@ final class Window {
         }
         if (next - answeredUpTo > RequestRun.WINDOW && next - answeredUpTo() > RequestRun.WINDOW) {
             return false;
+        }
+        if (index(next) == 0 && ring.length > SMALL_CAPACITY) {
+            shrinkIfRoomy();
         }
         return put(request, next, tag, State.UNANSWERED, maxCapacity);
     }
@@ -195,7 +208,7 @@ final class Window {
         slot.removed = 0;
         slot.state = state;
         next = number + 1;
-        open++;
+        mostOpen = Math.max(mostOpen, ++open);
         return true;
     }
 
@@ -206,6 +219,21 @@ final class Window {
             int place = old[i].state == State.CLOSED ? i : index(old[i].request.number);
             ring[place] = old[i];
             ring[place ^ old.length] = new Slot();
+        }
+    }
+
+    /** A ring that a backlog has grown would otherwise cost every later request a cache miss. */
+    private void shrinkIfRoomy() {
+        int capacity = Math.max(SMALL_CAPACITY, Integer.highestOneBit(mostOpen) * 8);
+        mostOpen = open;
+        if (capacity < ring.length) {
+            List<Slot> slots = openSlots();
+            if (slots.isEmpty() || next - slots.getFirst().request.number < capacity) {
+                ring = new Slot[capacity];
+                Arrays.setAll(ring, _ -> new Slot());
+                slots.forEach(slot -> ring[index(slot.request.number)] = slot);
+                aside.clear();
+            }
         }
     }
 

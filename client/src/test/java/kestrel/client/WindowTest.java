@@ -16,6 +16,24 @@ import org.junit.jupiter.api.Test;
 
 class WindowTest {
     @Test
+    void keepsWhatIsOpenWhenItShrinksAfterABacklog() {
+        Window window = new Window(ClientOptions.MAX_WINDOW);
+        Request request = new Request().cancel(1, 2, 0, 1);
+        int backlog = 20_000;
+        for (long number = 1; number <= 200_000; number++) {
+            assertThat(window.add(request, -number)).isTrue();
+            for (long old = number == backlog ? 1 : number - 9; number >= backlog && old <= number - 9; old++) {
+                Window.Slot slot = Objects.requireNonNull(window.unanswered(old));
+                assertThat(slot.tag).isEqualTo(-old);
+                window.close(slot);
+            }
+        }
+
+        assertThat(window.capacity()).isLessThan(backlog);
+        assertThat(window.openSlots()).hasSize(9);
+    }
+
+    @Test
     void agreesWithAPlainMapThroughGrowthAndCheckpoints() {
         Random random = new Random(1);
         Window window = new Window(16);

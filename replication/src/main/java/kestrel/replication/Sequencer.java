@@ -45,6 +45,7 @@ final class Sequencer implements LeaderContext {
     private final Decoder payload = new Decoder();
     private final Leadership leadership;
     private final Feedback feedback;
+    private final Cadence cadence;
     private final long gapNanos;
     private final long[] demandTenures;
 
@@ -69,6 +70,7 @@ final class Sequencer implements LeaderContext {
         wiring = new Wiring(group.host.mesh().spec(), Objects.requireNonNull(state.machine.venue()));
         batch = new BatchWriter(wiring.venue().listing().lanes());
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
+        cadence = new Cadence(wiring.spec().partitions());
         demandTenures = new long[wiring.spec().partitions()];
         leadership = state.machine.lead(this);
         feedback = new Feedback(group, wiring, state.feedback, leadership);
@@ -247,7 +249,8 @@ final class Sequencer implements LeaderContext {
         if (bytes > 0 || sealRequested || watermarkRequested || floor > log.lastStamp() || leader.needsEntry()) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
             boolean diskIsFree = log.log.durable() == log.log.end() || log.commit() == log.log.end();
-            return diskIsFree || batch.sliceBytes() >= EARLY_BATCH_BYTES ? 0 : sealedAt + gapNanos;
+            boolean early = diskIsFree || batch.sliceBytes() >= EARLY_BATCH_BYTES;
+            return sealedAt + Math.max(cadence.gapNanos(), early ? 0 : gapNanos);
         }
         return batch.body.isEmpty() && !feedback.hasUnlogged() ? Agent.IDLE : sealedAt + FEEDBACK_WAIT_NANOS;
     }
@@ -261,6 +264,7 @@ final class Sequencer implements LeaderContext {
             demand = stamp;
             demandUnsent = true;
         }
+        cadence.onSealed(batch.sliceBytes(), nowNanos);
         long epoch = leader.epoch();
         log.append(stamp, payload.wrap(batch.finish(epoch, log.log.end() - log.commit())));
         state.reach(log.log.end(), log.log.endChain(), stamp, epoch);

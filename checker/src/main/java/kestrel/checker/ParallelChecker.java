@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ public final class ParallelChecker implements Checker {
     /** A backlog is taken from all lanes in steps, or one lane's reports would pile up waiting for another's. */
     private static final int MAX_TICKS_PER_PASS = 64;
 
+    private static final int MAX_TICKS_AHEAD = 64 * MAX_TICKS_PER_PASS;
     private static final long IDLE_NANOS = 1_000_000;
 
     private final Violations violations = new Violations();
@@ -28,6 +30,9 @@ public final class ParallelChecker implements Checker {
     /** For each pair stage, the tick below which it has sent everything on. */
     private final AtomicLongArray horizons;
 
+    /** For each pair stage that checks later, the last cut that it has played. */
+    private final AtomicLongArray played;
+
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile boolean finishing;
@@ -35,9 +40,19 @@ public final class ParallelChecker implements Checker {
 
     /** Uses at least two threads. */
     public ParallelChecker(List<Pair> pairs, int threadCount) {
+        this(pairs, threadCount, 0);
+    }
+
+    /**
+     * With {@code spoolBytes} above zero it only keeps the histories, in that much memory, and checks them in {@link #finish}.
+     * That leaves the cores to the venue while the traffic runs.
+     */
+    public ParallelChecker(List<Pair> pairs, int threadCount, long spoolBytes) {
         int pairThreads = Math.max(1, (threadCount + 1) / 2);
         int accountThreads = Math.max(1, threadCount / 2);
         horizons = new AtomicLongArray(pairThreads);
+        played = new AtomicLongArray(pairThreads);
+        AtomicLong spoolRoom = spoolBytes == 0 ? null : new AtomicLong(spoolBytes);
         List<List<Lane>> accountInboxes = new ArrayList<>();
         for (int i = 0; i < accountThreads; i++) {
             AccountStage stage = new AccountStage(violations, AccountStage.Room.share(accountThreads));
@@ -52,7 +67,7 @@ public final class ParallelChecker implements Checker {
             List<Lane> inbox = new CopyOnWriteArrayList<>();
             pairStages.add(stage);
             pairInboxes.add(inbox);
-            addThread("checker-pairs-" + i, () -> checkPairs(index, stage, inbox));
+            addThread("checker-pairs-" + i, () -> checkPairs(index, stage, inbox, spoolRoom));
         }
         threads.forEach(Thread::start);
     }
@@ -93,18 +108,40 @@ public final class ParallelChecker implements Checker {
         closed = true;
     }
 
-    private void checkPairs(int index, PairStage stage, List<Lane> inbox) {
+    private void checkPairs(int index, PairStage stage, List<Lane> inbox, @Nullable AtomicLong spoolRoom) {
+        LongConsumer cuts = cut -> horizons.set(index, stage.cutAt(cut));
+        if (spoolRoom == null) {
+            follow(inbox, stage, cuts);
+        } else {
+            try (Spool spool = new Spool(spoolRoom)) {
+                follow(inbox, spool, spool::cutAt);
+                spool.play(stage, cuts.andThen(cut -> keepAbreast(index, cut)));
+            }
+            played.set(index, Long.MAX_VALUE);
+        }
+        stage.finish();
+        horizons.set(index, Long.MAX_VALUE);
+    }
+
+    /** The effects of a stage that ran ahead would pile up, waiting for the others'. */
+    private void keepAbreast(int index, long cut) {
+        played.set(index, cut);
+        while (!closed && cut - least(played) > MAX_TICKS_AHEAD) {
+            LockSupport.parkNanos(IDLE_NANOS);
+        }
+    }
+
+    /** Hands over the histories as they are recorded, until they end. */
+    private void follow(List<Lane> inbox, Sink records, LongConsumer cuts) {
         long cut = 0;
         while (!closed) {
             boolean last = finishing;
             long now = clock.get();
             cut = Math.min(now, cut + MAX_TICKS_PER_PASS);
-            drain(inbox, cut, stage);
-            horizons.set(index, stage.cutAt(cut));
+            drain(inbox, cut, records);
+            cuts.accept(cut);
             if (cut == now) {
                 if (last) {
-                    stage.finish();
-                    horizons.set(index, Long.MAX_VALUE);
                     return;
                 }
                 LockSupport.parkNanos(IDLE_NANOS);
@@ -115,10 +152,7 @@ public final class ParallelChecker implements Checker {
     private void checkAccounts(AccountStage stage, List<Lane> inbox) {
         long swept = 0;
         while (!closed) {
-            long horizon = Long.MAX_VALUE;
-            for (int i = 0; i < horizons.length(); i++) {
-                horizon = Math.min(horizon, horizons.get(i));
-            }
+            long horizon = least(horizons);
             drain(inbox, Long.MAX_VALUE, stage);
             if (horizon == Long.MAX_VALUE) {
                 stage.finish();
@@ -130,6 +164,14 @@ public final class ParallelChecker implements Checker {
             }
             swept = horizon;
         }
+    }
+
+    private static long least(AtomicLongArray values) {
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < values.length(); i++) {
+            least = Math.min(least, values.get(i));
+        }
+        return least;
     }
 
     private static void drain(List<Lane> inbox, long lastTick, Sink sink) {

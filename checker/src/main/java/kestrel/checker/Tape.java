@@ -11,8 +11,7 @@ import java.util.function.ObjIntConsumer;
  * One thread's history as bytes, for a checker on another machine to read through a {@link TapeMerger}.
  *
  * <p>A chunk is the time up to which the tape is complete (8 bytes), then records. A record is its route and whether the
- * tick has moved (1 byte), then varints: microseconds since the record before, the header's halves, and each word's
- * difference from the last record of its kind.
+ * tick has moved (1 byte), then the microseconds since the record before as a varint, and its {@link Packing}.
  */
 public final class Tape {
     public static final int CHUNK_BYTES = 1 << 20;
@@ -21,10 +20,9 @@ public final class Tape {
     static final int ROUTES = 120;
 
     static final int TICK_MOVED = 0x80;
-    static final int CONTEXTS = 256;
+
     static final long ENDED = Long.MAX_VALUE;
 
-    private static final int MAX_RECORD_BYTES = 1024;
     private static final int TOKEN_BITS = 40;
 
     private final History history;
@@ -35,7 +33,7 @@ public final class Tape {
     private final ArrayDeque<ByteBuffer> free = new ArrayDeque<>();
 
     private ByteBuffer open = ByteBuffer.allocate(CHUNK_BYTES).position(Long.BYTES);
-    private final long[] previous = new long[CONTEXTS];
+    private final Packing packing = new Packing();
     private long recordMicros;
     private long sealedMicros;
     private long tick;
@@ -87,28 +85,18 @@ public final class Tape {
         return ByteBuffer.wrap(chunk).getLong() == ENDED;
     }
 
-    static int context(long header, int word) {
-        return (Header.kind(header) * 16 + word) % CONTEXTS;
-    }
-
     private synchronized void write(int route, long[] words, int at) {
         if (ended) {
             return;
         }
         long nowMicros = nowMicros();
-        long header = words[at];
+
         open.put((byte) (route | (words[at + Header.TICK] == tick ? 0 : TICK_MOVED)));
         tick = words[at + Header.TICK];
         Varints.put(open, nowMicros - recordMicros);
         recordMicros = nowMicros;
-        Varints.put(open, Integer.toUnsignedLong((int) header));
-        Varints.put(open, header >>> Integer.SIZE);
-        for (int word = Header.ACCOUNT; word < Header.length(header); word++) {
-            long change = words[at + word] - previous[context(header, word)];
-            previous[context(header, word)] = words[at + word];
-            Varints.putSigned(open, change);
-        }
-        if (open.remaining() < MAX_RECORD_BYTES) {
+        packing.pack(words, at, open);
+        if (open.remaining() < Packing.MAX_RECORD_BYTES) {
             if (sealed.size() >= maxChunks) {
                 throw new IllegalStateException("the checker has fallen further behind than this machine can remember");
             }

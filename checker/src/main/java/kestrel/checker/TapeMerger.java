@@ -36,8 +36,8 @@ public final class TapeMerger {
 
     private final class Reader {
         private final Supplier<byte[]> chunks;
-        private final long[] previous = new long[Tape.CONTEXTS];
-        private final long[] words = new long[64];
+        private final Packing packing = new Packing();
+        private final long[] words = new long[Packing.MAX_RECORD_WORDS];
         private ByteBuffer chunk = ByteBuffer.allocate(0);
         private long completeMicros;
         private long recordMicros;
@@ -71,13 +71,9 @@ public final class TapeMerger {
 
         private void finishRecord() {
             started = false;
-            long header = Varints.get(chunk) | Varints.get(chunk) << Integer.SIZE;
-            words[0] = header;
+            packing.unpack(chunk, words);
             words[Header.TICK] = route >= Tape.TICK_MOVED ? clock.incrementAndGet() : clock.get();
-            for (int word = Header.ACCOUNT; word < Header.length(header); word++) {
-                previous[Tape.context(header, word)] += Varints.getSigned(chunk);
-                words[word] = previous[Tape.context(header, word)];
-            }
+
             stages[route % Tape.TICK_MOVED % stages.length].accept(words, 0);
         }
     }

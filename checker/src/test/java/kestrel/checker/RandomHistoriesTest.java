@@ -10,8 +10,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.checker.AccountStage.Room;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomHistoriesTest {
+    private static final long SPOOL_BYTES = 64 << 20;
     private static final Set<String> REPORTS = Set.of("refused", "rejected", "accepted", "resting", "fill", "done");
 
     @Test
@@ -117,18 +120,21 @@ class RandomHistoriesTest {
         }
     }
 
-    @Test
-    void theParallelFormAgreesWithTheDirectOne() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, SPOOL_BYTES})
+    void theParallelFormAgreesWithTheDirectOne(long spoolBytes) {
         List<String> lines = RandomRun.history(3, 30_000);
         Verdict direct = Script.check(lines, new DirectChecker(Script.PAIRS));
 
         assertThat(direct.passed()).isTrue();
-        assertThat(checkWithAHistoryPerAccount(lines)).isEqualTo(direct);
+        assertThat(checkWithAHistoryPerAccount(lines, spoolBytes)).isEqualTo(direct);
     }
 
-    @Test
-    void theParallelFormCatchesAStaleRead() {
-        assertThat(checkWithAHistoryPerAccount(withStaleRead(4)).counts()).containsOnlyKeys(Promise.BALANCE_READ);
+    @ParameterizedTest
+    @ValueSource(longs = {0, SPOOL_BYTES})
+    void theParallelFormCatchesAStaleRead(long spoolBytes) {
+        assertThat(checkWithAHistoryPerAccount(withStaleRead(4), spoolBytes).counts())
+                .containsOnlyKeys(Promise.BALANCE_READ);
     }
 
     private static List<String> stalled(long seed) {
@@ -151,6 +157,12 @@ class RandomHistoriesTest {
     }
 
     @Test
+    void aRecordThatOutgrowsItsSpoolFailsTheCheck() {
+        assertThatThrownBy(() -> checkWithAHistoryPerAccount(RandomRun.history(5, 100), 1))
+                .hasMessageContaining("too long to be checked later");
+    }
+
+    @Test
     void aFailureOnACheckerThreadReachesTheCaller() {
         try (Checker checker = new ParallelChecker(Script.PAIRS, 2)) {
             checker.newHistory().readFailed(42);
@@ -159,8 +171,8 @@ class RandomHistoriesTest {
         }
     }
 
-    private static Verdict checkWithAHistoryPerAccount(List<String> lines) {
-        try (Checker checker = new ParallelChecker(Script.PAIRS, 4)) {
+    private static Verdict checkWithAHistoryPerAccount(List<String> lines, long spoolBytes) {
+        try (Checker checker = new ParallelChecker(Script.PAIRS, 4, spoolBytes)) {
             List<History> histories = Stream.generate(checker::newHistory)
                     .limit(RandomRun.ACCOUNTS + 1)
                     .toList();

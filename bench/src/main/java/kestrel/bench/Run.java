@@ -34,6 +34,7 @@ import kestrel.witness.Terms;
 public final class Run implements AutoCloseable {
     private static final Duration OVERDUE_GRACE = Duration.ofSeconds(10);
     private static final Duration SETTLING = Duration.ofMinutes(15);
+    private static final int RAMP_STEPS = 10;
     private static final long LEAD_NANOS = 50_000_000;
     private static final long REPORT_NANOS = 5_000_000_000L;
 
@@ -66,7 +67,8 @@ public final class Run implements AutoCloseable {
         load = settings.fleet == null
                 ? new Load(plan, 0, plan.threads(), target.clientOptions(), target.entrance(settings.door), origin)
                 : new Fleet(settings.fleet, plan, target, origin);
-        checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount());
+        long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
+        checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
     }
 
     /** Funds the accounts, starts the traffic, and returns when the warm-up is over. */
@@ -92,6 +94,11 @@ public final class Run implements AutoCloseable {
         reportedResults = load.results();
         measureFromNanos = reportedNanos + settings.warmUp.toNanos();
         load.start(reportedNanos, measureFromNanos, settings.readAfterFills);
+        for (int step = 0; settings.ramp && step < RAMP_STEPS; step++) {
+            load().changePace(
+                            reportedNanos + settings.warmUp.toNanos() / 2 * step / RAMP_STEPS,
+                            (step + 1.0) / RAMP_STEPS);
+        }
         pass(Duration.ofNanos(measureFromNanos - System.nanoTime()));
         collectedBeforeMillis = collectedMillis();
     }

@@ -17,6 +17,12 @@ public final class Settings {
     public Workload workload = Workload.DEFAULT;
     public Door door = Door.BINARY;
     public long rate = 300_000;
+    /** The highest rate of a run whose rate changes. */
+    public long peakRate;
+
+    /** Whether the rate rises from a tenth during the first half of the warm-up. */
+    public boolean ramp;
+
     public long seed;
     public long accounts = 2_000_000;
     /** How many of the listed pairs trade; zero for all. */
@@ -30,6 +36,10 @@ public final class Settings {
     public Fleet.@Nullable Plan fleet;
 
     public int checkerThreads;
+
+    /** Whether the record is only kept while the traffic runs, and checked afterwards. */
+    public boolean checkLater;
+
     public Duration warmUp = Duration.ofSeconds(10);
     /** Orders that rest on the busiest pair before the traffic starts. */
     public long deepOrders;
@@ -58,6 +68,9 @@ public final class Settings {
                 door != Door.ALL
                         || connectionCount() % (threadCount() * door.each().size()) == 0,
                 "with --door all, --connections must be a multiple of four times the threads");
+        require(
+                fleet == null || !(checkLater || ramp),
+                "--check-later and --ramp are for a run that sends from this machine");
         require(fleet == null || door == Door.BINARY, "--generators use only the binary door");
         require(!warmUp.isNegative(), "--warmup cannot be negative");
         require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");
@@ -71,7 +84,8 @@ public final class Settings {
         if (threads > 0) {
             return threads;
         }
-        int wanted = rate <= 50_000 ? 1 : rate <= 600_000 ? 2 : rate <= 2_500_000 ? 5 : 10;
+        long peak = Math.max(rate, peakRate);
+        int wanted = peak <= 50_000 ? 1 : peak <= 600_000 ? 2 : peak <= 2_500_000 ? 5 : 10;
         // Nearly every message to or from a crowd costs a system call.
         wanted = workload == Workload.MANY_CONNECTIONS && wanted == 2 ? 5 : wanted;
         return Math.min(Math.min(wanted, Math.max(1, cores() / 2)), connections > 0 ? connections : wanted);
@@ -86,7 +100,9 @@ public final class Settings {
 
     /** Generous, since a checker that falls far behind stops the senders, and idle threads cost little. */
     int checkerThreadCount() {
-        return checkerThreads > 0 ? checkerThreads : Math.clamp(rate / 50_000, 2, Math.max(2, cores() / 2));
+        return checkerThreads > 0
+                ? checkerThreads
+                : Math.clamp(Math.max(rate, peakRate) / 50_000, 2, Math.max(2, cores() / 2));
     }
 
     private static int cores() {

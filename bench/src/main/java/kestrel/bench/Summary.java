@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.LongStream;
-import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,10 +35,10 @@ public final class Summary {
     private final Latency cancelResult = latency("cancel_result");
 
     /** Counts a request as answered. */
-    public void accepted(Action action, long waitedNanos) {
+    public void accepted(boolean cancel, long waitedNanos) {
         answered++;
         ack.record(waitedNanos);
-        if (action == Action.CANCEL) {
+        if (cancel) {
             cancelAck.record(waitedNanos);
         }
     }
@@ -51,9 +50,9 @@ public final class Summary {
     }
 
     /** Records a request's first matching event. */
-    public void result(Action action, long waitedNanos) {
+    public void result(boolean cancel, long waitedNanos) {
         result.record(waitedNanos);
-        if (action == Action.CANCEL) {
+        if (cancel) {
             cancelResult.record(waitedNanos);
         }
     }

@@ -2,7 +2,6 @@ package kestrel.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import kestrel.protocol.Action;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -13,14 +12,14 @@ class SummaryTest {
         Summary orders = new Summary();
         for (int i = 1; i <= 99; i++) {
             orders.sent++;
-            orders.accepted(Action.NEW, i * 1000L);
-            orders.result(Action.NEW, i * 2000L);
+            orders.accepted(false, i * 1000L);
+            orders.result(false, i * 2000L);
         }
         orders.elapsedNanos = 500_000_000;
         Summary cancels = new Summary();
         cancels.sent = 1;
-        cancels.accepted(Action.CANCEL, 900_000);
-        cancels.result(Action.CANCEL, 1_000_000);
+        cancels.accepted(true, 900_000);
+        cancels.result(true, 1_000_000);
         cancels.longestGapNanos = 12_340_000;
         cancels.figure("recovery_ms", 7L);
 

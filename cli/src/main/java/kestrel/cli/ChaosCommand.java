@@ -39,6 +39,9 @@ final class ChaosCommand implements Runnable {
     @Option(names = "--lag", paramLabel = "N", description = "Requests that settlement-lag lags. Default: 360000000.")
     long lagRequests = 360_000_000;
 
+    @Option(names = "--surge", paramLabel = "N", description = "How many times the rate overload offers. Default: 15.")
+    int surge = 15;
+
     @Mixin
     RunOptions options = new RunOptions();
 
@@ -54,12 +57,16 @@ final class ChaosCommand implements Runnable {
         if (lagRequests < 1) {
             throw new CommandException("--lag must be positive");
         }
+        if (surge < 1 || surge > 1000) {
+            throw new CommandException("--surge must be from 1 to 1000");
+        }
         Chaos chaos = Chaos.named(scenario);
         Scale scale = new Scale(
                 Arguments.seconds("--seconds", seconds),
                 Arguments.seconds("--outage", outageSeconds),
                 restingOrders,
-                lagRequests);
+                lagRequests,
+                surge);
         Settings settings = options.settings();
         ClusterPlan plan = options.plan(chaos.layout());
         chaos.arrange(settings, scale, plan);

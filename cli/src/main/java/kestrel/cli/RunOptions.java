@@ -69,6 +69,15 @@ final class RunOptions {
     @Option(names = "--checker-threads", paramLabel = "N", description = "Default: by the rate.")
     int checkerThreads;
 
+    @Option(
+            names = "--check-later",
+            description =
+                    "Keep the record in memory and check it after the traffic, which leaves more cores to the cluster.")
+    boolean checkLater;
+
+    @Option(names = "--ramp", description = "Raise the rate in ten steps during the first half of the warm-up.")
+    boolean ramp;
+
     @Mixin
     ShapeOptions shape = new ShapeOptions();
 
@@ -94,6 +103,8 @@ final class RunOptions {
         settings.connections = connections;
         settings.threads = threads;
         settings.checkerThreads = checkerThreads;
+        settings.checkLater = checkLater;
+        settings.ramp = ramp;
         settings.spin = shape.spin;
         settings.validate();
         return settings;

@@ -93,6 +93,7 @@ class BenchAndChaosTest {
         "kill-funds-leader --door http, faults",
         "torn-tail-funds-leader, faults",
         "old-disk-matching, faults",
+        "overload --surge 3 --ramp --check-later, surge_results_per_second checked_requests",
         "snapshot-stall, stall_us",
         "restart-times, funds_restart_ms settlement_restart_ms cluster_restart_ms",
         "replay-storm-corrupt, recovery_ms",

@@ -73,6 +73,7 @@ public final class Chaos {
     private static Map<String, Scenario> scenarios() {
         Map<String, Scenario> all = new LinkedHashMap<>();
         all.put("random", new RandomMix());
+        all.put("overload", new Overload());
         all.put("snapshot-stall", new SnapshotStall());
         all.put("replay-storm", new ReplayStorm(ReplayStorm.Variant.ALL));
         all.put("replay-storm-one-twin", new ReplayStorm(ReplayStorm.Variant.ONE_TWIN));

@@ -9,5 +9,6 @@ import java.time.Duration;
  * @param outage how long a victim stays away, and how long the calm lasts before and after
  * @param restingOrders the deep book of {@code snapshot-stall} and {@code replay-storm}
  * @param lagRequests how far {@code settlement-lag} lets settlement fall behind
+ * @param surge how many times the rate {@code overload} offers
  */
-public record Scale(Duration time, Duration outage, long restingOrders, long lagRequests) {}
+public record Scale(Duration time, Duration outage, long restingOrders, long lagRequests, int surge) {}

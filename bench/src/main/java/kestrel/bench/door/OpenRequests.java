@@ -102,6 +102,7 @@ final class OpenRequests {
         // A denial of what was accepted goes on to the checker, and not to the sender, who awaits a result.
         answer.own = !request.answered;
         answer.tag = request.tag;
+        answer.request = request.request;
         if (answer.own && answer.event != Event.ACCEPTED) {
             open.remove(new Id(request.request.account, request.request.clientOrderId));
         }

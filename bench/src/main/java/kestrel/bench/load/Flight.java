@@ -1,27 +1,49 @@
 package kestrel.bench.load;
 
-import kestrel.bench.Latency;
-import kestrel.protocol.Request;
-import org.jspecify.annotations.Nullable;
-
-/** A request from its first sending until its first matching event. {@link Flights} reuses it afterwards. */
+/**
+ * All that a sender must know of a request when its reports come, packed into the client's tag. An object for each
+ * request would cost a cache miss for each report.
+ */
 final class Flight {
-    final int index;
-    final Request request = new Request();
-    long intendedNanos;
-    /** Whether it prepares or clears up, outside the traffic's schedule. */
-    boolean chore;
+    /** It prepares or clears up, outside the traffic's schedule. */
+    static final long CHORE = 1;
 
-    boolean measured;
-    boolean reusesMoney;
-    /** Where the result's wait is also counted, for the part of the run that the request belongs to. */
-    @Nullable
-    Latency phase;
+    static final long MEASURED = 2;
+    static final long REUSES_MONEY = 4;
+    static final long CANCELS = 8;
+    static final int MAX_REFUSALS = 7;
+    static final int MAX_PHASE = 31;
 
-    int refusals;
-    long retryNanos;
+    private static final int REFUSALS_SHIFT = 4;
+    private static final int PHASE_SHIFT = 7;
+    private static final int TIME_SHIFT = 12;
+    private static final long EPOCH_NANOS = System.nanoTime();
 
-    Flight(int index) {
-        this.index = index;
+    private Flight() {}
+
+    /** The time has room for 26 days. */
+    static long of(long intendedNanos, int phase, long flags) {
+        return (intendedNanos - EPOCH_NANOS) << TIME_SHIFT | (long) phase << PHASE_SHIFT | flags;
+    }
+
+    static boolean is(long flight, long flag) {
+        return (flight & flag) != 0;
+    }
+
+    static long intendedNanos(long flight) {
+        return EPOCH_NANOS + (flight >> TIME_SHIFT);
+    }
+
+    /** The part of the run that the request belongs to, or zero. */
+    static int phase(long flight) {
+        return (int) (flight >> PHASE_SHIFT) & MAX_PHASE;
+    }
+
+    static int refusals(long flight) {
+        return (int) (flight >> REFUSALS_SHIFT) & MAX_REFUSALS;
+    }
+
+    static long refusedAgain(long flight) {
+        return refusals(flight) == MAX_REFUSALS ? flight : flight + (1 << REFUSALS_SHIFT);
     }
 }

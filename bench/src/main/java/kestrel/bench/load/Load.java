@@ -135,6 +135,17 @@ public final class Load implements Generators {
         });
     }
 
+    /** From then on, messages come at this multiple of the plan's rate. */
+    public void changePace(long nanos, double pace) {
+        forEach(sender -> sender.changePace(nanos, pace));
+    }
+
+    /** Whether no more than this much of the traffic is unsent or without a result, and nothing waits to be sent again. */
+    public boolean isWithin(Duration time) {
+        return sum(sender -> sender.isBehindBy(time) ? 1 : 0) == 0
+                && inFlight() <= Math.ceilDiv(plan.traffic().rate() * time.toMillis(), 1000);
+    }
+
     /** Results of requests sent from now on are also reported as {@code result_NAME_us}. */
     public void beginPhase(String name) {
         forEach(sender -> sender.meter.beginPhase(name));

@@ -1,20 +1,24 @@
 package kestrel.bench.load;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import kestrel.bench.GapMeter;
 import kestrel.bench.Latency;
 import kestrel.bench.Summary;
-import org.jspecify.annotations.Nullable;
+import kestrel.protocol.Action;
+import kestrel.protocol.Request;
 
 /** Times one sender's requests, from when each was due. Only those due after the warm-up count. */
 final class Meter {
     private final Summary summary = new Summary();
     private final Latency sendLag = summary.latency("send_lag");
     private final GapMeter gaps;
+    private final List<Latency> phases = new ArrayList<>();
     private long fromNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
     private long withdrawn;
     private long longestStallNanos;
-    private @Nullable Latency phase;
 
     Meter(int pairs) {
         gaps = new GapMeter(pairs);
@@ -26,7 +30,8 @@ final class Meter {
     }
 
     void beginPhase(String name) {
-        phase = summary.latency("result_" + name);
+        Objects.checkIndex(phases.size(), Flight.MAX_PHASE);
+        phases.add(summary.latency("result_" + name));
     }
 
     /** A sender that runs later than it meant to was held up on its own side, whatever the cluster did. */
@@ -40,52 +45,59 @@ final class Meter {
         return longestStallNanos;
     }
 
-    void sent(Flight flight, long nowNanos) {
-        flight.measured = flight.intendedNanos >= fromNanos;
-        if (flight.measured) {
-            flight.phase = phase;
-            summary.sent++;
-            sendLag.record(nowNanos - flight.intendedNanos);
-            gaps.sent(flight.request.pair, flight.intendedNanos);
+    /** Returns the request's {@link Flight}. */
+    long sent(Request request, boolean reusesMoney, long intendedNanos, long nowNanos) {
+        if (intendedNanos < fromNanos) {
+            return 0;
         }
+        summary.sent++;
+        sendLag.record(nowNanos - intendedNanos);
+        gaps.sent(request.pair, intendedNanos);
+        long flags = (request.action == Action.CANCEL ? Flight.CANCELS : 0) | (reusesMoney ? Flight.REUSES_MONEY : 0);
+        return Flight.of(intendedNanos, phases.size(), flags | Flight.MEASURED);
     }
 
-    void accepted(Flight flight, long nowNanos) {
-        if (flight.measured) {
-            summary.accepted(flight.request.action, nowNanos - flight.intendedNanos);
+    void accepted(long flight, long nowNanos) {
+        if (isMeasured(flight)) {
+            summary.accepted(Flight.is(flight, Flight.CANCELS), nowNanos - Flight.intendedNanos(flight));
             lastAnswerNanos = nowNanos;
         }
     }
 
-    void refused(Flight flight) {
-        summary.refused += flight.measured ? 1 : 0;
+    void refused(long flight, long nowNanos) {
+        if (isMeasured(flight)) {
+            summary.refused++;
+            if (Flight.refusals(flight) == 0) {
+                summary.latency("refusal").record(nowNanos - Flight.intendedNanos(flight));
+            }
+        }
     }
 
-    void rejected(Flight flight, long nowNanos) {
-        if (flight.measured) {
+    void rejected(long flight, int pair, long nowNanos) {
+        if (isMeasured(flight)) {
             summary.rejected();
-            gaps.dropped(flight.request.pair, nowNanos);
+            gaps.dropped(pair, nowNanos);
         }
     }
 
     /** A refused request is given up because its order has been cancelled. Its wait so far counts as its result's. */
-    void withdrawn(Flight flight, long nowNanos) {
-        if (flight.measured) {
+    void withdrawn(long flight, int pair, long nowNanos) {
+        if (isMeasured(flight)) {
             withdrawn++;
             waited(flight, nowNanos);
-            gaps.dropped(flight.request.pair, nowNanos);
+            gaps.dropped(pair, nowNanos);
         }
     }
 
-    void result(Flight flight, long nowNanos) {
-        if (flight.measured) {
+    void result(long flight, int pair, long nowNanos) {
+        if (isMeasured(flight)) {
             waited(flight, nowNanos);
-            gaps.result(flight.request.pair, nowNanos);
+            gaps.result(pair, nowNanos);
         }
     }
 
-    void traded() {
-        summary.trades++;
+    void traded(long flight) {
+        summary.trades += isMeasured(flight) ? 1 : 0;
     }
 
     void read(String kind, long intendedNanos, long nowNanos) {
@@ -112,13 +124,17 @@ final class Meter {
         return summary;
     }
 
-    private void waited(Flight flight, long nowNanos) {
-        long nanos = nowNanos - flight.intendedNanos;
-        summary.result(flight.request.action, nanos);
-        if (flight.phase != null) {
-            flight.phase.record(nanos);
+    private static boolean isMeasured(long flight) {
+        return Flight.is(flight, Flight.MEASURED);
+    }
+
+    private void waited(long flight, long nowNanos) {
+        long nanos = nowNanos - Flight.intendedNanos(flight);
+        summary.result(Flight.is(flight, Flight.CANCELS), nanos);
+        if (Flight.phase(flight) != 0) {
+            phases.get(Flight.phase(flight) - 1).record(nanos);
         }
-        if (flight.reusesMoney) {
+        if (Flight.is(flight, Flight.REUSES_MONEY)) {
             summary.latency("reuse").record(nanos);
         }
     }

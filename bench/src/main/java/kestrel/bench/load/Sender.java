@@ -1,6 +1,8 @@
 package kestrel.bench.load;
 
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import kestrel.bench.Summary;
@@ -27,6 +29,9 @@ final class Sender implements Agent {
     /** So that answers are read, and timed, also while the sender catches up. */
     private static final int MAX_PER_TURN = 1024;
 
+    /** Beyond this the sender falls behind its schedule, which the latencies then show. */
+    private static final int MAX_IN_FLIGHT = 1 << 20;
+
     private static final int MAX_CHORES_IN_FLIGHT = 16_384;
     private static final int MAX_READS_IN_FLIGHT = 4096;
     private static final long READ_AFTER_FILL_NANOS = 2_000_000;
@@ -38,16 +43,19 @@ final class Sender implements Agent {
     final Meter meter;
     final Traffic traffic;
     private final Origin origin;
-    private final Flights flights = new Flights();
+    private final Retries retries = new Retries();
     private final Message message = new Message();
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
     private final BitSet cancelled = new BitSet(CANCEL_MEMORY);
 
     private @Nullable Witness witness;
-    private @Nullable Flight blocked;
+    private long messageFlight;
+    private boolean blocked;
+    private int inFlight;
+    private int choresInFlight;
     private @Nullable Predicate<Request> chores;
     private @Nullable CompletableFuture<Void> whenIdle;
-    private long startNanos = NEVER;
+    private @Nullable Timetable timetable;
     private long stopNanos = NEVER;
     private long nextReadNanos = NEVER;
     private long wakeNanos = NEVER;
@@ -73,8 +81,16 @@ final class Sender implements Agent {
     }
 
     void start(long nanos, boolean readAfterFills) {
-        startNanos = nanos;
+        timetable = new Timetable(nanos);
         nextReadNanos = readAfterFills ? nanos : NEVER;
+    }
+
+    void changePace(long nanos, double pace) {
+        Objects.requireNonNull(timetable).changePace(nanos, pace);
+    }
+
+    boolean isBehindBy(Duration time) {
+        return dueNanos() < System.nanoTime() - time.toNanos() || retries.next() != null;
     }
 
     /** What is due before this is still sent. */
@@ -85,7 +101,7 @@ final class Sender implements Agent {
     /** Gives up on messages that are overdue, and returns whether there were any. */
     boolean abandonSchedule() {
         boolean behind = dueNanos() != NEVER;
-        startNanos = NEVER;
+        timetable = null;
         return behind;
     }
 
@@ -100,7 +116,7 @@ final class Sender implements Agent {
     }
 
     int inFlight() {
-        return flights.size();
+        return inFlight;
     }
 
     long failedReads() {
@@ -116,7 +132,7 @@ final class Sender implements Agent {
         long nowNanos = System.nanoTime();
         meter.woke(wakeNanos, nowNanos);
         wakeNanos = send(nowNanos);
-        if (whenIdle != null && chores == null && dueNanos() == NEVER && flights.size() + reads == 0) {
+        if (whenIdle != null && chores == null && dueNanos() == NEVER && inFlight + reads == 0) {
             whenIdle.complete(null);
             whenIdle = null;
         }
@@ -127,18 +143,17 @@ final class Sender implements Agent {
     /** Returns when there is more to send. */
     private long send(long nowNanos) {
         for (int i = 0; i < MAX_PER_TURN; i++) {
-            if (blocked != null && !offer(blocked)) {
+            if (blocked && !offer()) {
                 return nowNanos + BLOCKED_NANOS;
             }
-            blocked = null;
-            Flight retry = flights.nextRetry();
-            long retryNanos = retry == null ? NEVER : retry.retryNanos;
-            long dueNanos = flights.full() || reads >= MAX_READS_IN_FLIGHT ? NEVER : dueNanos();
+            Retries.Retry retry = retries.next();
+            long retryNanos = retry == null ? NEVER : retry.dueNanos;
+            long dueNanos = inFlight >= MAX_IN_FLIGHT || reads >= MAX_READS_IN_FLIGHT ? NEVER : dueNanos();
             if (retry != null && retryNanos <= Math.min(nowNanos, dueNanos)) {
                 retry(retry, nowNanos);
             } else if (dueNanos <= nowNanos) {
                 generate(dueNanos, nowNanos);
-            } else if (chores != null && flights.chores() < MAX_CHORES_IN_FLIGHT) {
+            } else if (chores != null && choresInFlight < MAX_CHORES_IN_FLIGHT) {
                 nextChore(chores);
             } else {
                 return Math.min(retryNanos, dueNanos);
@@ -148,8 +163,9 @@ final class Sender implements Agent {
     }
 
     private long dueNanos() {
-        boolean sending = startNanos != NEVER && traffic.dueNanos() != NEVER;
-        return sending && startNanos + traffic.dueNanos() < stopNanos ? startNanos + traffic.dueNanos() : NEVER;
+        long dueNanos =
+                timetable == null || traffic.dueNanos() == NEVER ? NEVER : timetable.nanosOf(traffic.dueNanos());
+        return dueNanos < stopNanos ? dueNanos : NEVER;
     }
 
     private void generate(long dueNanos, long nowNanos) {
@@ -162,48 +178,50 @@ final class Sender implements Agent {
         if (request.action != Action.REPLACE) {
             cancelled.set(memoryOf(request), request.action == Action.CANCEL);
         }
-        Flight flight = flights.begin(false);
-        flight.request.copyFrom(request);
-        flight.intendedNanos = dueNanos;
-        flight.reusesMoney = message.kind == Message.Kind.REUSE;
-        meter.sent(flight, nowNanos);
-        offerOrBlock(flight);
+        inFlight++;
+        offerOrBlock(meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos));
     }
 
     private void nextChore(Predicate<Request> source) {
-        Flight flight = flights.begin(true);
-        if (source.test(flight.request)) {
-            offerOrBlock(flight);
+        if (source.test(message.request)) {
+            inFlight++;
+            choresInFlight++;
+            offerOrBlock(Flight.CHORE);
         } else {
-            flights.end(flight);
             chores = null;
         }
     }
 
-    private void retry(Flight flight, long nowNanos) {
-        flights.retried(flight);
-        if (flight.request.action != Action.CANCEL && cancelled.get(memoryOf(flight.request))) {
-            meter.withdrawn(flight, nowNanos);
-            flights.end(flight);
+    private void retry(Retries.Retry retry, long nowNanos) {
+        Request request = message.request.copyFrom(retry.request);
+        retries.remove(retry);
+        if (request.action != Action.CANCEL && cancelled.get(memoryOf(request))) {
+            meter.withdrawn(retry.flight, request.pair, nowNanos);
+            end(retry.flight);
         } else {
-            offerOrBlock(flight);
+
+            offerOrBlock(Flight.refusedAgain(retry.flight));
         }
     }
 
     /** The record comes first, since a door's client may write to its socket as soon as it is offered a request. */
-    private void offerOrBlock(Flight flight) {
+    private void offerOrBlock(long flight) {
         if (witness != null) {
-            witness.sent(flight.request);
+            witness.sent(message.request);
         }
-        if (!offer(flight)) {
-            blocked = flight;
-        }
+        messageFlight = flight;
+        offer();
     }
 
-    /** The tag says whether the request is measured, since its later fills come after its flight has been reused. */
-    private boolean offer(Flight flight) {
-        long tag = (long) flight.index << 1 | (flight.measured ? 1 : 0);
-        return connections.of(flight.request.account).offer(flight.request, tag);
+    /** Offers the request in {@link #message}, which stays there for as long as it is blocked. */
+    private boolean offer() {
+        blocked = !connections.of(message.request.account).offer(message.request, messageFlight);
+        return !blocked;
+    }
+
+    private void end(long flight) {
+        inFlight--;
+        choresInFlight -= Flight.is(flight, Flight.CHORE) ? 1 : 0;
     }
 
     private void read(DoorClient client, long account, String kind, long intendedNanos) {
@@ -226,7 +244,7 @@ final class Sender implements Agent {
             witness.heard(report);
         }
         if (report.own) {
-            onOwn(report, flights.get((int) (report.tag >> 1)), nowNanos);
+            onOwn(report, report.tag, nowNanos);
         }
         if (report.event == Event.FILL && nowNanos >= nextReadNanos && reads < MAX_READS_IN_FLIGHT / 16) {
             nextReadNanos = nowNanos + READ_AFTER_FILL_NANOS;
@@ -234,26 +252,26 @@ final class Sender implements Agent {
         }
     }
 
-    private void onOwn(Report report, Flight flight, long nowNanos) {
+    private void onOwn(Report report, long flight, long nowNanos) {
         switch (report.event) {
             case ACCEPTED -> meter.accepted(flight, nowNanos);
             case REFUSED -> {
-                meter.refused(flight);
-                flights.retryLater(flight, nowNanos);
+                meter.refused(flight, nowNanos);
+                retries.add(Objects.requireNonNull(report.request), flight, nowNanos);
             }
             // The checker counts an unknown fate as a violation.
             case REJECTED, UNKNOWN -> {
-                meter.rejected(flight, nowNanos);
-                flights.end(flight);
+                meter.rejected(flight, report.pair, nowNanos);
+                end(flight);
             }
             case RESTING, FILL, DONE -> {
                 if (report.firstResult) {
                     results++;
-                    meter.result(flight, nowNanos);
-                    flights.end(flight);
+                    meter.result(flight, report.pair, nowNanos);
+                    end(flight);
                 }
-                if (report.event == Event.FILL && !report.maker && (report.tag & 1) != 0) {
-                    meter.traded();
+                if (report.event == Event.FILL && !report.maker) {
+                    meter.traded(flight);
                 }
             }
         }

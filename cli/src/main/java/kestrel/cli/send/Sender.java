@@ -199,7 +199,7 @@ final class Sender implements Agent {
         switch (report.event) {
             case ACCEPTED -> {
                 entry.accepted = true;
-                summary.accepted(entry.request.action, nowNanos - entry.intendedNanos);
+                summary.accepted(entry.request.action == Action.CANCEL, nowNanos - entry.intendedNanos);
                 lastAdvanceNanos = nowNanos;
             }
             case REFUSED -> {
@@ -223,7 +223,7 @@ final class Sender implements Agent {
         if (!entry.accepted) {
             summary.violations++;
         }
-        summary.result(entry.request.action, nowNanos - entry.intendedNanos);
+        summary.result(entry.request.action == Action.CANCEL, nowNanos - entry.intendedNanos);
         if (takesPairSeq(entry.request)) {
             gaps.result(entry.request.pair, nowNanos);
         }

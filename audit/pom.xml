@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>kestrel-audit</artifactId>
-  <description>Reads a running cluster's logs and snapshots, and checks them.</description>
+  <description>Reads a cluster from outside, for the audit, histories, statements and dumps of files.</description>
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>

@@ -1,4 +1,4 @@
-/** Reads a running cluster's logs and snapshots, and checks them. */
+/** Reads a cluster from outside, for the audit, histories, statements and dumps of files. */
 @NullMarked
 package kestrel.audit;
 

@@ -40,9 +40,3 @@ fee account's bucket, which has a row for every entry.
 
 A search takes 60 to 170 ms even on an overloaded host. The rest of a command's time is the JVM's start, where leaving out the
 optimising compiler saved a third of the CPU time.
-
-## Deposits
-
-Ten million deposits took 13 s. The guess was parsing; that was under 3 s. A profile of the funds leader showed 39% in splitting hash
-buckets, one dependent cache miss for each record moved. Buckets split in order, so the records of the next 16 are now touched first.
-No gain has been shown yet: the only later runs were on a host four times oversubscribed, where the leader used 14.3 s of CPU against 15.0 s before.

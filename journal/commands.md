@@ -1,0 +1,43 @@
+# The commands, the tests' time and upgrades
+
+## Deposits
+
+Ten million deposits took 13 s. The guess was parsing; that was under 3 s. A profile of the funds leader showed 39% in splitting hash
+buckets, one dependent cache miss for each record moved.
+
+| Change | Outcome |
+|---|---|
+| Touch the records of the next 16 buckets before splitting them | Little: 14.3 s of the leader's CPU against 15.0 s, on a host four times oversubscribed |
+| Also fetch a deposit's account ahead, and issue the loads for splits closer together (`funds: overlap more of a deposit's cache misses`) | The leader's thread takes 7.8 s, on a host three times oversubscribed. A quarter of its samples are those loads, and 13% the splits |
+| Split the text on a second thread (`cli: split CSV text on a second thread`) | Splitting had been half of the time before the first row left |
+| A young generation of 64 MiB for the command | Reading the file took 0.5 to 0.6 s in the kernel, against 3.1 s: the default collector spread short-lived strings over gigabytes of fresh pages |
+| Hash the rows while reading them | Not built. The hash takes 0.25 s |
+| Send rows before the file has been checked | Not built. A bad last row must leave nothing moved |
+
+For `balances`, funds, the gateway and the client took turns, each idle for the others. The client now asks for the next page before it
+uses this one: 3.1 s on a busy host, against 6.1 s.
+
+## Files as people save them
+
+Some 250 variants of the four kinds of file (separators, encodings, titles, number styles, stray text) gave no misreading and no crash.
+The one ordinary form that was refused was an exponent. A spreadsheet writes `1.23457E+11` after dropping digits, so most stay refused;
+`1E-08`, the usual spelling of a small lot, is now read.
+
+## The tests' time
+
+Tests start hundreds of short-lived JVMs, whose optimising compilers took half of the time on two cores. Under 12 cores they now run
+without it, except the simulator, which runs long enough to repay it. From 12 cores, several of the command line's test classes run
+at once, each with ports of its own.
+
+## Upgrading from 0.1.0
+
+The links kept their version although a gateway could now send funds a request marked `resent`. No test runs two releases together, so
+it was tried by hand, under the old release's `bench`.
+
+| Way | Outcome |
+|---|---|
+| `restart`, which takes funds last, under FIX traffic | A new gateway's first resent order stopped the old leader, and then its successor. The cluster stayed down |
+| `restart` with the gateways last | No violation, and a gap of 1.3 s. But nothing holds several hosts, or a supervisor, to that order |
+| **A new version of the link, so that `restart` refuses; then `down` and `up`** | A gap of 7 s, after which every client went on and the audit passed |
+
+Any change to a message between processes therefore needs a new `Handshake.VERSION`.

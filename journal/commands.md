@@ -10,7 +10,7 @@ buckets, one dependent cache miss for each record moved.
 | Touch the records of the next 16 buckets before splitting them | Little: 14.3 s of the leader's CPU against 15.0 s, on a host four times oversubscribed |
 | Also fetch a deposit's account ahead, and issue the loads for splits closer together (`funds: overlap more of a deposit's cache misses`) | The leader's thread takes 7.8 s, on a host three times oversubscribed. A quarter of its samples are those loads, and 13% the splits |
 | Split the text on a second thread (`cli: split CSV text on a second thread`) | Splitting had been half of the time before the first row left |
-| A young generation of 64 MiB for the command | Reading the file took 0.5 to 0.6 s in the kernel, against 3.1 s: the default collector spread short-lived strings over gigabytes of fresh pages |
+| A young generation of 64 MiB for the command | Not taken. Reading the file alone spent 0.5 to 0.6 s in the kernel, against 3.1 s, but the whole command only 1.1 s against 1.8 s, and a busy host showed no gain |
 | Hash the rows while reading them | Not built. The hash takes 0.25 s |
 | Send rows before the file has been checked | Not built. A bad last row must leave nothing moved |
 
@@ -28,6 +28,10 @@ The one ordinary form that was refused was an exponent. A spreadsheet writes `1.
 Tests start hundreds of short-lived JVMs, whose optimising compilers took half of the time on two cores. Under 12 cores they now run
 without it, except the simulator, which runs long enough to repay it. From 12 cores, several of the command line's test classes run
 at once, each with ports of its own.
+
+On two cores shared with other work, `kestrel test` from an empty Maven cache still took 22 minutes, and 34 of CPU time. The largest parts were
+`BenchAndChaosTest` (332 s), `RunbookTest` (228 s) and `SeedsTest` (182 s). The tests' processes start without the JDK's start-up cache, which
+needs a class path of jars; that is the next thing to try.
 
 ## Upgrading from 0.1.0
 

@@ -5,7 +5,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
 
-/** A writer's hold on one of its key's tapes. It makes one call at a time. Once fenced, its calls fail as {@code stale}. */
+/** A writer's hold on one of its key's tapes. Its calls fail as {@code stale} once it is fenced, as does an append that would leave a hole. */
 public final class RemoteTape {
     private final Calls calls;
     private final int partition;

@@ -2,6 +2,7 @@ package kestrel.fix;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -30,6 +31,11 @@ final class Journal {
 
     private static final int TIGHT_HISTORY_BYTES = 16 << 10;
 
+    /** A restatement holds up the reports behind it, so while it is small it is made rare. */
+    private static final int RARE_RESTATEMENT_BYTES = 4 << 20;
+
+    private static final long NOWHERE = Long.MAX_VALUE;
+
     /** The first had no stamps, labels or doubt. */
     private static final int FORMAT_VERSION = 2;
 
@@ -48,6 +54,9 @@ final class Journal {
     private final NavigableSet<Long> answered = new TreeSet<>();
     private final SequencedSet<Long> senders = new LinkedHashSet<>();
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    /** For each shard, where on the tape its present cursor was first written. */
+    private final long[] startedAt;
+
     private Accounts accounts = Accounts.none();
     private ReportCursor recorded;
     private @Nullable ReportCursor cursor;
@@ -73,6 +82,8 @@ final class Journal {
             position = tape.read(at, in);
             load(tape.kindAt(at), in, at);
         }
+        startedAt = new long[recorded.shards()];
+        Arrays.setAll(startedAt, shard -> isRecorded(shard) ? tape.start() : NOWHERE);
         cursor = isNew() || !isAnyShardStarted() ? null : recorded.copy();
         if (loadedVersion != FORMAT_VERSION) {
             doubt = Doubt.OLD_ROWS;
@@ -122,9 +133,9 @@ final class Journal {
         return cursor;
     }
 
-    /** Whether the last block holds a starting point for the shard's reports. */
+    /** Whether a durable block holds a cursor for the shard. Otherwise its events could be missed after a failover. */
     boolean isStarted(int shard) {
-        return recorded.position(shard) != ReportCursor.UNSET;
+        return startedAt[shard] < tape.durable();
     }
 
     boolean isOwn(Request accepted) {
@@ -162,6 +173,7 @@ final class Journal {
         accounts = wanted;
         cursor = from;
         doubt = Doubt.NONE;
+        Arrays.fill(startedAt, NOWHERE);
         restate();
     }
 
@@ -244,7 +256,7 @@ final class Journal {
     boolean hasNews(long decided, boolean lazily) {
         boolean news = changed || tape.hasUnsealed() || (!lazily && decided != decidedSeq);
         for (int shard = 0; !news && cursor != null && shard < cursor.shards(); shard++) {
-            news = cursor.position(shard) != recorded.position(shard) && !(lazily && isStarted(shard));
+            news = cursor.position(shard) != recorded.position(shard) && !(lazily && isRecorded(shard));
         }
         return news;
     }
@@ -253,14 +265,14 @@ final class Journal {
         return tape.isTight() ? TIGHT_HISTORY_BYTES : HISTORY_BYTES;
     }
 
-    /** The size of the last restatement, which the tape holds whatever the client confirms. */
-    long restatedBytes() {
-        return restatedBytes;
+    /** What the tape may hold beyond its history, whatever the client confirms. */
+    long overheadBytes() {
+        return restatedBytes + spacingBytes();
     }
 
     void seal(long decided) {
         setDecided(Math.max(decided, decidedSeq));
-        if (tape.end() - marks.getLast().position > historyBytes() + 2 * restatedBytes) {
+        if (tape.end() - marks.getLast().position > historyBytes() + spacingBytes()) {
             restate();
         }
         logProgress();
@@ -274,6 +286,10 @@ final class Journal {
         }
         changed = false;
         tape.seal();
+    }
+
+    private long spacingBytes() {
+        return Math.max(2 * restatedBytes, tape.isTight() ? 0 : Math.min(16 * restatedBytes, RARE_RESTATEMENT_BYTES));
     }
 
     private Encoder beginMessage(Kind kind) {
@@ -302,6 +318,7 @@ final class Journal {
             long stamp = recorded.stamp(shard);
             if (cursor.position(shard) > recorded.position(shard) || cursor.stamp(shard) > stamp) {
                 recorded.advance(shard, cursor);
+                startedAt[shard] = Math.min(startedAt[shard], tape.end());
                 out.varint(shard).varint(recorded.position(shard)).i32(recorded.chain(shard));
                 out.signed(recorded.stamp(shard) - stamp).flag(recorded.isInGap(shard));
             }
@@ -370,7 +387,11 @@ final class Journal {
     }
 
     private boolean isAnyShardStarted() {
-        return IntStream.range(0, recorded.shards()).anyMatch(this::isStarted);
+        return IntStream.range(0, recorded.shards()).anyMatch(this::isRecorded);
+    }
+
+    private boolean isRecorded(int shard) {
+        return recorded.position(shard) != ReportCursor.UNSET;
     }
 
     private static long sender(int splits, int partition, int shortSession) {

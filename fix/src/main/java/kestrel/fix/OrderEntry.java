@@ -6,7 +6,6 @@ import static kestrel.state.RecordTable.NONE;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -48,9 +47,6 @@ final class OrderEntry {
     private final Questions questions;
     private final SequencedMap<Long, Ticket> undecided = new LinkedHashMap<>();
     private final Request request = new Request();
-    /** The shards for which a durable block holds a cursor. Events of any other could be missed after a failover. */
-    private final BitSet startedShards = new BitSet();
-
     private boolean arming;
 
     OrderEntry(Desk desk, Host host, Logon logon, Journal journal, Rejects rejects, Questions questions) {
@@ -76,14 +72,6 @@ final class OrderEntry {
 
     long decidedSeq(long expected) {
         return (undecided.isEmpty() ? expected : undecided.firstEntry().getKey()) - 1;
-    }
-
-    /** Call it while no block is being written. */
-    void onDurable() {
-        int shards = host.markets().listing().shards();
-        for (int shard = startedShards.nextClearBit(0); shard < shards; shard = startedShards.nextClearBit(shard + 1)) {
-            startedShards.set(shard, journal.isStarted(shard));
-        }
     }
 
     void onRequest(Fields message, long seq) {
@@ -247,7 +235,7 @@ final class OrderEntry {
         undecided.put(ticket.seq, ticket);
         next.resent = ticket.possDup;
         if (next.action != Action.MASS_CANCEL
-                && !startedShards.get(host.markets().pair(next.pair).shard())) {
+                && !journal.isStarted(host.markets().pair(next.pair).shard())) {
             onDenied(ticket, next.account, Reason.SHARD_RECOVERING);
         } else if (!desk.client().offer(next, ticket.seq)) {
             onDenied(ticket, next.account, Reason.OVERLOADED);

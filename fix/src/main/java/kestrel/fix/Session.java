@@ -45,6 +45,9 @@ final class Session implements Host, Inbound.Listener {
     /** Keeps the recorded cursor well within the shard logs. */
     private static final long PROGRESS_NANOS = 2_000_000_000L;
 
+    /** Between blocks that are on their way together. Closer ones would mostly share a commit. */
+    private static final long BLOCK_GAP_NANOS = 200_000;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long DRAIN_NANOS = 1_000_000_000;
 
@@ -355,9 +358,6 @@ final class Session implements Host, Inbound.Listener {
         Journal journal = open.journal;
         long position = open.outbound.position();
         boolean more = connection.channel.isActive() && resetting == null && open.outbound.pump();
-        if (!journal.tape.isWriting() && open.outbound.sentSeq() > 0) {
-            open.desk.entry.onDurable();
-        }
         connection.read();
         if (resetting != null && open.desk.entry.isIdle()) {
             reset(open, resetting);
@@ -373,7 +373,8 @@ final class Session implements Host, Inbound.Listener {
         if (stage == Stage.ENDING && open.outbound.position() > position) {
             stageNanos = nowNanos;
         }
-        if (stage == Stage.OVER || journal.tape.isWriting()) {
+        boolean crowded = journal.tape.isWriting() && nowNanos - sealedNanos < BLOCK_GAP_NANOS;
+        if (stage == Stage.OVER || crowded || !journal.tape.canSeal()) {
             return more;
         }
         long decided = open.inbound == null ? 0 : open.desk.entry.decidedSeq(open.inbound.expected());
@@ -381,7 +382,9 @@ final class Session implements Host, Inbound.Listener {
         if (journal.hasNews(Math.max(decided, journal.decidedSeq()), lazily)) {
             sealedNanos = nowNanos;
             journal.seal(decided);
-        } else if (stage == Stage.ENDING && (open.outbound.isDone() || !connection.channel.isActive())) {
+        } else if (stage == Stage.ENDING
+                && !journal.tape.isWriting()
+                && (open.outbound.isDone() || !connection.channel.isActive())) {
             finish();
             connection.closeSoon();
         }
@@ -404,7 +407,7 @@ final class Session implements Host, Inbound.Listener {
         Tape tape = journal.tape;
         if (!seat.hold(tape.heldBytes())) {
             logOut("overloaded: the gateway is short of memory for unconfirmed messages");
-        } else if (tape.length() > Math.max(leastRoomBytes, MAX_BACKLOG_BYTES + 3 * journal.restatedBytes())) {
+        } else if (tape.length() > Math.max(leastRoomBytes, MAX_BACKLOG_BYTES + journal.overheadBytes())) {
             logOut("too_slow: too many messages are unread, or a TestRequest is unanswered");
         } else if (journal.orders.size() > OrderTable.MAX_ROWS) {
             logOut("at_capacity: a session follows at most " + OrderTable.MAX_ROWS + " orders; name fewer accounts");

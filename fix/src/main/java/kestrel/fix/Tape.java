@@ -1,5 +1,7 @@
 package kestrel.fix;
 
+import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import kestrel.client.RemoteTape;
 import kestrel.protocol.Decoder;
@@ -10,11 +12,35 @@ import kestrel.state.Invariant;
 /**
  * The gateway's copy of a session's tape, and the writing of its end to funds. A record is its kind, two bytes of
  * length, and its fields. Records become durable a <em>block</em> at a time: all that was written between two seals.
+ * A few are on their way at once, so that a report waits for one commit and not also for the rest of the one before.
  */
 final class Tape {
     private static final Kind[] KINDS = Kind.values();
     private static final int LENGTH_BYTES = 2;
 
+    private static final int MAX_PIECES_IN_FLIGHT = 4;
+
+    /** Part or all of a block, until funds has it. */
+    private static final class Piece {
+        final long from;
+        final long to;
+        final boolean endsBlock;
+        final long start;
+        final Decoder bytes = new Decoder();
+        boolean inFlight;
+        boolean stored;
+        /** It reached funds before an earlier piece, and waits until it is the first. */
+        boolean overtook;
+
+        Piece(long from, long to, boolean endsBlock, long start) {
+            this.from = from;
+            this.to = to;
+            this.endsBlock = endsBlock;
+            this.start = start;
+        }
+    }
+
+    private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
     private final Host host;
     private final RemoteTape remote;
     private final Encoder bytes = new Encoder(4096);
@@ -70,6 +96,10 @@ final class Tape {
         return durable < sealed;
     }
 
+    boolean canSeal() {
+        return pieces.size() < MAX_PIECES_IN_FLIGHT;
+    }
+
     boolean hasUnsealed() {
         return sealed < end();
     }
@@ -121,28 +151,55 @@ final class Tape {
         start = position;
     }
 
-    /** Starts to write a block. The one before must be durable. */
+    /** Starts to write a block. */
     void seal() {
-        if (start > base) {
+        if (start > base && start <= durable) {
             int kept = (int) length();
             System.arraycopy(bytes.array(), (int) (start - base), bytes.array(), 0, kept);
             bytes.rewind(kept);
             base = start;
+            pieces.forEach(this::findBytes);
         }
-        sealed = align();
-        write(durable, start);
+        for (long end = align(); sealed < end; sealed = pieces.getLast().to) {
+            long to = Math.min(end, sealed + TapeCall.MAX_PIECE_BYTES);
+            pieces.add(new Piece(sealed, to, to == end, start));
+        }
+        writePieces();
     }
 
-    private void write(long from, long newStart) {
-        long to = Math.min(sealed, from + TapeCall.MAX_PIECE_BYTES);
-        Decoder piece = new Decoder().wrap(bytes.array(), (int) (from - base), (int) (to - from));
-        host.then(remote.append(from, piece, to == sealed, newStart), reply -> {
-            tight = reply.tight();
-            if (to == sealed) {
-                durable = to;
-            } else {
-                write(to, newStart);
+    private void findBytes(Piece piece) {
+        piece.bytes.wrap(bytes.array(), (int) (piece.from - base), (int) (piece.to - piece.from));
+    }
+
+    private void writePieces() {
+        int place = 0;
+        for (Piece piece : pieces) {
+            if (place == MAX_PIECES_IN_FLIGHT || (piece.overtook && place > 0)) {
+                return;
             }
+            if (!piece.inFlight && !piece.stored) {
+                write(piece, place == 0);
+            }
+            place++;
+        }
+    }
+
+    /** Funds turns down a piece that leaves a hole just as it does a fenced writer's, so only the first can tell. */
+    private void write(Piece piece, boolean first) {
+        piece.inFlight = true;
+        findBytes(piece);
+        var call = remote.append(piece.from, piece.bytes, piece.endsBlock, piece.start)
+                .thenApply(Optional::of);
+        host.then(first ? call : call.exceptionally(_ -> Optional.empty()), reply -> {
+            piece.inFlight = false;
+            piece.stored = reply.isPresent();
+            piece.overtook = reply.isEmpty();
+            reply.ifPresent(appended -> tight = appended.tight());
+            while (!pieces.isEmpty() && pieces.element().stored) {
+                Piece done = pieces.remove();
+                durable = done.endsBlock ? done.to : durable;
+            }
+            writePieces();
         });
     }
 

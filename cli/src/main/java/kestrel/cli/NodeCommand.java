@@ -47,9 +47,6 @@ final class NodeCommand implements Runnable {
                 EventLoop.Options.defaults().withSpin(awaited && folder.file().spin()));
         loop.note(name + " starts as pid " + ProcessHandle.current().pid());
         Node node = folder.newNode(name, loop);
-        if (role == Role.GATEWAY) {
-            node.onVenue(GatewayDoors.open(folder, name, loop, node)::onVenue);
-        }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {
             Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE);
@@ -60,6 +57,9 @@ final class NodeCommand implements Runnable {
         HostTuner tuner = HostTuner.start(delay, true, folder.file().tuning().get(Setting.OWN_CORES) != 0);
         if (awaited) {
             tuner.favour(loop, role == Role.MATCHING);
+        }
+        if (role == Role.GATEWAY) {
+            node.onVenue(GatewayDoors.open(folder, name, loop, node, tuner)::onVenue);
         }
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

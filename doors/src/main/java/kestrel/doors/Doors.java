@@ -41,6 +41,7 @@ public final class Doors implements AutoCloseable {
     private final int gatewayIndex;
     private final Consumer<Consumer<Boolean>> confirmVenue;
     private final Consumer<Throwable> onFailure;
+    private final Consumer<EventLoop> onThread;
     private final List<Running> threads = new CopyOnWriteArrayList<>();
     private final List<Port> ports = new CopyOnWriteArrayList<>();
     private final Running acceptor;
@@ -51,13 +52,15 @@ public final class Doors implements AutoCloseable {
 
     /**
      * {@code confirmVenue} answers true once {@link #onVenue} has had every version that funds had, and false if funds is
-     * out of reach. {@code onFailure} hears what stopped one of the threads.
+     * out of reach. {@code onFailure} hears what stopped one of the threads. {@code onThread} runs on each as it starts.
      */
     public Doors(
             ClusterFolder folder,
             String name,
             Consumer<Consumer<Boolean>> confirmVenue,
-            Consumer<Throwable> onFailure) {
+            Consumer<Throwable> onFailure,
+            Consumer<EventLoop> onThread) {
+        this.onThread = onThread;
         this.confirmVenue = confirmVenue;
         this.folder = folder;
         this.name = name;
@@ -146,6 +149,7 @@ public final class Doors implements AutoCloseable {
     Running startThread(String threadName) {
         CompletableFuture<DoorLoop> made = new CompletableFuture<>();
         LoopThread thread = LoopThread.start(threadName, EventLoop.Options.defaults(), loop -> {
+            onThread.accept(loop);
             made.complete(new DoorLoop(this, loop));
             return made.join();
         });

@@ -95,6 +95,13 @@ final class Port extends ChannelInboundHandlerAdapter {
     /** Typically the process is out of file descriptors. Waiting keeps the loop from spinning on that. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error broken) {
+            // A door that cannot load must stop the gateway, or it would look live. Netty would swallow a throw here.
+            Objects.requireNonNull(acceptor).post(() -> {
+                throw broken;
+            });
+            return;
+        }
         Objects.requireNonNull(acceptor).platform().note("cannot accept a connection for " + name + ": " + cause);
         server.config().setAutoRead(false);
         var _ = server.eventLoop().schedule(this::open, ACCEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);

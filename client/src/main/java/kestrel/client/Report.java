@@ -109,7 +109,8 @@ public final class Report {
         return reason != null ? Words.of(reason) : outcome != null ? Words.of(outcome) : "";
     }
 
-    Report start(Event newEvent, long newAccount, long id, int newPair) {
+    /** Empties it for another event. */
+    public Report start(Event newEvent, long newAccount, long id, int newPair) {
         event = newEvent;
         account = newAccount;
         clientOrderId = id;

@@ -8,7 +8,9 @@ import java.util.Arrays;
 public final class TextBuffer {
     private static final int MAX_DIGITS = 19;
 
-    private final byte[] digits = new byte[MAX_DIGITS];
+    /** With room for a sign and a point. */
+    private final byte[] digits = new byte[MAX_DIGITS + 2];
+
     private byte[] bytes;
     private int size;
 
@@ -37,11 +39,18 @@ public final class TextBuffer {
     }
 
     /** For text that is known to be ASCII. */
+    @SuppressWarnings("deprecation") // The one way to copy a string's bytes in bulk without allocating.
     public TextBuffer ascii(String text) {
         reserve(text.length());
-        for (int i = 0; i < text.length(); i++) {
-            bytes[size++] = (byte) text.charAt(i);
-        }
+        text.getBytes(0, text.length(), bytes, size);
+        size += text.length();
+        return this;
+    }
+
+    public TextBuffer bytes(byte[] more, int length) {
+        reserve(length);
+        System.arraycopy(more, 0, bytes, size, length);
+        size += length;
         return this;
     }
 
@@ -54,33 +63,40 @@ public final class TextBuffer {
         if (unscaled == 0) {
             return put('0');
         }
-        if (unscaled < 0) {
-            put('-');
+        if (unscaled == Long.MIN_VALUE || scale < 0 || scale >= MAX_DIGITS) {
+            return decimal(BigDecimal.valueOf(unscaled, scale));
         }
-        int count = 0;
         int places = scale;
-        long rest = unscaled;
+        long rest = Math.abs(unscaled);
         // Amounts in units mostly end in many zeros.
         for (; places >= 4 && rest % 10_000 == 0; places -= 4) {
             rest /= 10_000;
         }
-        for (; rest != 0; rest /= 10) {
-            int digit = (int) Math.abs(rest % 10);
-            if (digit == 0 && count == 0 && places > 0) {
-                places--;
-            } else {
-                digits[count++] = (byte) digit;
-            }
+        for (; places > 0 && rest % 10 == 0; places--) {
+            rest /= 10;
         }
-        for (int place = Math.max(count - 1, places); place >= 0; place--) {
-            put(place < count ? '0' + digits[place] : '0');
-            if (place == places && place > 0) {
-                put('.');
-            }
+        int at = digits.length;
+        for (int place = 0; place < places; place++, rest /= 10) {
+            digits[--at] = (byte) ('0' + rest % 10);
         }
-        for (int zero = places; zero < 0; zero++) {
-            put('0');
+        if (places > 0) {
+            digits[--at] = '.';
         }
+        for (; rest >= 100; rest /= 100) {
+            int two = (int) (rest % 100);
+            digits[--at] = (byte) ('0' + two % 10);
+            digits[--at] = (byte) ('0' + two / 10);
+        }
+        digits[--at] = (byte) ('0' + rest % 10);
+        if (rest >= 10) {
+            digits[--at] = (byte) ('0' + rest / 10);
+        }
+        if (unscaled < 0) {
+            digits[--at] = '-';
+        }
+        reserve(digits.length - at);
+        System.arraycopy(digits, at, bytes, size, digits.length - at);
+        size += digits.length - at;
         return this;
     }
 

@@ -188,7 +188,11 @@ final class OrderTable {
     }
 
     void restate() {
-        slots().forEach(this::log);
+        for (int row = 1; row < rows.slotLimit(); row++) {
+            if (rows.inUse(row)) {
+                log(row);
+            }
+        }
     }
 
     /** Takes a record of the tape as it is loaded. */

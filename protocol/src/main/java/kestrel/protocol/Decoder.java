@@ -129,7 +129,7 @@ public final class Decoder {
 
     public String text() {
         int length = count();
-        return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+        return length == 0 ? "" : new String(bytes, skip(length), length, StandardCharsets.UTF_8);
     }
 
     public <T> List<T> list(Function<Decoder, T> reader) {

@@ -124,7 +124,18 @@ public final class Encoder {
     }
 
     public Encoder text(String value) {
-        return blob(value.getBytes(StandardCharsets.UTF_8));
+        // Labels are written several times for each FIX order, and are ASCII.
+        int start = size;
+        int at = varint(value.length()).reserve(value.length());
+        for (int i = 0; i < value.length(); i++) {
+            char next = value.charAt(i);
+            if (next > Byte.MAX_VALUE) {
+                rewind(start);
+                return blob(value.getBytes(StandardCharsets.UTF_8));
+            }
+            bytes[at + i] = (byte) next;
+        }
+        return this;
     }
 
     /** Items after their count. */

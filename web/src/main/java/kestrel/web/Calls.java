@@ -13,7 +13,6 @@ import kestrel.client.Markets;
 import kestrel.client.Step;
 import kestrel.doors.Login;
 import kestrel.protocol.Asset;
-import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.funds.AccountCall;
@@ -97,9 +96,7 @@ final class Calls {
 
     private static Body orders(AccountOrders orders) {
         return (markets, out) -> {
-            out.text("cursor", Cursors.write(orders.cursor(), new Encoder()))
-                    .name("orders")
-                    .array();
+            new Cursors().write(orders.cursor(), out).name("orders").array();
             for (OpenOrder order : orders.rows()) {
                 out.object().number("account", order.account()).number("client_order_id", order.clientOrderId());
                 out.text("pair", markets.pair(order.pair()).name()).word("side", order.side());

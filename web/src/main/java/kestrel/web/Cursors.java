@@ -12,13 +12,24 @@ final class Cursors {
     /** The first had no stamps. */
     private static final int VERSION = 2;
 
-    private Cursors() {}
+    private static final Base64.Encoder BASE_64 = Base64.getUrlEncoder().withoutPadding();
 
-    static String write(ReportCursor cursor, Encoder scratch) {
+    private final Encoder scratch = new Encoder();
+    // The encoder takes only whole arrays. A cursor's length seldom changes.
+    private byte[] plain = {};
+    private byte[] text = {};
+
+    /** Writes the field {@code cursor}. */
+    Json write(ReportCursor cursor, Json out) {
         cursor.write(scratch.clear().u8(VERSION));
         cursor.writeStamps(scratch);
         scratch.i32(Bytes.crc32c(scratch.array(), 0, scratch.size()));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(scratch.toArray());
+        if (plain.length != scratch.size()) {
+            plain = new byte[scratch.size()];
+            text = text.length < 2 * plain.length ? new byte[4 * plain.length] : text;
+        }
+        System.arraycopy(scratch.array(), 0, plain, 0, plain.length);
+        return out.text("cursor", text, BASE_64.encode(plain, text));
     }
 
     static ReportCursor read(String text, int shards) {

@@ -94,7 +94,18 @@ public final class Json {
     }
 
     public Json word(String name, Enum<?> value) {
-        return text(name, WORDS.get(value.getDeclaringClass())[value.ordinal()]);
+        name(name)
+                .separate()
+                .put('"')
+                .ascii(WORDS.get(value.getDeclaringClass())[value.ordinal()])
+                .put('"');
+        return this;
+    }
+
+    /** Bytes of text that need no escaping. */
+    Json text(String name, byte[] ascii, int length) {
+        name(name).separate().put('"').bytes(ascii, length).put('"');
+        return this;
     }
 
     /** A number of ticks, lots or units, as a decimal string. */

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
-import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 
 /** What the connections on one of the door's threads share. */
@@ -32,10 +31,10 @@ final class Shift {
     final List<Route> routes;
     final Prices prices;
     final LedgerFills ledger;
-    /** Room for one message, and for one cursor, while it is being handled. */
+    /** Room for one message while it is being handled. */
     final byte[] scratch = new byte[Limits.BODY_BYTES];
 
-    final Encoder encoder = new Encoder();
+    final Cursors cursors = new Cursors();
     /** Over all the thread's WebSockets. */
     long unsentBytes;
 

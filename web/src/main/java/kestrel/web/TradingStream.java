@@ -16,6 +16,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The private WebSocket: a session of its own, which takes operations in order and tells its accounts' reports. A
@@ -49,6 +50,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     private final Runnable endTurn;
     private Json reports = new Json();
+    /** The client's own, which it goes on changing. */
+    private @Nullable ReportCursor cursor;
+
     private boolean turnPending;
     private long toldCursorNanos;
     private int openCalls;
@@ -118,7 +122,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     }
 
     @Override
-    public void onCursor(ReportCursor cursor) {
+    public void onCursor(ReportCursor reached) {
+        cursor = reached;
         if (reports.size() >= FULL_MESSAGE_BYTES) {
             sendReports();
         } else if (reports.size() == 0 && shift.nanos() - toldCursorNanos >= CURSOR_NANOS) {
@@ -297,7 +302,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     private Json withCursor(Json message) {
         toldCursorNanos = shift.nanos();
-        return message.text("cursor", Cursors.write(client.cursor(), shift.encoder))
+        return shift.cursors
+                .write(cursor == null ? client.cursor() : cursor, message)
                 .endObject();
     }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class FixReports {
     private final Markets markets;
     private final Consumer<Report> listener;
+    private final Report report = new Report();
     private IntFunction<@Nullable CharSequence> message = _ -> null;
     private long account;
     private int pair;
@@ -48,8 +49,9 @@ public final class FixReports {
             deny();
             return;
         }
-        String execId = get(FIX44Tags.ExecID).toString();
-        pairSeq = Long.parseLong(execId, execId.indexOf('.') + 1, execId.lastIndexOf('.'), 10);
+        CharSequence execId = get(FIX44Tags.ExecID);
+        int seqAt = indexOf('.', execId, 0) + 1;
+        pairSeq = Long.parseLong(execId, seqAt, indexOf('.', execId, seqAt), 10);
         long order = number(FIX44Tags.OrderID);
         Side side = get(FIX44Tags.Side).charAt(0) == '1' ? Side.BUY : Side.SELL;
         boolean amended = fields.apply(FIX44Tags.OrigClOrdID) != null;
@@ -87,8 +89,9 @@ public final class FixReports {
                 markets.pair(pair).receivedAsset(side),
                 get(FIX44Tags.Commission).toString());
         fill.maker = get(FIX44Tags.LastLiquidityInd).charAt(0) == '1';
+        boolean maker = fill.maker;
         listener.accept(fill);
-        return fill.maker;
+        return maker;
     }
 
     private void end(long order, Side side, char status) {
@@ -137,11 +140,7 @@ public final class FixReports {
     }
 
     private Report event(Event event, long id, @Nullable Side side) {
-        Report report = new Report();
-        report.event = event;
-        report.account = account;
-        report.clientOrderId = id;
-        report.pair = pair;
+        report.start(event, account, id, pair);
         report.pairSeq = pairSeq;
         report.side = side;
         return report;
@@ -161,6 +160,14 @@ public final class FixReports {
         int start = text.indexOf(name);
         int end = text.indexOf(' ', start);
         return start < 0 ? "" : text.substring(start + name.length(), end < 0 ? text.length() : end);
+    }
+
+    private static int indexOf(char wanted, CharSequence text, int from) {
+        int at = from;
+        while (text.charAt(at) != wanted) {
+            at++;
+        }
+        return at;
     }
 
     private long number(int tag) {

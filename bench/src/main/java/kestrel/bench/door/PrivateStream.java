@@ -1,7 +1,6 @@
 package kestrel.bench.door;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -63,7 +62,8 @@ final class PrivateStream {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private @Nullable Line line;
     private int gateway;
-    private String cursor = "";
+    private final StringBuilder cursor = new StringBuilder();
+    private byte[] received = {};
     private String problem = "no gateway has answered yet";
     private long lastCallId;
     private long connections;
@@ -188,7 +188,7 @@ final class PrivateStream {
             unansweredWatches = 0;
             try {
                 if (line == this && !stopped && frame instanceof TextWebSocketFrame) {
-                    onMessage(ByteBufUtil.getBytes(frame.content()));
+                    onMessage(frame.content());
                 }
             } catch (RuntimeException e) {
                 seat.fail(e);
@@ -212,15 +212,20 @@ final class PrivateStream {
             }
         }
 
-        private void onMessage(byte[] bytes) {
+        private void onMessage(ByteBuf message) {
             String type = "";
-            try (JsonParser in = Wording.JSON.createParser(bytes)) {
+            int length = message.readableBytes();
+            received = received.length < length ? new byte[2 * length] : received;
+            message.readBytes(received, 0, length);
+            try (JsonParser in = Wording.JSON.createParser(received, 0, length)) {
                 in.nextToken();
                 for (String name = in.nextName(); name != null; name = in.nextName()) {
                     in.nextToken();
                     switch (name) {
                         case "type" -> type = in.getString();
-                        case "cursor" -> cursor = in.getString();
+                        case "cursor" ->
+                            cursor.delete(0, cursor.length())
+                                    .append(in.getStringCharacters(), in.getStringOffset(), in.getStringLength());
                         case "reports" -> readReports(in);
                         default -> in.skipChildren();
                     }
@@ -229,7 +234,7 @@ final class PrivateStream {
             switch (type) {
                 case "reports" -> {}
                 case "ready" -> onReady();
-                default -> onAnswer(type, Wording.JSON.readTree(bytes));
+                default -> onAnswer(type, Wording.JSON.readTree(received, 0, length));
             }
         }
 

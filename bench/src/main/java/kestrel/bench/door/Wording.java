@@ -35,6 +35,11 @@ final class Wording {
     boolean lacksLocked;
 
     private final Markets markets;
+    private final Report report = new Report();
+    private final StringBuilder price = new StringBuilder();
+    private final StringBuilder quantity = new StringBuilder();
+    private final StringBuilder locked = new StringBuilder();
+    private final StringBuilder fee = new StringBuilder();
 
     Wording(Markets markets) {
         this.markets = markets;
@@ -78,15 +83,14 @@ final class Wording {
         out.put('}');
     }
 
-    /** Reads the object at whose start the parser stands. One that has no event is {@code unknown}. */
+    /** Reads the object at whose start the parser stands, into a reused report. With no event it is {@code unknown}. */
     Report read(JsonParser in) {
-        Report report = new Report();
-        report.event = Event.UNKNOWN;
+        report.start(Event.UNKNOWN, 0, 0, 0);
         String reason = "";
-        String price = "";
-        String quantity = "";
-        String locked = "";
-        String fee = "";
+        price.setLength(0);
+        quantity.setLength(0);
+        locked.setLength(0);
+        fee.setLength(0);
         for (String name = in.nextName(); name != null; name = in.nextName()) {
             in.nextToken();
             switch (name) {
@@ -99,10 +103,10 @@ final class Wording {
                 case "trade_seq" -> report.tradeSeq = in.getLongValue();
                 case "liquidity" -> report.maker = in.getString().equals("maker");
                 case "reason" -> reason = in.getString();
-                case "price" -> price = in.getString();
-                case "quantity" -> quantity = in.getString();
-                case "locked" -> locked = in.getString();
-                case "fee" -> fee = in.getString();
+                case "price" -> copy(in, price);
+                case "quantity" -> copy(in, quantity);
+                case "locked" -> copy(in, locked);
+                case "fee" -> copy(in, fee);
                 default -> in.skipChildren();
             }
         }
@@ -138,11 +142,17 @@ final class Wording {
                 .toList();
     }
 
-    private long units(int asset, String amount) {
-        if (amount.isEmpty() || amount.equals("0")) {
+    private long units(int asset, CharSequence amount) {
+        if (amount.isEmpty() || "0".contentEquals(amount)) {
             return 0;
         }
-        return amount.startsWith("-") ? -markets.units(asset, amount.substring(1)) : markets.units(asset, amount);
+        return amount.charAt(0) == '-'
+                ? -markets.units(asset, amount.subSequence(1, amount.length()))
+                : markets.units(asset, amount);
+    }
+
+    private static void copy(JsonParser in, StringBuilder to) {
+        to.append(in.getStringCharacters(), in.getStringOffset(), in.getStringLength());
     }
 
     private static <E extends Enum<E>> Map<String, E> byWord(E[] constants) {

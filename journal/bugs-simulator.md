@@ -1,7 +1,10 @@
 # Bugs that the simulator found
 
-Each seed is in `SeedsTest`. A seed replays a failure only on the code that failed: any change of timing gives it
-another story. So the lasting protection is a large batch of fresh seeds, and the last column says how large.
+Each seed is in `SeedsTest`, but a seed replays a failure only on the code that failed: any change of timing gives it
+another story. When 17 of these bugs were planted again, only one of the 26 seeds that had found them still failed. Finding new
+seeds would have lasted until the next change, and the last column says what each would cost. So each bug is now in `mutations/`, with a
+test that stages it. The exceptions are the member that waits for trimmed entries and the retired twin that takes no input, which
+only a large batch of fresh seeds would find again.
 
 | Bug | How it showed | Fix | Seeds | Runs per failure |
 |---|---|---|---|---|

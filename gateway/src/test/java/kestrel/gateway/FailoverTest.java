@@ -98,6 +98,16 @@ class FailoverTest {
     }
 
     @Test
+    void aClientThatWantsNoReportsHasNoCursorToExpire() {
+        Rig.User user = rig.connect(Rig.optionsFor(0).accounts(Accounts.none()));
+        rig.backends[0].reportsHeld = true;
+        rig.venue.match(buy(1, 1, 0));
+        rig.venue.trimLogs();
+        rig.run(2000);
+        assertThat(user.client.failure()).isNull();
+    }
+
+    @Test
     void aGatewayThatMissesTrimmedEntriesSaysSo() {
         Rig.User user = rig.connect(Rig.optionsFor(0));
         rig.backends[0].reportsHeld = true;

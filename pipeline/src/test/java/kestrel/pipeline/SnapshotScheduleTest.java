@@ -61,6 +61,19 @@ class SnapshotScheduleTest {
         assertThat(host.bookScrub(8 << 20, 8L << 30) - nowNanos).isEqualTo(1_000_000_000 / 16);
     }
 
+    @Test
+    void aServiceThatHasWaitedGetsTheWriterBeforeOneThatAsksFirstInTheTurn() {
+        Host host = host(Tuning.DEFAULT);
+        SnapshotSchedule waiting = new SnapshotSchedule(host);
+        SnapshotSchedule busy = new SnapshotSchedule(host);
+        Store.Progress due = new Store.Progress(1L << 40, 0, 0);
+        host.snapshotQueue.add(waiting);
+
+        assertThat(busy.takeTurn(0, due)).isFalse();
+        assertThat(waiting.takeTurn(0, due)).isTrue();
+        assertThat(busy.takeTurn(0, due)).isTrue();
+    }
+
     private static Host host(Tuning tuning) {
         ClusterSpec spec = new ClusterSpec(1, "secret", Rig.spec().processes(), tuning);
         var machine = new World(1).host("a");

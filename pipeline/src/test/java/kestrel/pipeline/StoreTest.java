@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTest {
     private final Rig rig = new Rig(1);
@@ -53,6 +54,37 @@ class StoreTest {
         rig.world.network().healAll();
         rig.await(() -> restarted.store().covered().output().position() == b.visible());
         assertThat(disk.readAll(segment)).isEqualTo(intact);
+    }
+
+    /** The first segment, two in a row, and the newest; in the preamble, the cursor and the copy of the chain. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 29, 62})
+    void mendsHeadersThatAreDamagedOnBothTwins(int offset) {
+        for (String twin : List.of("a", "b")) {
+            rig.world.host(twin).kill();
+            SimDisk own = rig.world.host(twin).disk();
+            List<String> segments = own.files(Store.logPath("tape"));
+            List.of(segments.getFirst(), segments.get(2), segments.get(3), segments.getLast())
+                    .forEach(segment -> own.flipBit(segment, offset, 0));
+        }
+
+        List<Tape> restarted = List.of(rig.tape("a", "tape"), rig.tape("b", "tape"));
+
+        rig.await(() -> restarted.stream().allMatch(twin -> twin.status().whole()));
+        assertThat(restarted).map(Tape::visible).containsOnly(a.visible());
+    }
+
+    /** Its upstream may have trimmed by a pin from before its disk was lost. */
+    @Test
+    void aTwinThatHasJustStartedIsWholeOnlyOnceItHasTakenASnapshot() {
+        a.store().schedule.awaitFirst();
+        rig.runMillis(500);
+        assertThat(a.status().whole()).isFalse();
+
+        a.store().schedule.onLive();
+        assertThat(a.status().whole()).isFalse();
+        a.record(rangeClosed(201, 202));
+        rig.await(() -> a.status().whole());
     }
 
     static IntStream diskOperations() {

@@ -99,6 +99,22 @@ class UpstreamTest {
     }
 
     @Test
+    void waitsWhileEveryCopyIsStillBeingRepaired() {
+        Twins twins = new Twins(1);
+        twins.recordUntilTheStartIsOnlyOnDisk();
+        for (String copy : List.of("a", "b")) {
+            twins.rig.world.host(copy).kill();
+            twins.damageFirstEntry(copy);
+        }
+        List.of("a", "b").forEach(copy -> twins.rig.tape(copy, "tape"));
+
+        Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+
+        assertThat(twins.rig.world.runUntil(late::isUnreadableEverywhere, Duration.ofSeconds(5)))
+                .isFalse();
+    }
+
+    @Test
     void saysSoWhenNoCopyCanReadItsPosition() {
         Twins twins = new Twins(1);
         twins.recordUntilTheStartIsOnlyOnDisk();

@@ -2,10 +2,18 @@ package kestrel.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
+import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.pipeline.Mesh;
+import kestrel.pipeline.MessageType;
 import kestrel.platform.RarePath;
+import kestrel.protocol.Encoder;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +68,41 @@ class ConsensusTest {
         trio.runSeconds(10);
 
         assertThat(trio.leader()).isEmpty();
+    }
+
+    @Test
+    void aDiskThatWasStillBeingRefilledCountsAsLostAfterARestart() {
+        trio.commit();
+        trio.member(follower).group.setRefilling(true);
+        Trio.NAMES.forEach(name -> trio.host(name).cutPower());
+        trio.host(leader).disk().wipe();
+
+        Trio.NAMES.forEach(trio::start);
+        trio.runSeconds(10);
+        assertThat(trio.leader()).isEmpty();
+    }
+
+    @Test
+    void aLeaderThatCannotReadWhatAFollowerAsksForOffersItsCommitAgain() {
+        IntStream.range(0, 200).forEach(_ -> trio.commit());
+        Log log = trio.member(leader).log().log;
+        assertThat(log.cached(0)).isNull();
+        trio.host(leader).disk().flipBit(log.segments().path(0), Segments.HEADER_BYTES + 2, 0);
+        trio.host(other).kill();
+
+        Mesh puppet = trio.host(other).start(platform -> new Mesh(platform, Trio.SPEC, other));
+        puppet.listen();
+        List<Long> offered = new ArrayList<>();
+        puppet.on(MessageType.APPEND, (from, append) -> {
+            long[] fields = LongStream.generate(append::varint).limit(7).toArray();
+            Encoder reply = from.begin(MessageType.APPENDED).varint(fields[0]).varint(fields[1]);
+            reply.flag(false).varint(0).flag(offered.isEmpty()).varint(0).i32(Cursor.START.chain());
+            from.send();
+            offered.add(fields[6]);
+        });
+        trio.runSeconds(1);
+
+        assertThat(offered).contains(0L).endsWith(trio.member(leader).log().commit());
     }
 
     @Test

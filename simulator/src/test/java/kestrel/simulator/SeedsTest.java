@@ -21,7 +21,10 @@ class SeedsTest {
         assertThat(batch.count(Result.Ending.CURSOR_EXPIRED)).isLessThan(RUNS / 25);
     }
 
-    /** Each seed found a bug in journal/bugs-simulator.md. */
+    /**
+     * Each seed found a bug in journal/bugs-simulator.md. Changes of timing have since given most of them other stories, so
+     * the tests that guard against those bugs are the ones named in mutations/.
+     */
     @ParameterizedTest(name = "{1}")
     @CsvSource({
         "500027, the only copy of an uncommitted entry is damaged and the others wait for it",
@@ -55,6 +58,12 @@ class SeedsTest {
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
         assertThat(Run.ofPlainRequests(seed).failure()).as(bug).isEmpty();
+    }
+
+    @Test
+    void aPlantedDefectFiresAlthoughAnIdlePartitionsStampsAreFarAhead() {
+        Result result = Run.of(753_873_289_267L, 0, null);
+        assertThat(result.failure()).isEmpty();
     }
 
     @Test

@@ -1,0 +1,71 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import kestrel.log.Segments;
+import kestrel.pipeline.ServiceNames;
+import kestrel.pipeline.Store;
+import kestrel.protocol.Allowance;
+import kestrel.simworld.SimDisk;
+import kestrel.simworld.World;
+import org.junit.jupiter.api.Test;
+
+/** An idle cluster in which one settlement twin stays away. */
+class ReplacementTest {
+    private static final String SERVICE = ServiceNames.SETTLEMENT;
+    private static final Duration LONGER_THAN_REPLACING = Duration.ofSeconds(6);
+
+    private final World world = new World(1);
+    private final Cluster cluster;
+    private final Machine absent;
+    private final Machine survivor;
+
+    ReplacementTest() {
+        RandomGenerator random = world.newRandom();
+        cluster = new Cluster(world, Blueprint.draw(Scenario.draw(random, 0), Allowance.UNLIMITED, random));
+        absent = cluster.holders(SERVICE).getFirst();
+        survivor = cluster.holders(SERVICE).getLast();
+        await(() -> isWhole(absent) && isWhole(survivor) && new Copy(SERVICE, survivor).logEnd() > 0);
+        world.runFor(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void itIsNotReplacedWhileTheOtherHasDamageThatOnlyItCanRepair() {
+        absent.stop(false, LONGER_THAN_REPLACING);
+        SimDisk disk = survivor.host.disk();
+        disk.flipBit(disk.files(Store.logPath(SERVICE)).getFirst(), Segments.HEADER_BYTES + 2, 0);
+        survivor.sources().forEach(source -> source.store().suspectDamage());
+
+        world.runFor(LONGER_THAN_REPLACING);
+
+        assertThat(cluster.holders(SERVICE)).isEqualTo(List.of(absent, survivor));
+        await(() -> isWhole(survivor));
+    }
+
+    @Test
+    void onceReplacedItKeepsItsFilesUntilBothSuccessorsSayThatTheyAreWhole() {
+        absent.stop(false, LONGER_THAN_REPLACING);
+        await(() -> !cluster.holders(SERVICE).contains(absent));
+        world.network().cutBothWays(absent.host, survivor.host);
+
+        world.runFor(LONGER_THAN_REPLACING.multipliedBy(2));
+        assertThat(absent.host.disk().files(Store.logPath(SERVICE))).isNotEmpty();
+
+        world.network().healAll();
+        await(() -> absent.host.disk().files(Store.logPath(SERVICE)).isEmpty());
+    }
+
+    private static boolean isWhole(Machine machine) {
+        return machine.sources().stream()
+                .anyMatch(source -> source.store().service().equals(SERVICE)
+                        && source.store().isWhole());
+    }
+
+    private void await(BooleanSupplier reached) {
+        assertThat(world.runUntil(reached, Duration.ofSeconds(20))).isTrue();
+    }
+}

@@ -34,7 +34,7 @@ import kestrel.witness.Terms;
 public final class Run implements AutoCloseable {
     private static final Duration OVERDUE_GRACE = Duration.ofSeconds(10);
     private static final Duration SETTLING = Duration.ofMinutes(15);
-    private static final int RAMP_STEPS = 10;
+
     private static final long LEAD_NANOS = 50_000_000;
     private static final long REPORT_NANOS = 5_000_000_000L;
 
@@ -94,10 +94,8 @@ public final class Run implements AutoCloseable {
         reportedResults = load.results();
         measureFromNanos = reportedNanos + settings.warmUp.toNanos();
         load.start(reportedNanos, measureFromNanos, settings.readAfterFills);
-        for (int step = 0; settings.ramp && step < RAMP_STEPS; step++) {
-            load().changePace(
-                            reportedNanos + settings.warmUp.toNanos() / 2 * step / RAMP_STEPS,
-                            (step + 1.0) / RAMP_STEPS);
+        if (settings.ramp) {
+            load().rampUp(settings.warmUp);
         }
         pass(Duration.ofNanos(measureFromNanos - System.nanoTime()));
         collectedBeforeMillis = collectedMillis();

@@ -37,6 +37,8 @@ enum Contender {
                         : List.of("bench", "--seconds=" + trial.seconds()));
         command.addAll(List.of(
                 "--json",
+                "--ramp",
+                "--check-later",
                 "--workload=" + trial.workload(),
                 "--rate=" + trial.rate(),
                 "--warmup=" + trial.warmUpSeconds(),

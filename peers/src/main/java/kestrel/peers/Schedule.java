@@ -1,6 +1,7 @@
 package kestrel.peers;
 
 import java.util.concurrent.TimeUnit;
+import kestrel.bench.load.Timetable;
 import kestrel.bench.workload.Message;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Traffic;
@@ -14,7 +15,7 @@ public final class Schedule {
 
     private final Traffic traffic;
     private final Message message = new Message();
-    private final long startNanos;
+    private final Timetable timetable;
     private final long fromNanos;
     private final long endNanos;
 
@@ -23,8 +24,10 @@ public final class Schedule {
         Population population = trial.population();
         var plan = new TrafficPlan(trial.workload(), trial.rate(), trial.seed(), 0);
         traffic = new Traffic(population, population.accounts(), plan);
-        startNanos = System.nanoTime();
+        long startNanos = System.nanoTime();
         fromNanos = startNanos + TimeUnit.SECONDS.toNanos(trial.warmUpSeconds());
+        timetable = new Timetable(startNanos);
+        timetable.rampUp(fromNanos - startNanos);
         endNanos = fromNanos + TimeUnit.SECONDS.toNanos(trial.seconds());
     }
 
@@ -38,7 +41,7 @@ public final class Schedule {
     }
 
     public long dueNanos() {
-        return startNanos + traffic.dueNanos();
+        return timetable.nanosOf(traffic.dueNanos());
     }
 
     public boolean isDue(long nowNanos) {

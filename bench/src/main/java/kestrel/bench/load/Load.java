@@ -137,7 +137,12 @@ public final class Load implements Generators {
 
     /** From then on, messages come at this multiple of the plan's rate. */
     public void changePace(long nanos, double pace) {
-        forEach(sender -> sender.changePace(nanos, pace));
+        forEach(sender -> sender.timetable().changePace(nanos, pace));
+    }
+
+    /** Call it straight after {@link #start}. */
+    public void rampUp(Duration warmUp) {
+        forEach(sender -> sender.timetable().rampUp(warmUp.toNanos()));
     }
 
     /** Whether no more than this much of the traffic is unsent or without a result, and nothing waits to be sent again. */

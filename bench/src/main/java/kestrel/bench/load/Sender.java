@@ -85,8 +85,8 @@ final class Sender implements Agent {
         nextReadNanos = readAfterFills ? nanos : NEVER;
     }
 
-    void changePace(long nanos, double pace) {
-        Objects.requireNonNull(timetable).changePace(nanos, pace);
+    Timetable timetable() {
+        return Objects.requireNonNull(timetable);
     }
 
     boolean isBehindBy(Duration time) {

@@ -3,16 +3,26 @@ package kestrel.bench.load;
 import java.util.ArrayDeque;
 
 /** Turns the traffic's times into the clock's, at a pace that may change. A change leaves overdue messages as late as they were. */
-final class Timetable {
+public final class Timetable {
+    private static final int RAMP_STEPS = 10;
+
     private record Stretch(long fromNanos, long trafficFromNanos, double pace) {}
 
     private final ArrayDeque<Stretch> coming = new ArrayDeque<>();
     private Stretch current;
     private Stretch last;
 
-    Timetable(long startNanos) {
+    public Timetable(long startNanos) {
         current = new Stretch(startNanos, 0, 1);
         last = current;
+    }
+
+    /** Raises the rate in steps during the first half of a warm-up, so that cold code builds up no backlog. */
+    public void rampUp(long warmUpNanos) {
+        long startNanos = current.fromNanos;
+        for (int step = 0; step < RAMP_STEPS; step++) {
+            changePace(startNanos + warmUpNanos / 2 * step / RAMP_STEPS, (step + 1.0) / RAMP_STEPS);
+        }
     }
 
     /** From then on, messages come at this multiple of the usual rate. */
@@ -23,7 +33,7 @@ final class Timetable {
     }
 
     /** The traffic's times never go back. */
-    long nanosOf(long trafficNanos) {
+    public long nanosOf(long trafficNanos) {
         while (!coming.isEmpty() && coming.getFirst().trafficFromNanos <= trafficNanos) {
             current = coming.removeFirst();
         }

@@ -13,8 +13,8 @@ on a gateway that is now dead.
 | **Write each message to funds before sending it** | Exact. Costs a second commit on each report's way, and its bytes in the funds log. |
 
 Funds does not read these *tapes*; it only appends, trims and fences. A block holds messages together with the cursor and the
-incoming number that they stand for, so there is no state in which one has moved without the other. One block is in flight
-at a time, which batches by load.
+incoming number that they stand for, so there is no state in which one has moved without the other. Up to four blocks are in flight,
+at least 0.2 ms apart. Funds turns down one that would leave a hole, and it is sent again once it is the first.
 
 Three things had to be so for that to be enough:
 

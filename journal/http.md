@@ -53,6 +53,8 @@ several more reports. A POST is answered when funds has saved it; `status` waits
   request. A stream's operations, replies and errors have a share of a turn for the same reason.
 - The load generator reused client order ids from run to run, which these doors answer as repeats. Runs through a door now
   start their ids from the clock.
+- Caching every enum's words in `Words` broke the door: `Operation` asks for its own word while its constants are being made.
+  The error was noted as a failed accept, and the gateway looked live with a dead port. Such an error now stops the gateway.
 
 ## Cost to a gateway's start
 

@@ -86,7 +86,7 @@ final class Port extends ChannelInboundHandlerAdapter {
         }
         try {
             deal(channel);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             channel.unsafe().closeForcibly();
             throw e;
         }

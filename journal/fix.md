@@ -52,6 +52,13 @@ the order was resent, and accepted. Holding each cancel until its target's answe
 commits whenever one follows closely. Remembering refusals would cost most when funds has least to spare, and would miss those that the
 gateway makes. Funds instead remembers the target that a cancel misses, and refuses a resent copy of it.
 
-**Speed.** The door [misses its p99](../docs/fix.md#speed). A profile at 30,000 messages a second was flat, with about three young
-collections a second in the gateway. Not yet tried: a second block in flight, so that a report need not wait for the block
-before its own, and recording reports without making strings of their ids.
+**Speed.** At 100,000 messages a second, timed alternately with the [manual's command](../docs/fix.md#speed):
+
+| Version | p50, ms | p99, ms |
+|---|---|---|
+| One block in flight | 4.4, 3.8, 4.0 | 12.5, 11.0, 12.5 |
+| Four in flight, rarer restatements, a core for each busy thread, and less allocation | 3.1, 2.6, 3.0 | 11.1, 8.7, 11.1 |
+
+One message in twenty comes in a burst of a thousand, so the p99 is about the time that such a burst takes to drain. In a profile of
+the sessions' threads, the engine's building and framing took about a quarter, its parsing a tenth, and finding orders a tenth. The door still
+allocates about 1 KB for each message, mostly labels and `OrderState`s, which brings about five young collections a second.

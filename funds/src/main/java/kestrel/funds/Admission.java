@@ -241,7 +241,7 @@ final class Admission {
         boolean noted =
                 request.action == Action.NEW && (request.options.isTracked() || request.options.expiresAt() != 0);
         return receipts.hasRoomFor(request)
-                && (!noted || state.notes.size() < capacity.limits().receipts() / 2);
+                && (!noted || state.notes.size() < capacity.limits().notedOrders());
     }
 
     /** A fill cannot be refused, so the balance that it would open counts now. */

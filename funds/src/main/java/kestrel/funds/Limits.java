@@ -85,9 +85,14 @@ public record Limits(
         return heapBytes - Math.clamp(LEAST_SPARE_BYTES, heapBytes / SPARE_PART, heapBytes / 2);
     }
 
-    /** How many requests marked once are remembered. Half as many open orders may be tracked or have an expiry time. */
+    /** How many requests marked once can be remembered. Each stays for a minute, so this bounds their lasting rate. */
     int receipts() {
-        return (int) Math.min(Integer.MAX_VALUE, rememberedAnswers / 2);
+        return (int) Math.min(Integer.MAX_VALUE, rememberedAnswers);
+    }
+
+    /** How many open orders may be tracked or have an expiry time. */
+    int notedOrders() {
+        return receipts() / 4;
     }
 
     /** The room for all tapes, which comes out of the heap's spare part. */
@@ -101,7 +106,8 @@ public record Limits(
                 + (long) accounts * Balances.ACCOUNT_BYTES
                 + (long) balances * Balances.BALANCE_BYTES
                 + rememberedAnswers * Sessions.ANSWER_BYTES
-                + (long) receipts() * (Receipts.BYTES + (OrderNotes.BYTES + Deadlines.BYTES) / 2)
+                + (long) receipts() * Receipts.BYTES
+                + (long) notedOrders() * (OrderNotes.BYTES + Deadlines.BYTES)
                 + (long) transferRecords * TransferBatches.BYTES;
     }
 }

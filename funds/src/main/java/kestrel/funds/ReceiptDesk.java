@@ -15,9 +15,6 @@ final class ReceiptDesk {
     private static final long DATING_NANOS = 10_000_000;
     private static final int DROPS_PER_TURN = 1024;
 
-    /** Dropping starts when all but one part in this many is used, so that new requests find room. */
-    private static final int HEADROOM_PART = 16;
-
     private final Receipts receipts;
 
     private final Recorder recorder;
@@ -94,8 +91,8 @@ final class ReceiptDesk {
         if (receipts.hasUndated()) {
             recorder.dateReceipts(seconds);
         }
-        int room = capacity.limits().receipts();
-        int surplus = Math.clamp(receipts.size() - (room - Math.ceilDiv(room, HEADROOM_PART)), 0, DROPS_PER_TURN);
+        // The long window gets only half of the room, so the other half takes memory only at a rate that needs it.
+        int surplus = Math.clamp(receipts.size() - capacity.limits().receipts() / 2, 0, DROPS_PER_TURN);
         int count = Math.max(
                 receipts.countBefore(seconds - Fate.MAX_WINDOW_SECONDS, DROPS_PER_TURN),
                 receipts.countBefore(seconds - Fate.MIN_WINDOW_SECONDS, surplus));

@@ -8,6 +8,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
 import kestrel.state.Heaps;
@@ -89,6 +90,14 @@ class CapacityTest extends Story {
         assertThat(small.tableBytes()).isLessThan(3 * GIB * 9 / 10);
         assertThat(small.accounts()).isGreaterThan(2_000_000);
         assertThat(small.balances()).isGreaterThan(10_000_000);
+    }
+
+    /** All three doors at their rates; and on a 16 GiB machine, their share of 300,000 requests a second. */
+    @ParameterizedTest
+    @CsvSource({"22, 220000", "11, 127000"})
+    void theDoorsRatesFitTheShortestWindowOfRequestsMarkedOnce(long heapGib, long perSecond) {
+        assertThat((long) Limits.DEFAULT.fitting(heapGib * GIB).receipts())
+                .isGreaterThan(perSecond * (Fate.MIN_WINDOW_SECONDS + 2));
     }
 
     @Test

@@ -29,7 +29,7 @@ class OnceTest extends Story {
     private static final RequestOptions ONCE = RequestOptions.NONE.withOnce();
 
     OnceTest() {
-        super(new Limits(1000, 10, 100, 10, 512, 10, 1000, 1000, Limits.DEFAULT.waitNanos()));
+        super(new Limits(1000, 10, 100, 10, 256, 10, 1000, 1000, Limits.DEFAULT.waitNanos()));
     }
 
     @Test
@@ -148,6 +148,16 @@ class OnceTest extends Story {
 
         passMillis(Fate.MAX_WINDOW_SECONDS * 1000);
         assertThat(List.of(fate(1).state(), fate(256).state())).containsExactly(Fate.State.OPEN, Fate.State.UNKNOWN);
+    }
+
+    @Test
+    void theLongWindowHoldsForHalfOfTheRoom() {
+        for (long id = 2; id <= 130; id++) {
+            client.answeredUpTo = client.nextNumber - 1;
+            answers(cancel(id, ETH_USD, 1).with(ONCE));
+        }
+        passMillis((Fate.MAX_WINDOW_SECONDS - 2) * 1000);
+        assertThat(List.of(fate(2).state(), fate(3).state())).containsExactly(Fate.State.UNKNOWN, Fate.State.DONE);
     }
 
     @Test

@@ -486,7 +486,8 @@ public final class Client implements Agent {
             } else {
                 onFailure(new ClientException(
                         "cursor_expired",
-                        "the log of shard " + gap.shard() + " is trimmed; the ledger has only its fills"));
+                        "the log of shard " + gap.shard() + " is trimmed, and this client is "
+ + (platform.wallMicros() - gap.fromMicros()) / 1000 + " ms behind in it; the ledger has only its fills"));
             }
         }
 

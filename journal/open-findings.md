@@ -1,4 +1,14 @@
 # Findings that are not explained yet
 
-- **Refusals near the highest rate** may sustain themselves through the clients' retries. The overload figure in
-  [bursts](bursts.md) predates the change that lets the client's limit grow with the round trip.
+- **A cursor expired while its client was running.** `chaos random --seconds 180 --threads 8 --door all --rate 300000 --seed 598817825`
+  at "mutations: plant the old bugs again", on 15 cores that were about five times oversubscribed, ended with `cursor_expired` for
+  shard 9, with no violation until then. 3.8 million requests were waiting, and two matching processes had just been killed, one of
+  them given an old disk. A generator that read its reports over 30 s late would explain it, and is within the design. That is not shown,
+  since the error did not say how far behind the client was. It now does, and anything under 30,000 ms would be a bug. A second run, which
+  the host held to a third of the rate, passed. Two guesses were staged in the gateway's tests, and neither showed: that a slow
+  client's earlier shards starve its later ones, and that its live shards starve the one on which it is behind.
+- **Refusals near the highest rate** may sustain themselves through the clients' retries. In the runs above they stopped between faults,
+  with up to 2 million requests waiting, but there the generator was starved too. `chaos overload` on a quiet host would settle it.
+
+The balance reads that this seed once reported are explained in [checker](checker.md), and the simulator's seed 753873289267 in
+[bugs-simulator](bugs-simulator.md).

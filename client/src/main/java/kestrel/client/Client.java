@@ -487,7 +487,8 @@ public final class Client implements Agent {
                 onFailure(new ClientException(
                         "cursor_expired",
                         "the log of shard " + gap.shard() + " is trimmed, and this client is "
- + (platform.wallMicros() - gap.fromMicros()) / 1000 + " ms behind in it; the ledger has only its fills"));
+                                + (platform.wallMicros() - gap.fromMicros()) / 1000
+                                + " ms behind in it; the ledger has only its fills"));
             }
         }
 

@@ -5,10 +5,10 @@ package kestrel.replication;
  * shard, so small ones would use up the time that the requests need. A burst is too short to count.
  */
 final class Cadence {
-    /** About 450,000 requests a second. */
-    private static final long EASY_BYTES_PER_MILLI = 10_000;
+    /** About 400,000 requests a second. */
+    private static final long EASY_BYTES_PER_MILLI = 5_000;
 
-    private static final long GAP_NANOS_PER_BYTE = 50;
+    private static final long GAP_NANOS_PER_BYTE = 100;
     private static final long LONGEST_GAP_NANOS = 1_000_000;
     private static final long PERIOD_NANOS = 100_000_000;
 

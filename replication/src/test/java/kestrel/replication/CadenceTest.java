@@ -12,9 +12,9 @@ class CadenceTest {
 
     @Test
     void aBurstSpacesNothingOut() {
-        seal(7_000, 150);
-        seal(70_000, 1);
-        seal(7_000, 50);
+        seal(4_000, 150);
+        seal(40_000, 1);
+        seal(4_000, 50);
 
         assertThat(cadence.gapNanos()).isZero();
     }

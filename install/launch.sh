@@ -23,11 +23,20 @@ find_jdk() {
 }
 
 # record_cache LIB CACHE. The JDK's ahead-of-time cache only speeds up starts, so a failure to record it is no error.
+# CACHE.light is for processes that start in crowds. It has never seen the optimising compiler, and so puts that off.
 record_cache() {
   [[ -z ${KESTREL_NO_CACHE:-} ]] || return 0
+  rehearse "$1" "$2.light" -XX:TieredStopAtLevel=3 &
+  rehearse "$1" "$2"
+  wait $!
+}
+
+# rehearse LIB CACHE JVM_OPTION...
+rehearse() {
   local lib=$1 cache=$2 scratch
+  shift 2
   scratch=$(mktemp -d "$cache.XXXXXX") || return 0
-  if "$JAVA_HOME/bin/java" -XX:+UseSerialGC -Xmx1g -XX:AOTCacheOutput="$scratch/cache" "${java_options[@]}" \
+  if "$JAVA_HOME/bin/java" -XX:+UseSerialGC -Xmx1g -XX:AOTCacheOutput="$scratch/cache" "$@" "${java_options[@]}" \
     -cp "$lib/*" kestrel.cli.Rehearsal "$scratch/rehearsal" >"$cache.log" 2>&1 </dev/null; then
     mv "$scratch/cache" "$cache" 2>>"$cache.log" || true
   fi
@@ -62,6 +71,8 @@ launch() {
     jvm_options[0]=-XX:+UseZGC
     # On a virtual machine, growing the heap holds up every thread for a tenth of a second.
     if [[ $1 == generate ]]; then jvm_options+=(-Xms2g -XX:+AlwaysPreTouch); fi
+  elif [[ ${jvm_options[0]} == @* && -f $cache.light ]] && grep -qx -e -Dkestrel.light=true "${jvm_options[0]#@}"; then
+    jvm_options+=(-XX:AOTCache="$cache.light")
   elif [[ -f $cache ]]; then
     jvm_options+=(-XX:AOTCache="$cache")
   fi

@@ -1,5 +1,8 @@
 package kestrel.cluster;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import kestrel.pipeline.ProcessSpec;
 import kestrel.pipeline.Role;
@@ -9,19 +12,38 @@ final class JvmOptions {
     /** More matching processes than this each have little to do. */
     private static final int FEW_PROCESSES = 8;
 
-    private static final String LESS_INLINING = """
+    /** The launcher looks for this line too. */
+    private static final String LIGHT_CACHE = "-Dkestrel.light=true";
+
+    private static final String ONE_OF_MANY = """
             # This process is one of many. Less inlining costs it a few percent of its speed, and saves three quarters of
             # the compiler's work, which would otherwise take every core for seconds when they all start together.
             -XX:InlineSmallCode=700
             -XX:FreqInlineSize=80
             -XX:MaxInlineLevel=6
-            """;
+            # With the light start-up cache, a method keeps its quickly compiled code for about a million calls. So the
+            # optimising compiler works only for busy shards, and not all at once.
+            %s
+            -XX:+UnlockDiagnosticVMOptions
+            -XX:Tier2ProfileDelayFactor=5000
+            """.formatted(LIGHT_CACHE);
 
     private JvmOptions() {}
 
     static String of(Role role, List<ProcessSpec> members) {
         long alike = members.stream().filter(member -> member.role() == role).count();
-        return of(role) + (role == Role.MATCHING && alike > FEW_PROCESSES ? LESS_INLINING : "");
+        return of(role) + (role == Role.MATCHING && alike > FEW_PROCESSES ? ONE_OF_MANY : "");
+    }
+
+    /** The start-up cache that a process's options ask for, given the usual one. */
+    static String cache(Path options, String usual) {
+        String light = usual + ".light";
+        try {
+            boolean wanted = Files.exists(options) && Files.readAllLines(options).contains(LIGHT_CACHE);
+            return wanted && Files.exists(Path.of(light)) ? light : usual;
+        } catch (IOException e) {
+            throw CommandException.cannot("read", options, e);
+        }
     }
 
     private static String of(Role role) {

@@ -211,7 +211,7 @@ public final class LocalProcesses {
         }
         String inherited = System.getProperty("kestrel.cache", "");
         if (!inherited.isEmpty()) {
-            command.add("-XX:AOTCache=" + inherited);
+            command.add("-XX:AOTCache=" + JvmOptions.cache(folder.jvmOptionsFile(name), inherited));
         }
         Stream.of(System.getenv().getOrDefault("KESTREL_JAVA_OPTIONS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())

@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.function.Consumer;
 import kestrel.log.Block;
@@ -8,6 +9,7 @@ import kestrel.log.Log;
 import kestrel.log.Segments;
 import kestrel.log.Snapshots;
 import kestrel.platform.DiskFile;
+import kestrel.platform.Worker;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
@@ -20,6 +22,10 @@ final class CopyServer {
     private final Host host;
     // Only the read worker fills it.
     private final Block block = new Block(0);
+
+    // Large garbage stays until the heap is full, so every audit and backup would otherwise add to a process's memory.
+    private final ArrayDeque<Encoder> unusedAnswers = new ArrayDeque<>();
+    private final ArrayDeque<Block> unusedBlocks = new ArrayDeque<>();
 
     private CopyServer(Host host) {
         this.host = host;
@@ -45,11 +51,10 @@ final class CopyServer {
         long limit = Math.min(source.visible(), log.durable());
         int wanted = log.options().blockBytes();
         log.flush();
-        host.readWorker.submit(() -> readBlock(log.segments(), position, start, limit, wanted), answer);
+        answerFrom(host.readWorker, out -> readBlock(log.segments(), position, start, limit, wanted, out), answer);
     }
 
-    private Encoder readBlock(Segments segments, long position, long start, long limit, int wanted) {
-        Encoder out = new Encoder();
+    private void readBlock(Segments segments, long position, long start, long limit, int wanted, Encoder out) {
         if (position < start) {
             Cursor first = segments.startCursor(start);
             if (first != null) {
@@ -58,7 +63,6 @@ final class CopyServer {
         } else if (position < limit && segments.read(position, limit, wanted, block) && !block.isEmpty()) {
             block.write(position, block.end(), out.u8(BLOCK));
         }
-        return out;
     }
 
     private void readArchived(Decoder question, Consumer<Encoder> answer) {
@@ -69,13 +73,14 @@ final class CopyServer {
             answer.accept(new Encoder());
             return;
         }
-        Block entries = new Block(0);
+        Block entries = unusedBlocks.isEmpty() ? new Block(0) : unusedBlocks.pop();
         source.store().read(from, limit, entries, found -> {
-            Encoder out = new Encoder();
+            Encoder out = newAnswer();
             if (found) {
                 entries.write(from.position(), entries.end(), out);
             }
-            answer.accept(out);
+            unusedBlocks.push(entries);
+            send(out, answer);
         });
     }
 
@@ -94,12 +99,11 @@ final class CopyServer {
             answer.accept(new Encoder());
         } else {
             // The snapshot worker is the one that deletes these files.
-            host.snapshotWorker.submit(() -> readPiece(snapshots, wanted.get(), offset), answer);
+            answerFrom(host.snapshotWorker, out -> readPiece(snapshots, wanted.get(), offset, out), answer);
         }
     }
 
-    private static Encoder readPiece(Snapshots snapshots, Snapshots.Kept kept, long offset) {
-        Encoder out = new Encoder();
+    private static void readPiece(Snapshots snapshots, Snapshots.Kept kept, long offset, Encoder out) {
         String path = snapshots.path(kept.number());
         if (snapshots.folder().disk().exists(path)) {
             try (DiskFile file = snapshots.folder().disk().open(path)) {
@@ -109,7 +113,20 @@ final class CopyServer {
                 out.rewind(at + file.read(offset, out.array(), at, length));
             }
         }
-        return out;
+    }
+
+    private void answerFrom(Worker worker, Consumer<Encoder> fill, Consumer<Encoder> answer) {
+        Encoder out = newAnswer();
+        worker.submit(() -> fill.accept(out), () -> send(out, answer));
+    }
+
+    private Encoder newAnswer() {
+        return unusedAnswers.isEmpty() ? new Encoder() : unusedAnswers.pop();
+    }
+
+    private void send(Encoder out, Consumer<Encoder> answer) {
+        answer.accept(out);
+        unusedAnswers.push(out.clear());
     }
 
     /** Checks every file of a service now, and answers with a description of what is damaged, if anything. */

@@ -13,7 +13,8 @@ import kestrel.state.RecordTable;
 /**
  * The balances of record. No part of one is ever negative.
  *
- * <p>Changes are gathered, so that their cache misses overlap, and are made in order by {@link #flush} at the latest.
+ * <p>Changes are gathered, so that their cache misses overlap, and each balance's are made in order, by {@link #flush}
+ * at the latest.
  */
 final class Balances {
     private static final int FREE = 0;
@@ -21,6 +22,8 @@ final class Balances {
     private static final int FIELDS = 2;
     /** How many balances one thread adds up after a load. */
     private static final int SHARE_SLOTS = 1 << 19;
+    /** A busy balance soon has its turn, and the quiet ones seldom push it out. */
+    private static final int SEARCHES_PER_REMEMBERED = 17;
 
     private final RecordTable table;
     /** By asset: the sum of all free and locked units. */
@@ -36,6 +39,9 @@ final class Balances {
     private final long[] freeChanges = new long[Lookahead.GROUP];
     private final long[] lockedChanges = new long[Lookahead.GROUP];
     private int gathered;
+
+    private final BusyBalances busy = new BusyBalances();
+    private int searches;
 
     Balances(Memory memory) {
         table = memory.newTable(FIELDS);
@@ -79,16 +85,10 @@ final class Balances {
         lookahead.clear();
         for (int i = 0; i < count; i++) {
             int slot = table.findOrInsert(accounts[i], assets[i]);
-            long[] words = table.edit(slot);
-            int at = table.offset(slot);
-            long free = Math.addExact(words[at + FREE], freeChanges[i]);
-            long locked = Math.addExact(words[at + LOCKED], lockedChanges[i]);
-            if ((free | locked) < 0) {
-                throw Invariant.broken("account %d would have a negative %s balance of asset %d"
-                        .formatted(accounts[i], free < 0 ? "free" : "locked", assets[i]));
+            change(slot, freeChanges[i], lockedChanges[i]);
+            if (++searches % SEARCHES_PER_REMEMBERED == 0) {
+                busy.remember(accounts[i], assets[i], slot);
             }
-            words[at + FREE] = free;
-            words[at + LOCKED] = locked;
         }
     }
 
@@ -158,6 +158,12 @@ final class Balances {
     }
 
     private void gather(long account, int asset, long freeBy, long lockedBy) {
+        // A balance is remembered only by a flush, so none of its earlier changes can still be waiting.
+        int slot = busy.slot(account, asset);
+        if (slot != NONE) {
+            change(slot, freeBy, lockedBy);
+            return;
+        }
         accounts[gathered] = account;
         assets[gathered] = asset;
         freeChanges[gathered] = freeBy;
@@ -166,6 +172,19 @@ final class Balances {
         if (++gathered == Lookahead.GROUP) {
             flush();
         }
+    }
+
+    private void change(int slot, long freeBy, long lockedBy) {
+        long[] words = table.edit(slot);
+        int at = table.offset(slot);
+        long free = Math.addExact(words[at + FREE], freeBy);
+        long locked = Math.addExact(words[at + LOCKED], lockedBy);
+        if ((free | locked) < 0) {
+            throw Invariant.broken("account %d would have a negative %s balance of asset %d"
+                    .formatted(table.keyA(slot), free < 0 ? "free" : "locked", table.keyB(slot)));
+        }
+        words[at + FREE] = free;
+        words[at + LOCKED] = locked;
     }
 
     private void checkTotal(int asset, long total) {

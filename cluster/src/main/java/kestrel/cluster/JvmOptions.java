@@ -39,7 +39,8 @@ final class JvmOptions {
     static String cache(Path options, String usual) {
         String light = usual + ".light";
         try {
-            boolean wanted = Files.exists(options) && Files.readAllLines(options).contains(LIGHT_CACHE);
+            boolean wanted =
+                    Files.exists(options) && Files.readAllLines(options).contains(LIGHT_CACHE);
             return wanted && Files.exists(Path.of(light)) ? light : usual;
         } catch (IOException e) {
             throw CommandException.cannot("read", options, e);

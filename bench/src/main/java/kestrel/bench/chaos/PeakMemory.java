@@ -1,8 +1,5 @@
 package kestrel.bench.chaos;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import kestrel.pipeline.Role;
 
@@ -26,20 +23,9 @@ final class PeakMemory {
     private static void report(Stage stage, String kind, List<String> processes) {
         processes.stream()
                 .flatMapToLong(process -> stage.target.processes().pid(process).stream())
-                .map(PeakMemory::kibibytes)
+                .map(pid -> Usage.kibibytes(pid, FIELD))
                 .filter(peak -> peak > 0)
                 .max()
                 .ifPresent(peak -> stage.run.figure(kind + "_peak_mib", peak / 1024));
-    }
-
-    private static long kibibytes(long pid) {
-        try {
-            return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-                    .filter(line -> line.startsWith(FIELD))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
-                    .sum();
-        } catch (IOException _) {
-            return 0;
-        }
     }
 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The sizes of a scenario, apart from its traffic.
  *
- * @param time how long {@code random} goes on
+ * @param time how long {@code random} and {@code long-run} go on
  * @param outage how long a victim stays away, and how long the calm lasts before and after
  * @param restingOrders the deep book of {@code snapshot-stall} and {@code replay-storm}
  * @param lagRequests how far {@code settlement-lag} lets settlement fall behind

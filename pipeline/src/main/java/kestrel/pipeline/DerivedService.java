@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class DerivedService implements Agent, Source, Store.Owner<DerivedMachine> {
     private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
     private static final int SPARE_SEGMENTS = 2;
-    /** A twin that has just recovered is compiling its code and taking a snapshot, so consumers stay with the other. */
-    private static final long WARMING_NANOS = 8_000_000_000L;
 
     private final Host host;
     private final int index;
@@ -148,11 +146,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     @Override
-    public boolean isBusy() {
-        return run != null && run.warming;
-    }
-
-    @Override
     public void digest(long stamp, Decoder payload) {
         if (index < wiring.shards()) {
             digests.narrow(wiring.venue().listing(), stamp, payload);
@@ -239,8 +232,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long watermark;
         long appliedBytes;
         boolean live;
-        boolean warming;
-        long warmAt;
         long tickAt;
         /** Once set, the machine's state is not to be trusted. */
         @Nullable
@@ -306,7 +297,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
             if (nowNanos >= tickAt) {
                 tickAt = nowNanos + Upkeep.TICK_NANOS;
-                warming &= nowNanos < warmAt;
                 tendInputs();
             }
             return appliedBytes >= limit ? nowNanos : IDLE;
@@ -344,8 +334,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 live = true;
                 store.schedule.onLive();
                 if (output.regeneratedBytes() > 0) {
-                    warming = true;
-                    warmAt = host.platform().nanos() + WARMING_NANOS;
                     host.platform().reached(RarePath.OUTPUT_REGENERATED);
                     host.platform()
                             .note(name + " is live: it replayed " + appliedBytes

@@ -35,8 +35,8 @@ From the tenth minute on, a funds member held 680 to 930 MiB of disk, a matching
 The leader's growth was garbage again. Its queue of requests kept four spare pages and dropped the rest after each burst, and arrays of that size go straight to
 the old generation. It now keeps them all. In ten minutes with 200,000 accounts it then went from 655 to 658 MiB; the hour has not been repeated.
 
-The final listing of all balances and the audit took the leader from 2,290 to 2,971 MiB. The likely cause is the same: each page of a listing, and each piece of a
-snapshot, is built in a large new buffer. That is not fixed.
+The final listing of all balances and the audit took the leader from 2,290 to 2,971 MiB. Each piece of a snapshot or log that an audit read was built in a large new buffer. With 400,000
+accounts, every audit added 12 to 19 MiB to each funds member. The buffers are now reused, and after the first audit each adds 0 to 4.
 
 ## Half an hour of random faults
 

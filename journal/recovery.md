@@ -20,6 +20,37 @@ medians of processor time in ms, over the first 45 s.
 The last gives up escape analysis, on which paths that must not allocate may rely. Layouts with few matching processes keep the usual
 inlining, since there each process is busy and there are few to compile.
 
+The compiler still took half of a storm. The start-up cache's profiles send every method that was hot in the rehearsal straight to the optimising compiler,
+in all forty processes, although most shards get a few thousand requests a second. These ran one after another in one `venue` cluster at full
+size, on a 32-core virtual machine, in two sittings. Processor time is that of all forty until the last was live.
+
+| Options | All live, s | Processor time, s |
+|---|---|---|
+| Less inlining, as above | 9.3 | 181 |
+| Without the cache's profiles | 9.3 | 179 |
+| That, and ten times the optimising compiler's thresholds | 12.5 | 166 |
+| Only the quick compiler | 4.8; 4.8 | 87; 76 |
+| The light cache, profiling after a million calls: kept | 5.7 | 103 |
+| The same after ten million | 6.5 | 100 |
+
+Higher thresholds lose because the code waits in its profiling form, the slowest of the compiled ones. The light cache is recorded without the
+optimising compiler. The JDK then compiles each method that it knows without profiling, and starts to profile only after `Tier2ProfileDelayFactor` times the usual
+count. The quick compiler alone is faster still, but would hold a busy shard at its speed for good.
+
+## Loading
+
+A large state was loaded by first touching memory and then indexing, both mostly on one thread. The heap is now backed on all cores, the threads share one table's
+index by compare-and-set, and the log's end is read meanwhile. With 2 million accounts, a funds member or settlement has loaded 1.1 to 2.0 s after it starts.
+
+## The live twin's latency
+
+With one twin of each shard restarting, on a host that the traffic alone keeps two thirds busy, the live p99 was 10.6 to 15.4 ms, against 4.9 to 5.5 just before and 7.6 to 8.5 between rounds.
+
+| Tried | Live p99, ms |
+|---|---|
+| Consumers stay with the surviving twin for 7 or 8 s more ("pipeline: keep consumers with the warm twin while the other settles in") | 11.4, 14.5, 12.3; without it 15.4, 10.6, 11.3, 10.9. Removed |
+| That, and the restarting processes at the lowest priority | 8.9. Not built: without privileges, a thread cannot raise its priority again |
+
 ## Bugs of pacing
 
 - **A follower that never caught up.** It applied 32 KiB a turn when over 2 MiB behind, and 1 KiB otherwise. Feeding forty processes, it has too
@@ -48,3 +79,7 @@ stopped. It was writing about twice as much as it does now, and the runs since h
 A profile of a drain put four fifths of the thread's time in the machine, and the largest part of that in waiting for balances. Entries hold
 two or three requests, too few for their cache misses to overlap, so changes are now gathered across the entries of one turn. Nothing is
 published until they have been made and checked. Decoding on a second thread was not built.
+
+Seven tenths of the changes are to the market makers' thousand balances, which now have their slots remembered, so that only the others are gathered and
+fetched. In one profile each of the same 431 MB on a crowded host, the thread's time fell from 5.6 to 5.1 s. Of that, balances and decoding each take about a
+quarter, and the network an eighth. A drain in 60 s would need those on threads of their own.

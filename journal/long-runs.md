@@ -1,6 +1,6 @@
 # Long runs
 
-Both ran at once on `small`, at full size, on a 32-core virtual machine at a load average of 30 to 80. They show
+The first and the last ran at once on `small`, at full size, on a 32-core virtual machine at a load average of 30 to 80. They show
 correctness and growth, and their latencies mean little.
 
 ## An hour at 300,000 messages a second
@@ -33,10 +33,27 @@ election, but the starved cluster refused 19 million attempts, and the p99 was 9
 From the tenth minute on, a funds member held 680 to 930 MiB of disk, a matching process 430 to 510, and settlement 110 to 175.
 
 The leader's growth was garbage again. Its queue of requests kept four spare pages and dropped the rest after each burst, and arrays of that size go straight to
-the old generation. It now keeps them all. In ten minutes with 200,000 accounts it then went from 655 to 658 MiB; the hour has not been repeated.
+the old generation. It now keeps them all. In ten minutes with 200,000 accounts it then went from 655 to 658 MiB.
 
 The final listing of all balances and the audit took the leader from 2,290 to 2,971 MiB. Each piece of a snapshot or log that an audit read was built in a large new buffer. With 400,000
 accounts, every audit added 12 to 19 MiB to each funds member. The buffers are now reused, and after the first audit each adds 0 to 4.
+
+## A third hour
+
+`bench --seconds 3600`, at "log: load a large snapshot, its index and the log's end side by side", seed 91217134, with files in memory, on 15 cores
+at a load average of 17 to 120. The checker found no violation in 1,066,954,636 requests. The first leader still led at the last look, after 3,578 s. The starved
+cluster refused 20 million attempts, fell five minutes behind, and in the last minute answered up to 1.2 million a second to catch up.
+
+The most that any process of a role held, sampled every 30 s, in MiB of memory / open files / MiB of disk:
+
+| Minutes | 10 to 20 | 30 to 40 | 40 to 50 | 50 to 60, with that flood |
+|---|---|---|---|---|
+| Funds | 1,467 / 103 / 775 | 1,469 / 103 / 799 | 1,469 / 103 / 807 | 1,467 / 104 / 983 |
+| Matching | 330 / 144 / 1,021 | 332 / 144 / 1,024 | 332 / 144 / 1,020 | 332 / 147 / 1,237 |
+| Settlement | 926 / 93 / 201 | 929 / 93 / 227 | 932 / 93 / 248 | 945 / 93 / 242 |
+| Gateway | 181 / 96 / 0 | 183 / 96 / 0 | 183 / 96 / 0 | 182 / 96 / 0 |
+
+`chaos long-run` now takes such samples itself.
 
 ## Half an hour of random faults
 

@@ -144,6 +144,67 @@ def copies_of_fills(record):
                 yield "backup", (fill["pair"], fill["trade_seq"]) in kept, fill
 
 
+def claims(record):
+    for claim in record["claim"]:
+        yield claim["promise"], claim["got"] == claim["due"], claim
+
+
+def by_book(reports, *kinds):
+    """Each account's events on each pair, in order, with the fields that no gap takes away."""
+    names = "event", "client_order_id", "pair_seq", "trade_seq", "side", "price", "quantity", "liquidity", "fee"
+    found = collections.defaultdict(list)
+    for report in reports:
+        if report["event"] in kinds and "pair_seq" in report:
+            found[report["account"], report["pair"]].append({name: report.get(name) for name in names})
+    return found
+
+
+def fix_fills(messages):
+    found = collections.defaultdict(list)
+    for fields in (m["fields"] for m in messages if int(m["fields"]["34"]) == m["expected"]):
+        if fields.get("150") == "F":
+            found[fields["1"], fields["55"]].append([fields[tag] for tag in ("17", "527", "31", "32", "54", "851", "12")])
+    return found
+
+
+def absences(record):
+    heard, announced = [], set()
+    for message in record["absentee"]:
+        announced.update(message.get("pairs", []))
+        for report in message.get("reports", []):
+            heard.append(report)
+            if report.get("missed"):
+                yield "gaps are announced", report["pair"] in announced, report
+    in_gap = False
+    for fields in (m["fields"] for m in record["absent fix"] if int(m["fields"]["34"]) == m["expected"]):
+        in_gap = fields["148"] == "gap" if fields["35"] == "B" else in_gap
+        if fields.get("58") == "missed":
+            yield "FIX gaps are announced", in_gap, fields
+    for promise, due, got in [("fills after an absence", by_book(record["report"], "fill"), by_book(heard, "fill")),
+                              ("FIX fills after an absence", fix_fills(record["fix"]), fix_fills(record["absent fix"]))]:
+        for book in {*due, *got}:
+            yield promise, got[book] == due[book], (book, len(got[book]), len(due[book]))
+
+
+def reconciling(record):
+    """The events from a cursor must be a run of the steady stream's, and the open orders what the earlier ones left."""
+    everything = by_book(record["report"], *MATCHING)
+    for read in record["reconciled"]:
+        for book, following in by_book(read["reports"], *MATCHING).items():
+            steady = everything[book]
+            start = steady.index(following[0]) if following[0] in steady else 0
+            left = {}
+            for event in steady[:start]:
+                if event["event"] == "resting":
+                    left[event["client_order_id"]] = int(event["quantity"])
+                elif event["event"] == "done":
+                    left.pop(event["client_order_id"], None)
+                elif event["liquidity"] == "maker":
+                    left[event["client_order_id"]] -= int(event["quantity"])
+            listed = {o["client_order_id"]: int(o["quantity"]) for o in read["orders"] if o["pair"] == book[1]}
+            yield "open orders at a cursor", listed == left and steady[start:start + len(following)] == following, read
+
+
 def money(record):
     reversals = [o for o in record["operation"] if o["words"][0] == "reverse"]
     reversed_trades = {int(o["words"][-1]) for o in reversals if o["code"] == 0}
@@ -172,7 +233,7 @@ def money(record):
 def judge(record):
     """Prints the verdict, and gives the number of violations."""
     checked, broken = collections.Counter(), collections.Counter()
-    for check in answers, controls, market_data, copies_of_fills, money:
+    for check in answers, controls, market_data, copies_of_fills, claims, absences, reconciling, money:
         for promise, held, evidence in check(record):
             checked[promise] += 1
             broken[promise] += not held

@@ -16,11 +16,11 @@ from venue import ALL_ACCOUNTS, PUBLIC_PAIRS, TRADERS, now
 LOST = OSError, asyncio.TimeoutError, websockets.WebSocketException
 
 
-def connect(venue, gateway, path):
+def connect(venue, gateway, path, key=None, ping_interval=0.5):
     return websockets.connect(
         f"ws://{venue.http[gateway % len(venue.http)]}/v1/{path}", max_size=None, max_queue=None,
-        extra_headers={"Authorization": f"Bearer {venue.trader}"},
-        open_timeout=2, ping_interval=0.5, ping_timeout=1.5, close_timeout=0)
+        extra_headers={"Authorization": f"Bearer {key or venue.trader}"},
+        open_timeout=2, ping_interval=ping_interval, ping_timeout=1.5, close_timeout=0)
 
 
 async def follow(venue, first_gateway, path, handle):
@@ -134,6 +134,9 @@ class FixSession:
         self.send("A", {98: 0, 108: 1, 553: key, 554: secret, **fields})
 
     def send(self, kind, fields, number=None):
+        self.socket.sendall(self.encode(kind, fields, number))
+
+    def encode(self, kind, fields, number):
         stamp = time.strftime("%Y%m%d-%H:%M:%S", time.gmtime())
         header = {35: kind, **self.names, 34: number or self.next_out, 52: stamp}
         if number:
@@ -142,7 +145,7 @@ class FixSession:
             self.next_out += 1
         body = "".join(f"{tag}={value}\x01" for tag, value in {**header, **fields}.items())
         text = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode()
-        self.socket.sendall(text + b"10=%03d\x01" % (sum(text) % 256))
+        return text + b"10=%03d\x01" % (sum(text) % 256)
 
     def messages(self):
         fields, rest = {}, b""
@@ -157,26 +160,27 @@ class FixSession:
 
 
 class DropCopy(FixSession):
-    def __init__(self, venue):
-        super().__init__(venue, "OUTSIDE", "KESTREL-COPY")
+    def __init__(self, venue, name="OUTSIDE", kind="fix", leaves=None):
+        super().__init__(venue, name, "KESTREL-COPY")
+        self.kind, self.leaves = kind, leaves or venue.finished.is_set
 
     def session(self):
         self.log_on({789: self.next_in, 9002: ALL_ACCOUNTS})
-        last_beat, syncing = now(), False
+        last_beat, sync = now(), None
         for message in self.messages():
             kind, number = message["35"], int(message["34"])
-            self.venue.note("fix", expected=self.next_in, fields=message)
+            self.venue.note(self.kind, expected=self.next_in, fields=message)
             if number == self.next_in:
                 self.next_in = int(message["36"]) if kind == "4" else number + 1
             if kind == "1":
                 self.send("0", {112: message["112"]})
             elif kind == "2":
                 self.send("4", {123: "Y", 36: self.next_out}, int(message["7"]))
-            elif message.get("112") == "sync-end":
+            elif sync and message.get("112") == sync:
                 return True
-            elif self.venue.finished.is_set() and not syncing:
-                syncing = True
-                self.send("1", {112: "sync-end"})
+            elif self.leaves() and not sync:
+                sync = f"sync-{now()}"
+                self.send("1", {112: sync})
             elif now() - last_beat > 500_000:
                 last_beat = now()
                 self.send("0", {})

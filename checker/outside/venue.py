@@ -19,6 +19,8 @@ ACCOUNTS = range(FIRST + 1, BANK + 1)
 ALL_ACCOUNTS = f"{ACCOUNTS[0]}-{ACCOUNTS[-1]}"
 PUBLIC_PAIRS = ["M0", "M1"]
 OPENING = 1_000_000_000
+UNUSED = range(FIRST + 101, FIRST + 20_001)
+POCKET = 1000
 NO_ANSWER = 0
 
 
@@ -31,10 +33,11 @@ def kestrel(*words):
 
 
 class Venue:
-    def __init__(self, scratch):
+    def __init__(self, scratch, folder=None):
         self.scratch = scratch
-        self.folder = scratch / "cluster"
+        self.folder = folder or scratch / "cluster"
         self.ids = itertools.count(1)
+        self.unused = iter(UNUSED)
         self.stopping = threading.Event()
         self.finished = threading.Event()
         self.record = collections.defaultdict(list)

@@ -60,3 +60,9 @@ The most that any process of a role held, sampled every 30 s, in MiB of memory /
 `chaos random --seconds 1800`, commit `d71ec39`, seed 55403057: 399 faults, 522,811,227 requests and 549,428 reads checked,
 and no violation. It answered 284,703 a second of the 300,000 offered. Outages came faster than the crowded machine could
 clear their backlog, so the senders ran up to 150 s late, and what was overdue at the end was not sent.
+
+## The full settlement lag
+
+`chaos settlement-lag`, seed 516768135, on 15 cores at a load average near 70, **failed** after 39.4 million of its 360 million requests. Results fell to
+about 230,000 a second, and requests were refused, which ends the lag and counts as a violation. No process held more than 758 MB, so no disk was short. The checker found nothing
+else, and the drain took 27.6 s. The scenario needs a host to itself.

@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * On a large host, gives each busy {@link Tenant} a core of its own and keeps the process's other threads off all such cores.
  * Linux tends to wake a thread on its waker's core, where the two then take turns for milliseconds beside idle cores.
- * A tenant gives its core back when it falls quiet, and one that yields also when the host has none to spare.
+ * A tenant gives its core back when it falls quiet, or when the host needs it (see {@link Tenancy}).
  */
 final class CoreKeeper {
     static final int LEAST_CORES = 16;
@@ -21,8 +21,8 @@ final class CoreKeeper {
     /** A tenant that waits this much for its own core shares it with some other program. */
     private static final double DISTURBED_SHARE = 0.25;
 
-    private static final double IDLE_CORES_TO_CLAIM = 2.5;
-    private static final double IDLE_CORES_TO_KEEP = 0.5;
+    /** After giving a core back to a full host. Otherwise the room that this makes would draw the claim again. */
+private static final long ABSTAIN_NANOS = 5_000_000_000L;
     /** The unit of the times in {@code /proc/stat}. */
     private static final long TICK_NANOS = 10_000_000;
 
@@ -49,10 +49,10 @@ final class CoreKeeper {
         double passedNanos = steppedNanos == 0 ? Double.POSITIVE_INFINITY : (double) (nowNanos - steppedNanos);
         steppedNanos = nowNanos;
         BitSet free = locks.unclaimed(allowed);
-        double idleCores = idleNanos(free) / passedNanos;
+        var tenancy = new Tenancy(idleNanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
         for (Tenant tenant : List.copyOf(tenants)) {
             if (tenant.measure(passedNanos)) {
-                review(tenant, free, tenant.kind == Tenant.Kind.YIELDING_LOOP ? idleCores : Double.MAX_VALUE);
+                review(tenant, free, tenancy, nowNanos);
             } else {
                 tenants.remove(tenant);
                 tenant.release();
@@ -62,14 +62,16 @@ final class CoreKeeper {
         tenants.forEach(Tenant::onConfined);
     }
 
-    private void review(Tenant tenant, BitSet free, double idleCores) throws IOException {
-        boolean disturbed = tenant.core != null && tenant.waitingShare > DISTURBED_SHARE;
-        if (tenant.busyShare < tenant.kind.quietShare || idleCores < IDLE_CORES_TO_KEEP || disturbed) {
-            tenant.release();
-        } else if (tenant.core == null && tenant.busyShare > tenant.kind.busyShare && idleCores > IDLE_CORES_TO_CLAIM) {
-            claim(tenant, free);
-        }
-    }
+private void review(Tenant tenant, BitSet free, Tenancy tenancy, long nowNanos) throws IOException {
+if (tenant.core == null) {
+if (nowNanos >= tenant.abstainsUntilNanos && tenancy.allowsClaim(tenant.kind, tenant.busyShare)) { claim(tenant, free); }
+} else if (tenancy.needsCoreBack(tenant.kind, tenant.busyShare)) {
+tenant.release();
+tenant.abstainsUntilNanos = nowNanos + ABSTAIN_NANOS;
+} else if (tenant.busyShare < tenant.kind.quietShare || tenant.waitingShare > DISTURBED_SHARE) {
+tenant.release();
+}
+}
 
     /** Only from the middle of the range, since the first and last cores often serve interrupts and a share must stay free. */
     private void claim(Tenant tenant, BitSet free) throws IOException {

@@ -32,6 +32,8 @@ final class Tenant {
 
     double waitingShare;
 
+long abstainsUntilNanos = Long.MIN_VALUE;
+
     @Nullable
     FileLock core;
 

@@ -1,0 +1,35 @@
+package kestrel.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import kestrel.runtime.Tenant.Kind;
+import org.junit.jupiter.api.Test;
+
+class TenancyTest {
+    @Test
+    void aFullHostTakesBackTheCoresThatAreLittleUsed() {
+        Tenancy full = new Tenancy(0.2, 0.8);
+
+        assertThat(full.needsCoreBack(Kind.WORKER, 0.1)).isTrue();
+        assertThat(full.needsCoreBack(Kind.LOOP, 0.4)).isTrue();
+        assertThat(full.needsCoreBack(Kind.LOOP, 0.9)).isFalse();
+        assertThat(full.allowsClaim(Kind.LOOP, 0.9)).isFalse();
+    }
+
+    @Test
+    void aLeaderAmongManyShardsKeepsItsCore() {
+        Tenancy crowded = new Tenancy(0.2, 0.3);
+
+        assertThat(crowded.allowsClaim(Kind.LOOP, 0.4)).isTrue();
+        assertThat(crowded.needsCoreBack(Kind.LOOP, 0.4)).isFalse();
+        assertThat(crowded.needsCoreBack(Kind.YIELDING_LOOP, 0.9)).isTrue();
+    }
+
+    @Test
+    void aRoomyHostGivesOneToEveryBusyThread() {
+        Tenancy roomy = new Tenancy(10, 0.6);
+
+        assertThat(roomy.allowsClaim(Kind.WORKER, 0.1)).isTrue();
+        assertThat(roomy.allowsClaim(Kind.LOOP, 0.05)).isFalse();
+    }
+}

@@ -91,10 +91,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Doors.shut(channel);
     }
 
-    /** Hands on whole messages for as long as they are wanted, and stops reading while too many wait. */
     void read() {
+        read(Integer.MAX_VALUE);
+    }
+
+    /**
+     * Hands on whole messages for as long as they are wanted, and stops reading while too many wait. Returns whether it
+     * stopped at the limit.
+     */
+    boolean read(int limit) {
+        int left = limit;
         try {
-            while (!deaf && (session == null || session.isListening())) {
+            for (; left > 0 && !deaf && (session == null || session.isListening()); left--) {
                 ByteBuffer frame = session == null ? null : session.nextInOrder();
                 frame = frame == null ? framer.next() : frame;
                 if (frame == null) {
@@ -110,6 +118,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             refuse(String.valueOf(e.getMessage()));
         }
         channel.config().setAutoRead(deaf || framer.waitingBytes() < MAX_WAITING_BYTES);
+        return left == 0;
     }
 
     /** Closes once what has been written has left. */

@@ -8,8 +8,11 @@ import kestrel.protocol.Decoder;
 
 /** Sends what is durable on the tape, as fast as the socket takes it. A resend reads the same tape again. */
 final class Outbound {
-    private static final int BYTES_PER_WRITE = 32 << 10;
-    private static final int RECORDS_PER_TURN = 4096;
+    /** Small, so that the client reads the start of a burst while the rest is rendered. */
+    private static final int BYTES_PER_WRITE = 8 << 10;
+
+    private static final int WRITES_PER_TURN = 4;
+    private static final int RECORDS_PER_WRITE = 1024;
 
     private final Host host;
     private final Connection connection;
@@ -66,12 +69,16 @@ final class Outbound {
     /** Returns whether there is more to send at once. */
     boolean pump() {
         Channel channel = connection.channel;
-        if (!hasWork() || !channel.isWritable()) {
-            return false;
+        for (int left = WRITES_PER_TURN; left > 0 && hasWork() && channel.isWritable(); left--) {
+            write(channel);
         }
+        return hasWork() && channel.isWritable();
+    }
+
+    private void write(Channel channel) {
         long nowMillis = connection.nowMillis();
         ByteBuf out = channel.alloc().ioBuffer(BYTES_PER_WRITE + BYTES_PER_WRITE / 8);
-        for (int left = RECORDS_PER_TURN; left > 0 && hasWork() && out.readableBytes() < BYTES_PER_WRITE; left--) {
+        for (int left = RECORDS_PER_WRITE; left > 0 && hasWork() && out.readableBytes() < BYTES_PER_WRITE; left--) {
             if (isResending()) {
                 resendNext(out, nowMillis);
             } else {
@@ -79,7 +86,6 @@ final class Outbound {
             }
         }
         var _ = channel.writeAndFlush(out);
-        return hasWork() && channel.isWritable();
     }
 
     private boolean hasWork() {

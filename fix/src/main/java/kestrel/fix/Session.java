@@ -48,6 +48,9 @@ final class Session implements Host, Inbound.Listener {
     /** Between blocks that are on their way together. Closer ones would mostly share a commit. */
     private static final long BLOCK_GAP_NANOS = 200_000;
 
+    /** Requests leave for funds between turns, so the start of a burst is on its way while the rest is parsed. */
+    private static final int MESSAGES_PER_TURN = 48;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long DRAIN_NANOS = 1_000_000_000;
 
@@ -358,7 +361,7 @@ final class Session implements Host, Inbound.Listener {
         Journal journal = open.journal;
         long position = open.outbound.position();
         boolean more = connection.channel.isActive() && resetting == null && open.outbound.pump();
-        connection.read();
+        more |= connection.read(stage == Stage.OPEN ? MESSAGES_PER_TURN : Integer.MAX_VALUE);
         if (resetting != null && open.desk.entry.isIdle()) {
             reset(open, resetting);
             return true;

@@ -39,6 +39,8 @@ final class FixClient implements DoorClient {
     private static final long SILENCE_NANOS = 1_000_000_000;
     private static final long LOGON_NANOS = 10_000_000_000L;
     private static final long HEARTBEAT_SECONDS = 30;
+    /** The gateway starts on a burst while the rest is written. */
+    private static final int BYTES_PER_WRITE = 8 << 10;
 
     private record Sent(long seq, long millis, Open open) {}
 
@@ -312,6 +314,9 @@ final class FixClient implements DoorClient {
             seat.endOfTurn().execute(this::flush);
         }
         message.end(batch);
+        if (batch.readableBytes() >= BYTES_PER_WRITE) {
+            flush();
+        }
     }
 
     private void flush() {

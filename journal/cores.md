@@ -43,3 +43,23 @@ They cut the leader's time for a request from 495 to 400 ns, but the first touch
 times a second, while the funds log's cache filled. A background thread now touches the heap just ahead of its use. A killed
 leader's sockets close only after the kernel has freed its memory, so failover probably gained too: 231 ms before, 63 ms after
 all of these changes.
+
+## A core for the funds log's writer
+
+The writer wakes three times for each sync, and every acknowledgement waits for each wake. Result p99 in ms at 300,000 a second, with
+200,000 accounts, on 16 cores of a busy host; two runs each.
+
+| The writer | |
+|---|---|
+| Left to Linux | 3.0, 3.6 |
+| Pinned to its loop's core | 4.0, 2.3 |
+| Pinned to a core of its own, by hand | 1.7, 1.2 |
+| The same by `CoreKeeper` (kept) | 1.06, 1.35 |
+
+A direct write and its sync take 120 to 185 µs by themselves. `O_DSYNC` was no quicker, and a thread that spun on the writer's core
+to keep it awake gained nothing.
+
+**What that broke.** To make room for the writers, the share of cores that may be claimed went from 60% to 80%. With two partitions on
+16 cores, the claims then left three cores for 30 other busy threads, which waited 70 to 95% of the time, while writers used 8% of theirs.
+Offered 1.8 million a second, the cluster answered 328,000; five partitions on 32 cores collapsed likewise. Now a full host takes back
+the cores that are little used (`Tenancy`), and the same run answered 1.57 million.

@@ -62,3 +62,9 @@ gateway makes. Funds instead remembers the target that a cancel misses, and refu
 One message in twenty comes in a burst of a thousand, so the p99 is about the time that such a burst takes to drain. In a profile of
 the sessions' threads, the engine's building and framing took about a quarter, its parsing a tenth, and finding orders a tenth. The door still
 allocates about 1 KB for each message, mostly labels and `OrderState`s, which brings about five young collections a second.
+
+## Passing a burst on in parts
+
+Each stage took a whole burst before the next began. With reads of a limited number of messages and writes of 8 KiB, the p99 at 100,000 a second
+through one gateway was 17.5, 12.3 and 12.2 ms, alternating with 15.4, 13.5 and 13.6 before, on an idle Zen 3 host. The first pair ran while the
+virtual cores waited for their host's. It was kept for the other two.

@@ -61,3 +61,9 @@ several more reports. A POST is answered when funds has saved it; `status` waits
 From a gateway's first note to "open to clients", 15 restarts took a median of 93 ms with the ports in the cluster file
 and 90 ms without, in ranges that overlap (85 to 107, and 81 to 126). The door's classes are left out of the
 ahead-of-time cache, which every process loads.
+
+## Resending over a WebSocket
+
+`chaos rolling-restart --door all` (seed 464653628) counted 673 refusals, where the runbook promises none. The manual had a client give up
+an unanswered order once its cancel had been sent, because a resend might come after that cancel, and the load generator counts that as a
+refusal. Funds already had the `resent` mark for FIX. JSON now has it too, the generator sends everything again, and the same seed has no refusal.

@@ -22,7 +22,7 @@ final class CoreKeeper {
     private static final double DISTURBED_SHARE = 0.25;
 
     /** After giving a core back to a full host. Otherwise the room that this makes would draw the claim again. */
-private static final long ABSTAIN_NANOS = 5_000_000_000L;
+    private static final long ABSTAIN_NANOS = 5_000_000_000L;
     /** The unit of the times in {@code /proc/stat}. */
     private static final long TICK_NANOS = 10_000_000;
 
@@ -49,7 +49,8 @@ private static final long ABSTAIN_NANOS = 5_000_000_000L;
         double passedNanos = steppedNanos == 0 ? Double.POSITIVE_INFINITY : (double) (nowNanos - steppedNanos);
         steppedNanos = nowNanos;
         BitSet free = locks.unclaimed(allowed);
-        var tenancy = new Tenancy(idleNanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
+        var tenancy =
+                new Tenancy(idleNanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
         for (Tenant tenant : List.copyOf(tenants)) {
             if (tenant.measure(passedNanos)) {
                 review(tenant, free, tenancy, nowNanos);
@@ -62,16 +63,18 @@ private static final long ABSTAIN_NANOS = 5_000_000_000L;
         tenants.forEach(Tenant::onConfined);
     }
 
-private void review(Tenant tenant, BitSet free, Tenancy tenancy, long nowNanos) throws IOException {
-if (tenant.core == null) {
-if (nowNanos >= tenant.abstainsUntilNanos && tenancy.allowsClaim(tenant.kind, tenant.busyShare)) { claim(tenant, free); }
-} else if (tenancy.needsCoreBack(tenant.kind, tenant.busyShare)) {
-tenant.release();
-tenant.abstainsUntilNanos = nowNanos + ABSTAIN_NANOS;
-} else if (tenant.busyShare < tenant.kind.quietShare || tenant.waitingShare > DISTURBED_SHARE) {
-tenant.release();
-}
-}
+    private void review(Tenant tenant, BitSet free, Tenancy tenancy, long nowNanos) throws IOException {
+        if (tenant.core == null) {
+            if (nowNanos >= tenant.abstainsUntilNanos && tenancy.allowsClaim(tenant.kind, tenant.busyShare)) {
+                claim(tenant, free);
+            }
+        } else if (tenancy.needsCoreBack(tenant.kind, tenant.busyShare)) {
+            tenant.release();
+            tenant.abstainsUntilNanos = nowNanos + ABSTAIN_NANOS;
+        } else if (tenant.busyShare < tenant.kind.quietShare || tenant.waitingShare > DISTURBED_SHARE) {
+            tenant.release();
+        }
+    }
 
     /** Only from the middle of the range, since the first and last cores often serve interrupts and a share must stay free. */
     private void claim(Tenant tenant, BitSet free) throws IOException {

@@ -18,10 +18,12 @@ record Tenancy(double idleCores, double claimedShare) {
     private static final double FULL_USE = 0.75;
 
     boolean allowsClaim(Tenant.Kind kind, double busyShare) {
-        return busyShare > kind.busyShare && (idleCores > IDLE_CORES_TO_CLAIM || (kind == Tenant.Kind.LOOP && claimedShare < FIRM_SHARE));
+        return busyShare > kind.busyShare
+                && (idleCores > IDLE_CORES_TO_CLAIM || (kind == Tenant.Kind.LOOP && claimedShare < FIRM_SHARE));
     }
 
     boolean needsCoreBack(Tenant.Kind kind, double busyShare) {
-        return idleCores < IDLE_CORES_TO_KEEP && (kind != Tenant.Kind.LOOP || (claimedShare > FIRM_SHARE && busyShare < FULL_USE));
+        return idleCores < IDLE_CORES_TO_KEEP
+                && (kind != Tenant.Kind.LOOP || (claimedShare > FIRM_SHARE && busyShare < FULL_USE));
     }
 }

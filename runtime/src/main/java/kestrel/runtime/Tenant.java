@@ -32,7 +32,7 @@ final class Tenant {
 
     double waitingShare;
 
-long abstainsUntilNanos = Long.MIN_VALUE;
+    long abstainsUntilNanos = Long.MIN_VALUE;
 
     @Nullable
     FileLock core;

@@ -26,6 +26,7 @@ enum Field {
     TARGET_CLIENT_ORDER_ID,
     LABEL,
     VALID_UNTIL,
+    RESENT,
     EXPIRES_AT,
     SELF_TRADE(SelfTrade.values()),
     TIMEOUT_MS,

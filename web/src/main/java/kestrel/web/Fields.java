@@ -120,6 +120,14 @@ final class Fields {
         return has(field) ? text(field) : otherwise;
     }
 
+    boolean flag(Field field) {
+        return switch (has(field) ? raw(field) : "false") {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw HttpError.malformed(field.word + " must be true or false");
+        };
+    }
+
     /** Also from a string, for languages whose numbers have fewer than 63 bits. */
     long count(Field field) {
         return count(field, raw(field));
@@ -192,6 +200,8 @@ final class Fields {
             if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
                 fields.put(field, parser.getString());
                 fields.unquoted |= token.isNumeric() ? field.bit() : 0;
+            } else if (token.isBoolean() && field == Field.RESENT) {
+                fields.put(field, parser.getString());
             } else if (token != JsonToken.VALUE_NULL) {
                 throw HttpError.malformed(name + " must be a string or a number");
             }

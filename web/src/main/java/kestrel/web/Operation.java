@@ -10,6 +10,7 @@ import static kestrel.web.Field.PAGE;
 import static kestrel.web.Field.PAIR;
 import static kestrel.web.Field.PRICE;
 import static kestrel.web.Field.QUANTITY;
+import static kestrel.web.Field.RESENT;
 import static kestrel.web.Field.SELF_TRADE;
 import static kestrel.web.Field.SIDE;
 import static kestrel.web.Field.SINCE;
@@ -32,13 +33,13 @@ enum Operation {
             "POST",
             "/v1/orders",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, SIDE, QUANTITY),
-            mask(TYPE, TIF, PRICE, MAX_SPEND, LABEL, VALID_UNTIL, EXPIRES_AT, SELF_TRADE)),
+            mask(TYPE, TIF, PRICE, MAX_SPEND, LABEL, VALID_UNTIL, RESENT, EXPIRES_AT, SELF_TRADE)),
     CANCEL("POST", "/v1/cancels", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID), mask(LABEL)),
     REPLACE(
             "POST",
             "/v1/replaces",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, PRICE, QUANTITY),
-            mask(LABEL, VALID_UNTIL)),
+            mask(LABEL, VALID_UNTIL, RESENT)),
     MASS_CANCEL("POST", "/v1/mass-cancels", mask(ACCOUNT, CLIENT_ORDER_ID), mask(PAIR, LABEL, VALID_UNTIL)),
     CANCEL_AFTER("POST", "/v1/cancel-after", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER)),
     STATUS("GET", "/v1/status", mask(ACCOUNT, CLIENT_ORDER_ID), mask()),

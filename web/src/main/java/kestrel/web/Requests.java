@@ -44,6 +44,7 @@ final class Requests {
         } catch (NumberFormatException _) {
             throw HttpError.malformed("an amount must be a plain decimal string, like \"64000.5\"");
         }
+        into.resent = fields.flag(Field.RESENT);
         return into.with(fields.hasAny(OPTIONS) ? options(fields) : ONCE);
     }
 

@@ -63,7 +63,8 @@ public final class Load implements Generators {
             LoopThread thread =
                     LoopThread.start("sender-" + i, EventLoop.Options.defaults().withSpin(plan.spin()), loop -> {
                         TUNER.favour(loop, false);
-                        sender.complete(new Sender(loop, connections, entrance, traffic, origin, pairs, plan.pauseNanos()));
+                        sender.complete(
+                                new Sender(loop, connections, entrance, traffic, origin, pairs, plan.pauseNanos()));
                         return sender.join();
                     });
             lanes.add(new Lane(thread, sender.join()));

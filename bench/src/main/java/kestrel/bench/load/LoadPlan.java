@@ -20,11 +20,13 @@ import kestrel.protocol.Listing;
  * @param spin whether the sending threads keep their cores busy instead of waiting on timers
  */
 public record LoadPlan(Population population, TrafficPlan traffic, int threads, int connections, boolean spin) {
-private static final long HIGH_RATE = 1_000_000;
-private static final long PAUSE_NANOS = 250_000;
+    private static final long HIGH_RATE = 1_000_000;
+    private static final long PAUSE_NANOS = 250_000;
 
-/** At a high rate a sender gathers its messages for this long, or a host's cores would go on tiny packets. The wait is timed. */
-long pauseNanos() { return traffic.rate() >= HIGH_RATE ? PAUSE_NANOS : 0; }
+    /** At a high rate a sender gathers its messages for this long, or a host's cores would go on tiny packets. The wait is timed. */
+    long pauseNanos() {
+        return traffic.rate() >= HIGH_RATE ? PAUSE_NANOS : 0;
+    }
 
     /** The thread that trades for an account. Accounts above the population, from earlier runs, go to the last ones. */
     public int threadOf(long account) {

@@ -43,7 +43,7 @@ final class Sender implements Agent {
     final Meter meter;
     final Traffic traffic;
     private final Origin origin;
-private final long pauseNanos;
+    private final long pauseNanos;
     private final Retries retries = new Retries();
     private final Message message = new Message();
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
@@ -58,15 +58,22 @@ private final long pauseNanos;
     private @Nullable CompletableFuture<Void> whenIdle;
     private @Nullable Timetable timetable;
     private long pausedUntilNanos = Long.MIN_VALUE;
-private long stopNanos = NEVER;
+    private long stopNanos = NEVER;
     private long nextReadNanos = NEVER;
     private long wakeNanos = NEVER;
     private int reads;
     private long failedReads;
     private long results;
 
-    Sender(EventLoop loop, Connections.Plan plan, Entrance entrance, Traffic traffic, Origin origin, int pairs, long pauseNanos) {
-this.pauseNanos = pauseNanos;
+    Sender(
+            EventLoop loop,
+            Connections.Plan plan,
+            Entrance entrance,
+            Traffic traffic,
+            Origin origin,
+            int pairs,
+            long pauseNanos) {
+        this.pauseNanos = pauseNanos;
         this.traffic = traffic;
         this.origin = origin;
         meter = new Meter(pairs);
@@ -135,12 +142,12 @@ this.pauseNanos = pauseNanos;
         long nowNanos = System.nanoTime();
         meter.woke(wakeNanos, nowNanos);
         if (nowNanos >= pausedUntilNanos) {
-long dueNanos = send(nowNanos);
-pausedUntilNanos = dueNanos > nowNanos ? nowNanos + pauseNanos : nowNanos;
-wakeNanos = Math.max(dueNanos, pausedUntilNanos);
-} else {
-wakeNanos = pausedUntilNanos;
-}
+            long dueNanos = send(nowNanos);
+            pausedUntilNanos = dueNanos > nowNanos ? nowNanos + pauseNanos : nowNanos;
+            wakeNanos = Math.max(dueNanos, pausedUntilNanos);
+        } else {
+            wakeNanos = pausedUntilNanos;
+        }
         if (whenIdle != null && chores == null && dueNanos() == NEVER && inFlight + reads == 0) {
             whenIdle.complete(null);
             whenIdle = null;

@@ -98,6 +98,15 @@ class WebTradingTest {
     }
 
     @Test
+    void aResentOrderNeverComesAfterItsCancel() {
+        web.post("/v1/cancels", amend(2, 1, "")).is(200, "{'event':'accepted'}");
+
+        post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(503, "{'error':'overloaded'}");
+        post(maker, 3, "sell", "10", "5", pair, ",'resent':true").is(200, "{'event':'accepted'}");
+        post(maker, 4, "sell", "10", "5", pair, ",'resent':1").is(400, "{}");
+    }
+
+    @Test
     void aStreamTakesRequestsInOrderAndTellsEveryEvent() throws InterruptedException {
         Socket stream = web.stream("accounts=" + maker);
         stream.send("[" + op("new", order(maker, 1, "sell", "10", "2", pair, ",'label':'<b>a\\\\b'")) + ","

@@ -24,7 +24,7 @@ final class ChaosCommand implements Runnable {
     @Option(names = "--list", description = "Print every scenario's name.")
     boolean list;
 
-    @Option(names = "--seconds", paramLabel = "S", description = "How long random goes on. Default: 60.")
+    @Option(names = "--seconds", paramLabel = "S", description = "How long random and long-run go on. Default: 60.")
     double seconds = 60;
 
     @Option(names = "--outage", paramLabel = "S", description = "How long a victim stays away. Default: 2.")

@@ -80,7 +80,8 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <!-- Later ones bind through the foreign function API, which costs each start 0.1 s and much compiling. -->
+        <version>1.5.7-9</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

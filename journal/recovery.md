@@ -37,6 +37,9 @@ Higher thresholds lose because the code waits in its profiling form, the slowest
 optimising compiler. The JDK then compiles each method that it knows without profiling, and starts to profile only after `Tier2ProfileDelayFactor` times the usual
 count. The quick compiler alone is faster still, but would hold a busy shard at its speed for good.
 
+Of the remaining second that an idle process takes to start, a tenth was the zstd library binding its functions through the foreign function API, and the compiling
+that this set off. Its earlier releases use JNI.
+
 ## Loading
 
 A large state was loaded by first touching memory and then indexing, both mostly on one thread. The heap is now backed on all cores, the threads share one table's
@@ -53,6 +56,11 @@ With one twin of each shard restarting, on a host that the traffic alone keeps t
 
 ## Bugs of pacing
 
+- **One block a turn.** A replay's turn ended with its block of the funds log, which holds about 130 batches and a few KiB for the lane. Eighty
+  replays of 100 MB each then needed 30,000 turns of two busy followers, while the shards sat idle. That is the likely reason why shards went live 8 s after
+  the leader in a cold start. A turn now runs on through the cached blocks. In single runs on 32 cores, the cold start
+  then took 10.2 s against 14.8 and 20.7. A storm on 15 cores took 5.3 s against 7.8, with the zstd change too. On 32 cores with more waiting for the host, one took 8.5 s
+  against an earlier 5.7, and the live p99 beside restarting twins was 25 ms against 6.9 before; neither was explained.
 - **A follower that never caught up.** It applied 32 KiB a turn when over 2 MiB behind, and 1 KiB otherwise. Feeding forty processes, it has too
   few turns for 1 KiB to keep up, and it counts as ready only within 256 KiB. That explains the 27 s, which `small` never showed. Pieces now grow
   with the backlog.

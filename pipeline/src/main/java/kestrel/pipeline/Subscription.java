@@ -193,8 +193,12 @@ final class Subscription {
         }
         atKnownBoundary = true;
         Entry entry = scratch.entry();
-        long limit = Math.min(visible, block.end());
-        for (int left = maxEntries; left > 0 && position < limit && entries.size() < MESSAGE_BYTES; left--) {
+        for (int left = maxEntries; left > 0 && position < visible && entries.size() < MESSAGE_BYTES; left--) {
+            // A block holds little for one lane, and a replay would wait a whole round of turns for the next.
+            block = block.holds(position) ? block : log.cached(position);
+            if (block == null) {
+                break;
+            }
             Decoder payload = entry.read(block, position).payload();
             if (!spec.wantsAllOf(entry.stamp())) {
                 // An empty digest is sent too, since a client's cursor may name its position.

@@ -10,6 +10,7 @@ final class Backlog {
     static final int SMALL_BYTES = 1024;
     private static final int REQUEST_BYTES = 4 * 1024;
     private static final int LARGE_BYTES = 32 * 1024;
+    private static final int FAR_BYTES = 192 * 1024;
     private static final long FEEDBACK_PATIENCE_MICROS = 4000;
 
     private Backlog() {}
@@ -36,6 +37,8 @@ final class Backlog {
      * would never catch up.
      */
     static int applyBytes(long behindBytes) {
-        return Math.clamp(behindBytes / 32, SMALL_BYTES, LARGE_BYTES);
+        return behindBytes > FAR_BYTES
+                ? Math.clamp(behindBytes / 8, LARGE_BYTES, FAR_BYTES)
+                : Math.clamp(behindBytes / 32, SMALL_BYTES, LARGE_BYTES);
     }
 }

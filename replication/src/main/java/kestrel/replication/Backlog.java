@@ -20,7 +20,7 @@ final class Backlog {
      * the first requests while the rest are being decided. A long queue needs larger batches to get shorter.
      */
     static long requestBytes(long queuedBytes) {
-        return Math.clamp(queuedBytes / 3, kestrel.platform.K.get('r', REQUEST_BYTES), LARGE_BYTES);
+        return Math.clamp(queuedBytes / 3, REQUEST_BYTES, LARGE_BYTES);
     }
 
     /** A leader's requests would otherwise outrun its feedback under a flood. */
@@ -39,6 +39,6 @@ final class Backlog {
     static int applyBytes(long behindBytes) {
         return behindBytes > FAR_BYTES
                 ? Math.clamp(behindBytes / 8, LARGE_BYTES, FAR_BYTES)
-                : Math.clamp(behindBytes / 32, kestrel.platform.K.get('a', SMALL_BYTES), LARGE_BYTES);
+                : Math.clamp(behindBytes / 32, SMALL_BYTES, LARGE_BYTES);
     }
 }

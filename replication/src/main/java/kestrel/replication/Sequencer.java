@@ -56,7 +56,7 @@ final class Sequencer implements LeaderContext {
     /** The next stamp must exceed this one, of another partition. */
     private long floor;
 
-    private long demand; long busyUntil;
+    private long demand;
     private boolean demandUnsent;
     private long lossProvedAfter = Long.MAX_VALUE;
 
@@ -211,9 +211,9 @@ final class Sequencer implements LeaderContext {
     /** The rest of a turn, whose effects go in the next batch. */
     long work(long nowNanos) {
         flood.observe(inbox.bytes(), nowNanos);
-        boolean more = !inbox.isEmpty(); if (inbox.bytes() > kestrel.platform.K.get('b',500)) busyUntil = nowNanos + kestrel.platform.K.get('f',0)*1000L;
+        boolean more = !inbox.isEmpty();
         decideDownTo(inbox.bytes() - Backlog.requestBytes(inbox.bytes()));
-        more |= feedback.take(log.commitStamp(), inbox.isEmpty() && nowNanos >= busyUntil);
+        more |= feedback.take(log.commitStamp(), inbox.isEmpty());
         more |= leadership.work(nowNanos);
         followVenue();
         feedback.tend(nowNanos, log);
@@ -249,8 +249,8 @@ final class Sequencer implements LeaderContext {
         if (bytes > 0 || sealRequested || watermarkRequested || floor > log.lastStamp() || leader.needsEntry()) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
             boolean diskIsFree = log.log.durable() == log.log.end() || log.commit() == log.log.end();
-            boolean early = diskIsFree || batch.sliceBytes() >= kestrel.platform.K.get('e', EARLY_BATCH_BYTES);
-            return sealedAt + Math.max(Math.max(cadence.gapNanos(), kestrel.platform.K.get('m',0)*1000L), early ? 0 : gapNanos);
+            boolean early = diskIsFree || batch.sliceBytes() >= EARLY_BATCH_BYTES;
+            return sealedAt + Math.max(cadence.gapNanos(), early ? 0 : gapNanos);
         }
         return batch.body.isEmpty() && !feedback.hasUnlogged() ? Agent.IDLE : sealedAt + FEEDBACK_WAIT_NANOS;
     }

@@ -49,7 +49,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private long unwrittenBytes;
     private long leastGapNanos;
     private long dueNanos;
-    private int pacedWrites; boolean dialed;
+    private int pacedWrites;
 
     SocketConnection(
             EventLoop loop,
@@ -95,7 +95,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void flush() {
-        if (filling != null && (leastGapNanos == 0 && dueNanos == 0 || unwrittenBytes >= FULL_PACKET_BYTES || loop.nanos() >= dueNanos)) {
+        if (filling != null
+                && (leastGapNanos == 0 || unwrittenBytes >= FULL_PACKET_BYTES || loop.nanos() >= dueNanos)) {
             write();
         }
     }
@@ -112,7 +113,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private void write() {
         if (filling != null && loop.isDelivering()) {
             unwrittenBytes = 0;
-            if (leastGapNanos > 0) { pace(); } else { int g = kestrel.platform.K.GW ? kestrel.platform.K.get(dialed ? 'g' : 'h', 0) : kestrel.platform.K.BENCH ? kestrel.platform.K.get('c', 0) : 0; dueNanos = g == 0 ? 0 : loop.nanos() + g * 1000L; }
+            if (leastGapNanos > 0) {
+                pace();
+            }
             // Sized by the last write, so that a slow peer's queue holds little more than it counts.
             nextBufferBytes = Math.clamp(2L * filling.readableBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
             queueFilling();

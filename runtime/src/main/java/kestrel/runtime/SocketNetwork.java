@@ -157,7 +157,7 @@ final class SocketNetwork implements Network {
     private Connection connect(Address address, Connection.Listener listener, @Nullable TlsContext tls) {
         SocketConnection connection = new SocketConnection(
                 loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.dial(buffers, address));
-        connection.dialed = true; if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+        if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
             loop.post(() -> dial(connection, resolve(address)));
         } else {
             if (resolver == null) {

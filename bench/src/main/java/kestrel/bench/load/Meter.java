@@ -15,7 +15,7 @@ final class Meter {
     private final Latency sendLag = summary.latency("send_lag");
     private final GapMeter gaps;
     private final List<Latency> phases = new ArrayList<>();
-    final Latency[] ks = kestrel.platform.K.LINES.stream().map(l -> summary.latency("k_" + l)).toArray(Latency[]::new); private long fromNanos = Long.MAX_VALUE;
+    private long fromNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
     private long withdrawn;
     private long longestStallNanos;
@@ -131,7 +131,7 @@ final class Meter {
     private void waited(long flight, long nowNanos) {
         long nanos = nowNanos - Flight.intendedNanos(flight);
         summary.result(Flight.is(flight, Flight.CANCELS), nanos);
-        ks[kestrel.platform.K.slot(Flight.intendedNanos(flight))].record(nanos); if (Flight.phase(flight) != 0) {
+        if (Flight.phase(flight) != 0) {
             phases.get(Flight.phase(flight) - 1).record(nanos);
         }
         if (Flight.is(flight, Flight.REUSES_MONEY)) {

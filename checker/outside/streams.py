@@ -62,7 +62,8 @@ class Trader:
     async def send(self, connection):
         for number, request in list(self.unanswered.items()):
             ask = {"op": "status", "id": number, "account": request["account"], "client_order_id": number}
-            await connection.send(json.dumps(ask if number % 2 else request))
+            copy = request if request["op"] == "cancel" else {**request, "resent": True}
+            await connection.send(json.dumps(ask if number % 2 else copy))
         while not self.venue.finished.is_set():
             if not self.venue.stopping.is_set() and len(self.unanswered) < 200:
                 request = self.request()

@@ -47,6 +47,8 @@ Two more were found by reading those traces, and fixed without a seed of their o
 - Seed 753873289267 waited in vain for a planted defect. It was to fire after the latest stamp anywhere, which was an idle
   partition's. The two that traded had clocks set back, so their stamps crept by a microsecond a batch and never got there.
   The defect now starts after the latest stamp that any twin has merged.
+- Seed 869706315957 then planted it on a batch whose results had just gone out, since the twins' watermark was one short of that
+  batch. Both lost power, failed on it in their replay, and funds rightly declined to set it aside. The defect starts one stamp later.
 
 ## Planted bugs
 

@@ -103,9 +103,12 @@ final class Rescue {
         done.join();
     }
 
-    /** Funds' own stamps won't do: an idle partition's can be far ahead of any that the shards are about to reach. */
+    /**
+     * A twin's watermark can be one short of the batch that it has just matched. Funds' own stamps won't do: an idle
+     * partition's can be far ahead of any that the shards are about to reach.
+     */
     private long latestMergedStamp() {
-        return twins().mapToLong(Source::watermark).max().orElseThrow();
+        return twins().mapToLong(Source::watermark).max().orElseThrow() + 1;
     }
 
     private Stream<Source> twins() {

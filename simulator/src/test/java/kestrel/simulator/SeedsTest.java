@@ -67,6 +67,12 @@ class SeedsTest {
     }
 
     @Test
+    void aPlantedDefectSparesTheBatchThatHasJustBeenMatched() {
+        Result result = Run.of(869_706_315_957L, 0, null);
+        assertThat(result.failure()).isEmpty();
+    }
+
+    @Test
     void aSeedGivesTheSameRunEveryTime() {
         for (long seed = 1; seed <= 5; seed++) {
             List<String> first = new ArrayList<>();

@@ -30,7 +30,7 @@ def racing_copies(venue):
         answers = list(pool.map(lambda _: venue.decided("POST", "orders", order), range(3)))
     venue.note("copies", request=order, answers=answers)
     venue.expect("once", {**order, "price": "11"}, ["duplicate_id"])
-    venue.expect("deadlines", venue.order(ONCE, "Q0", valid_until=now() - 1000), ["stale"])
+    venue.expect("deadlines", venue.order(ONCE, "Q0", valid_until=now() - venue.skew_us - 1000), ["stale"])
     venue.expect("deadlines", venue.order(ONCE, "Q0", expires_at=now() + 300_000), ["accepted"])
     venue.expect("bad input", venue.order(ONCE, "Q0", surprise=1), ["malformed"])
 

@@ -175,8 +175,10 @@ class DropCopy(FixSession):
                 self.next_in = int(message["36"]) if kind == "4" else number + 1
             if kind == "1":
                 self.send("0", {112: message["112"]})
-            elif kind == "2":
-                self.send("4", {123: "Y", 36: self.next_out}, int(message["7"]))
+            elif (wanted := int(message.get("7") or message.get("789") or self.next_out)) < self.next_out:
+                # The gap fill covers any TestRequest that is waiting for its answer.
+                self.send("4", {123: "Y", 36: self.next_out}, wanted)
+                sync = None
             elif sync and message.get("112") == sync:
                 return True
             elif self.leaves() and not sync:

@@ -33,8 +33,8 @@ def kestrel(*words):
 
 
 class Venue:
-    def __init__(self, scratch, folder=None):
-        self.scratch = scratch
+    def __init__(self, scratch, folder=None, skew_us=0):
+        self.scratch, self.skew_us = scratch, skew_us
         self.folder = folder or scratch / "cluster"
         self.ids = itertools.count(1)
         self.unused = iter(UNUSED)

@@ -49,6 +49,7 @@ Two more were found by reading those traces, and fixed without a seed of their o
   The defect now starts after the latest stamp that any twin has merged.
 - Seed 869706315957 then planted it on a batch whose results had just gone out, since the twins' watermark was one short of that
   batch. Both lost power, failed on it in their replay, and funds rightly declined to set it aside. The defect starts one stamp later.
+- In seed 867007596266 the simulator itself could not write the defect's file, on a spare whose disk was still full. It now waits for room.
 
 ## Planted bugs
 

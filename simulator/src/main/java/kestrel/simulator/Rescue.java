@@ -29,6 +29,8 @@ final class Rescue {
         void await(String goal, BooleanSupplier reached);
     }
 
+    private static final long ROOM_BYTES = 64 << 10;
+
     private final World world;
     private final Cluster cluster;
     private final Treasurer treasurer;
@@ -46,10 +48,7 @@ final class Rescue {
     }
 
     void play() {
-        patience.await(
-                "moves to end",
-                () -> cluster.wiring().venue().placement().twins().stream()
-                        .allMatch(holders -> holders.size() == Placement.TWINS));
+        patience.await("moves to end, and room for the defect's file", () -> haveMovesEnded() && haveDisksRoom());
         release(new Defect(shard, latestMergedStamp() + 1)::plant);
         setAside();
         if (random.nextBoolean()) {
@@ -59,6 +58,16 @@ final class Rescue {
         release(Defect::remove);
         patience.await("the fixed processes to be live", cluster::isLive);
         operate(new BringBack(shard));
+    }
+
+    private boolean haveMovesEnded() {
+        var twins = cluster.wiring().venue().placement().twins();
+        return twins.stream().allMatch(holders -> holders.size() == Placement.TWINS);
+    }
+
+    /** A disk can stay full beyond the storm. */
+    private boolean haveDisksRoom() {
+        return cluster.machines.stream().allMatch(machine -> machine.host.disk().freeBytes() > ROOM_BYTES);
     }
 
     private void setAside() {

@@ -73,6 +73,12 @@ class SeedsTest {
     }
 
     @Test
+    void aPlantedDefectWaitsForRoomOnTheDisk() {
+        Result result = Run.of(867_007_596_266L, 0, null);
+        assertThat(result.failure()).isEmpty();
+    }
+
+    @Test
     void aSeedGivesTheSameRunEveryTime() {
         for (long seed = 1; seed <= 5; seed++) {
             List<String> first = new ArrayList<>();

@@ -24,6 +24,7 @@ only a large batch of fresh seeds would find again.
 | A process's services all asked for its one snapshot writer at the same tick, and busy shards always won. | The transfer lane never snapshotted. This showed only once being whole needed a snapshot. | They queue for it. | 2489017481, 2489018615, 2489019743 | 3,000 |
 | A restarted follower missed the leader's first append, whose chain would have shown that it held the last committed entry. It asked for that entry again, and the leader's copy was damaged. | A leader that never committed, and could not be repaired. | After a failed read below its commit, the leader sends from its commit again. | 910018123762 | 10,000 |
 | Both placed twins had just taken a retired twin's snapshot, and were filling in their logs. Both called an older position unreadable. | A client's cursor expired within the grace period. | A copy that is not whole says that it is repairing, and the gateway waits. | 910018125898 | 10,000 |
+| A running twin dropped both its snapshots as damaged, and went on calling itself whole until its next routine one. | It lost power, the other twin's snapshots went bad, and settlement never returned. | It snapshots at once, and is not whole until then. | 809035997474 | about 50,000 |
 
 Two more were found by reading those traces, and fixed without a seed of their own:
 

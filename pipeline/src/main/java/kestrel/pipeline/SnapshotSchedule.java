@@ -66,6 +66,11 @@ final class SnapshotSchedule {
         first = first == First.AWAITED ? First.DUE : first;
     }
 
+    /** Upstream may have trimmed, so a service with no snapshot left is not whole until it has taken another. */
+    void onAllLost() {
+        first = first == First.AWAITED ? first : First.DUE;
+    }
+
     /** The snapshot begun last is on disk, or was there already. */
     void onKept() {
         first = first == First.WRITING ? First.KEPT : first;

@@ -486,6 +486,9 @@ public final class Store<M extends StateMachine> {
             for (String note = notes.poll(); note != null; note = notes.poll()) {
                 host.platform().reached(RarePath.SNAPSHOT_DAMAGED);
                 host.platform().note(note);
+                if (snapshots != null && snapshots.kept().isEmpty()) {
+                    schedule.onAllLost();
+                }
             }
         }
     }

@@ -52,6 +52,21 @@ class SnapshotScheduleTest {
     }
 
     @Test
+    void aServiceThatHasLostEverySnapshotIsNotWholeUntilItHasKeptAnother() {
+        SnapshotSchedule schedule = new SnapshotSchedule(host(Tuning.DEFAULT));
+        Store.Progress none = new Store.Progress(0, 0, 0);
+        assertThat(schedule.takeTurn(0, none)).isFalse();
+
+        schedule.onAllLost();
+
+        assertThat(schedule.takeTurn(0, none)).isTrue();
+        schedule.restart(0, none);
+        assertThat(schedule.hasFirst()).isFalse();
+        schedule.onKept();
+        assertThat(schedule.hasFirst()).isTrue();
+    }
+
+    @Test
     void routineScrubsShareOnePaceAndNeverHoldUpAnUrgentOne() {
         Host host = host(Tuning.DEFAULT);
         long nowNanos = host.platform().nanos();

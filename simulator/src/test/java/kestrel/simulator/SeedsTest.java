@@ -79,6 +79,12 @@ class SeedsTest {
     }
 
     @Test
+    void aTwinThatHasDroppedBothSnapshotsDoesNotPassForWhole() {
+        Result result = Run.of(809_035_997_474L, 0, null);
+        assertThat(result.failure()).isEmpty();
+    }
+
+    @Test
     void aSeedGivesTheSameRunEveryTime() {
         for (long seed = 1; seed <= 5; seed++) {
             List<String> first = new ArrayList<>();

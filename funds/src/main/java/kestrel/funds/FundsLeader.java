@@ -179,7 +179,9 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
-    public void endSessions() {
+public boolean awaitsFeedback() { return !waiters.isEmpty(); }
+
+@Override public void endSessions() {
         sessions.evictAll();
     }
 

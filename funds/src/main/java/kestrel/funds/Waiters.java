@@ -36,7 +36,9 @@ final class Waiters {
         wake();
     }
 
-    void wake() {
+    boolean isEmpty() { return waiting.isEmpty(); }
+
+void wake() {
         woken = true;
     }
 

@@ -69,7 +69,7 @@ final class Feedback {
     boolean take(long commitStamp, boolean atLeisure) {
         boolean more = false;
         boolean awaited = leadership.awaitsFeedback();
-long allowance = atLeisure ? Backlog.feedbackBytes(awaited) : 0;
+long allowance = atLeisure || awaited ? Backlog.feedbackBytes(awaited) : 0;
         int first = nextSource;
         for (int i = 0; i < streams.length; i++) {
             int source = (first + i) % streams.length;

@@ -179,9 +179,12 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
-public boolean awaitsFeedback() { return !waiters.isEmpty(); }
+    public boolean awaitsFeedback() {
+        return !waiters.isEmpty();
+    }
 
-@Override public void endSessions() {
+    @Override
+    public void endSessions() {
         sessions.evictAll();
     }
 

@@ -36,9 +36,11 @@ final class Waiters {
         wake();
     }
 
-    boolean isEmpty() { return waiting.isEmpty(); }
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
 
-void wake() {
+    void wake() {
         woken = true;
     }
 

@@ -29,7 +29,8 @@ final class Backlog {
     }
 
     /** Feedback is urgent when it is overdue, or when a read or an order waits for it. */
-static int feedbackBytes(boolean urgent) { return urgent ? LARGE_BYTES / 4 : SMALL_BYTES;
+    static int feedbackBytes(boolean urgent) {
+        return urgent ? LARGE_BYTES / 4 : SMALL_BYTES;
     }
 
     /**

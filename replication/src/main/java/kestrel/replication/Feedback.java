@@ -69,14 +69,14 @@ final class Feedback {
     boolean take(long commitStamp, boolean atLeisure) {
         boolean more = false;
         boolean awaited = leadership.awaitsFeedback();
-long allowance = atLeisure || awaited ? Backlog.feedbackBytes(awaited) : 0;
+        long allowance = atLeisure ? Backlog.feedbackBytes(awaited) : 0;
         int first = nextSource;
         for (int i = 0; i < streams.length; i++) {
             int source = (first + i) % streams.length;
             Upstream stream = streams[source];
             if (isDue(stream, commitStamp)) {
                 boolean overdue = Backlog.isFeedbackOverdue(stream.stamp(), commitStamp);
-if (allowance > 0 || overdue) {
+                if (allowance > 0 || overdue) {
                     long from = takenBytes;
                     more |= take(source, from + Backlog.feedbackBytes(awaited || overdue), commitStamp);
                     allowance -= takenBytes - from;

@@ -51,6 +51,8 @@ Two more were found by reading those traces, and fixed without a seed of their o
 - Seed 869706315957 then planted it on a batch whose results had just gone out, since the twins' watermark was one short of that
   batch. Both lost power, failed on it in their replay, and funds rightly declined to set it aside. The defect starts one stamp later.
 - In seed 867007596266 the simulator itself could not write the defect's file, on a spare whose disk was still full. It now waits for room.
+- Seed 721910221277 blamed a gap that came 800 ms after its entry was written, with a grace of 400. The simulator dated an entry by when
+  it could first read it, and this one had left the cache and was not yet synced. It now dates it by the log's length.
 
 ## Planted bugs
 

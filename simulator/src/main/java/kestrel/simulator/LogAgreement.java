@@ -12,12 +12,15 @@ import kestrel.pipeline.Source;
 
 /** Checks that whatever any copy of a log has ever let out is the same in every copy, for ever after. */
 final class LogAgreement {
-    private record Seen(long start, int chain, String process, long nanos) {}
+    private record Seen(long start, int chain, String process) {}
 
     private record Reader(Log log, long position) {}
 
     /** For each service, its entries by the position after them. */
     private final Map<String, NavigableMap<Long, Seen>> entries = new HashMap<>();
+
+    /** For each service, when its log first reached each length. Entries that are not synced may be readable only later. */
+    private final Map<String, NavigableMap<Long, Long>> reachedNanos = new HashMap<>();
 
     private final Map<String, Reader> readers = new HashMap<>();
     private final Block scratch = new Block(0);
@@ -29,6 +32,10 @@ final class LogAgreement {
             return;
         }
         String service = source.store().service();
+        NavigableMap<Long, Long> reached = reachedNanos.computeIfAbsent(service, _ -> new TreeMap<>());
+        if (reached.ceilingKey(source.visible()) == null) {
+            reached.put(source.visible(), nowNanos);
+        }
         String copy = service + "@" + process;
         Reader reader = readers.get(copy);
         long position = Math.max(log.start(), reader != null && reader.log.equals(log) ? reader.position : 0);
@@ -50,7 +57,7 @@ final class LogAgreement {
             }
             for (; position < Math.min(block.end(), source.visible()); position = entry.end()) {
                 entry.read(block, position);
-                compare(service, entry.end(), new Seen(position, entry.chain(), process, nowNanos));
+                compare(service, entry.end(), new Seen(position, entry.chain(), process));
             }
         }
         readers.put(copy, new Reader(log, position));
@@ -62,11 +69,11 @@ final class LogAgreement {
         return seen == null ? 0 : seen.lastKey();
     }
 
-    /** When the entry after a position was first seen, or {@code Long.MAX_VALUE} if none has been. */
+    /** When a copy was first seen to reach beyond a position, or {@code Long.MAX_VALUE} if none has been. */
     long seenAtNanos(String service, long position) {
-        Map.Entry<Long, Seen> next =
-                entries.getOrDefault(service, Collections.emptyNavigableMap()).higherEntry(position);
-        return next == null ? Long.MAX_VALUE : next.getValue().nanos;
+        NavigableMap<Long, Long> reached = reachedNanos.getOrDefault(service, Collections.emptyNavigableMap());
+        Map.Entry<Long, Long> next = reached.higherEntry(position);
+        return next == null ? Long.MAX_VALUE : next.getValue();
     }
 
     private void compare(String service, long end, Seen now) {

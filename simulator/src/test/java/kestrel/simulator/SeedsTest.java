@@ -85,6 +85,12 @@ class SeedsTest {
     }
 
     @Test
+    void theGracePeriodRunsFromAnEntrysWritingAlthoughItIsNotSynced() {
+        Result result = Run.of(721_910_221_277L, 0, null);
+        assertThat(result.failure()).isEmpty();
+    }
+
+    @Test
     void aSeedGivesTheSameRunEveryTime() {
         for (long seed = 1; seed <= 5; seed++) {
             List<String> first = new ArrayList<>();

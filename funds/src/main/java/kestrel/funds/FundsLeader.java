@@ -179,11 +179,6 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
-    public boolean awaitsFeedback() {
-        return !waiters.isEmpty();
-    }
-
-    @Override
     public void endSessions() {
         sessions.evictAll();
     }

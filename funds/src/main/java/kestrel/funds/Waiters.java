@@ -36,10 +36,6 @@ final class Waiters {
         wake();
     }
 
-    boolean isEmpty() {
-        return waiting.isEmpty();
-    }
-
     void wake() {
         woken = true;
     }

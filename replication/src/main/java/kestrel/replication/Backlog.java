@@ -7,7 +7,7 @@ import kestrel.protocol.Stamp;
  * requests, so it goes in small pieces that a burst can overtake, and in large ones only once it has fallen behind.
  */
 final class Backlog {
-    private static final int SMALL_BYTES = 1024;
+    static final int SMALL_BYTES = 1024;
     private static final int REQUEST_BYTES = 4 * 1024;
     private static final int LARGE_BYTES = 32 * 1024;
     private static final int FAR_BYTES = 192 * 1024;
@@ -28,9 +28,8 @@ final class Backlog {
         return Stamp.micros(commitStamp) - Stamp.micros(nextStamp) > FEEDBACK_PATIENCE_MICROS;
     }
 
-    /** Feedback is urgent when it is overdue, or when a read or an order waits for it. */
-    static int feedbackBytes(boolean urgent) {
-        return urgent ? LARGE_BYTES / 4 : SMALL_BYTES;
+    static int feedbackBytes(long nextStamp, long commitStamp) {
+        return isFeedbackOverdue(nextStamp, commitStamp) ? LARGE_BYTES / 4 : SMALL_BYTES;
     }
 
     /**

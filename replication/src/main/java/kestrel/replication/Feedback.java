@@ -68,17 +68,15 @@ final class Feedback {
     /** Gives the machine some of what has arrived. Returns true if more could be given at once. */
     boolean take(long commitStamp, boolean atLeisure) {
         boolean more = false;
-        boolean awaited = leadership.awaitsFeedback();
-        long allowance = atLeisure ? Backlog.feedbackBytes(awaited) : 0;
+        long allowance = atLeisure ? Backlog.SMALL_BYTES : 0;
         int first = nextSource;
         for (int i = 0; i < streams.length; i++) {
             int source = (first + i) % streams.length;
             Upstream stream = streams[source];
             if (isDue(stream, commitStamp)) {
-                boolean overdue = Backlog.isFeedbackOverdue(stream.stamp(), commitStamp);
-                if (allowance > 0 || overdue) {
+                if (allowance > 0 || Backlog.isFeedbackOverdue(stream.stamp(), commitStamp)) {
                     long from = takenBytes;
-                    more |= take(source, from + Backlog.feedbackBytes(awaited || overdue), commitStamp);
+                    more |= take(source, from + Backlog.feedbackBytes(stream.stamp(), commitStamp), commitStamp);
                     allowance -= takenBytes - from;
                     nextSource = source + 1;
                 } else {

@@ -32,11 +32,6 @@ public interface Leadership {
      */
     boolean work(long nowNanos);
 
-    /** Whether some client may be waiting for feedback to be taken. */
-    default boolean awaitsFeedback() {
-        return false;
-    }
-
     /** For a restored log: forgets every session, so that no client takes the venue for the one that it knew. */
     void endSessions();
 

@@ -91,3 +91,8 @@ published until they have been made and checked. Decoding on a second thread was
 Seven tenths of the changes are to the market makers' thousand balances, which now have their slots remembered, so that only the others are gathered and
 fetched. In one profile each of the same 431 MB on a crowded host, the thread's time fell from 5.6 to 5.1 s. Of that, balances and decoding each take about a
 quarter, and the network an eighth. A drain in 60 s would need those on threads of their own.
+
+## A follower that is far behind
+
+A restarted funds member applied at most 32 KiB a turn, and its turns were few, since it also serves forty processes. Over 192 KiB behind, it now applies an eighth of
+its backlog, up to that much. In single runs on 15 busy cores its restart fell from 8.2 to 4.7 s. On 32 idle cores it then took 6.0 s, so the goal of 5 s is not safely met.

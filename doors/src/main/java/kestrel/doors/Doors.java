@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import kestrel.client.Markets;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -104,6 +105,15 @@ public final class Doors implements AutoCloseable {
         confirmVenue.accept(fresh ->
                 on.post(() -> bad.complete(fresh && directory().logIn(keyId, secret) == null)));
         return bad;
+    }
+
+    /** Whether these markets list every pair that funds has now. It is false if funds cannot be asked. */
+    public CompletableFuture<Boolean> hasEveryPair(Markets markets, DoorLoop on) {
+        int pairs = markets.listing().pairs().size();
+        CompletableFuture<Boolean> every = new CompletableFuture<>();
+        confirmVenue.accept(fresh ->
+                on.post(() -> every.complete(fresh && directory().venue().listing().pairs().size() == pairs)));
+        return every;
     }
 
     /** One for all the gateway's doors. */

@@ -30,6 +30,10 @@ public final class HttpError extends RuntimeException {
         return new HttpError(503, "not_ready", "the gateway may not have had the latest keys; send the same again");
     }
 
+    static HttpError pairsInDoubt() {
+        return new HttpError(503, "not_ready", "the gateway may not have had the latest pairs; send the same again");
+    }
+
     static HttpError unknown() {
         return new HttpError(504, "unknown", "the venue has not answered; send the same again, or ask for its status");
     }

@@ -12,3 +12,8 @@
 
 The balance reads that this seed once reported are explained in [checker](checker.md), and the simulator's seed 753873289267 in
 [bugs-simulator](bugs-simulator.md).
+
+## Explained, and not fixed
+
+- **WebSocket, FIX and reads can call a new pair unknown**, on a gateway that was paused or cut off while it was added. See
+  [the outside check](outside-check.md#found-in-the-product).

@@ -18,3 +18,67 @@ wrote on each message, so a gateway that had been paused let an open session tra
 
 **A timer fired 9 ms early.** Its time ran from the leader's last turn, which on a quiet venue can be well before the call. It now
 runs from the turn after.
+
+## The check of release 0.2.0
+
+The promises were listed again from the brief and the manual; [the manual's list](../docs/promises.md) is the result. Those that no
+record judged got stories in `checker/outside`: gaps, open orders at a cursor, reads over HTTP, listings under traffic, "cancel, then
+spend", reruns of a batch, new pairs, FIX's other requests, and revoked readers. A record was doctored in ten ways, such as a missed
+fill that is lost, doubled or swapped, and each was found. A lost event goes unnoticed there if it is the first or last after a cursor
+and leaves the book alone.
+
+On separate machines, a plan of about 20 faults in 450 s cut the power of each role and then of everything, cut off and paused each role that
+clients wait on, and destroyed four machines. `checker/outside` had all but the destroying. The last pass had a plan of half that length.
+
+| Where | Traffic, offered at 300,000 a second | Commit | Seed | Checked | Violations |
+|---|---|---|---|---|---|
+| Machines | `bench --door all --chaos-checks` | `9fd6a07` | 784043523 | 89 million requests, at half the rate | 0 |
+| Machines | The same | `4780d50` | 784043523 | 145 million | 0 |
+| Machines | The same | `6b71b11` | 829248277 | 148 million | 0 |
+| Machines | `bench --chaos-checks` | `6b71b11` | 303018985 | 149 million | 0 |
+| Machines | `checker/outside/run --dir` | `4780d50` | 3550909846 | 1.1 million checks | 1,607, all the recorder's |
+| Machines | The same | `6b71b11` | 408340875 | 1.2 million | 8, from two orders on new pairs |
+| One crowded host | `chaos random --door all` | `7d5b08c` | 697568350 | 7 million, at 37,000 a second | 0 |
+| One crowded host | The same | `3ecdfb5` | 474826305 | 35 million, at 248,000 a second | 0 |
+| One crowded host | `checker/outside/run` | `3ecdfb5` | 1953837988 | 130,000 checks | 0 |
+| Machines | `bench --door all --chaos-checks` | `f2b2c8e` | 168788429 | 73 million | 0 |
+| Machines | `checker/outside/run --dir` | `f2b2c8e` | 2455545967 | 589,000 checks | 1,677, all for a clock 79 ms behind where 50 were allowed; not run again |
+| One host, beside a build | `chaos random --door all` | `f2b2c8e` | 721608515 | 32 million, at 249,000 a second | 0 |
+| One host, beside tests | `checker/outside/run` | With the fix for new pairs | 2965933108 | 188,000 checks | 0 |
+
+No run of `chaos random --door all` held the full rate. The simulator ran 63,200 fresh seeds, of which four failed, each for its own
+reason. After their fixes it ran 11,100 on `6b71b11` with the last simulator fix, and 10,800 on `f2b2c8e`, and none failed. Of those 21,900, 1,921 broke more than the
+design survives and stayed down, and in 147 a client outstayed the logs.
+
+### Found in the product
+
+**The doors were refused after 40 seconds, with no fault.** Each of their requests is remembered for a minute, and with funds machines of
+16 GiB the table held about 4.5 million. It now holds twice as many, and the hour's window may use only half of it. Short benchmarks could not
+show this. Refusals still follow a catching up on such machines, for about a minute. Where the metrics were read, the reason was still `at_capacity`.
+
+**A twin with no snapshot called itself whole**, in one simulator seed of about 50,000. It is [fixed](bugs-simulator.md).
+
+**A new pair was called unknown.** An HTTP order for a pair that was added while its gateway was paused or cut off got a 422, which is
+final, although `pair add` had returned. The doors look the name up in the gateway's own listing. A POST now waits for an echo, as
+for the new key above. **WebSocket, FIX and reads still have the fault**: the first two would have to hold a session's later requests meanwhile.
+
+### Found in the checks
+
+| The check | Was wrong because | Now |
+|---|---|---|
+| A request with a `valid_until` 1 ms in the past is stale | The deadline is on the leader's clock, and the members' were 8 to 18 ms behind the recorder's | `--skew-us`, which is 0 on one host |
+| A drop copy's `sync` is answered | The recorder ignored `NextExpectedMsgSeqNum` in the reply, and then gap-filled its own TestRequest | It follows the field, and asks again |
+| An old FIX copy is `unknown` afterwards | Funds remembers it as rejected, which is no effect either | Either passes |
+| One row of a withdrawal fails | It counted the summary line too | It compares the line's number |
+| Three simulator seeds | See [the simulator's bugs](bugs-simulator.md) | Each is a test |
+
+### Changes to existing tests since 0.1.0
+
+None hides a failure or shortens a measured latency. These lose something:
+
+- `FixExpiryTest` went with the behaviour that it tested, but `GapTest` has nothing for a ledger that does not answer, which still ends a FIX
+  session as `cursor_expired`.
+- `--door all` sends 4% over HTTP in place of 25%. Two new tests send everything over it.
+- `--ramp` hides how a cold cluster takes the full rate, and `--check-later` frees the checker's cores, so a figure must name them. From a million a
+  second only Kestrel's sender gathers its messages, not the peers'; the wait is timed.
+- A request that waits for the client's window is now recorded as sent, so one request for each sender counts as in flight a little early.

@@ -109,3 +109,22 @@ Relaying streams would have needed a cache of each log on the relay, and would h
 Tunnelling whole links changes no protocol, and covers everything. It costs 3.8 ms at the median with 40 matching machines
 and 4 relays (12.0 / 23.7 against 8.1 / 14.5), so small clusters go without. The 203-machine cluster was not tried without
 them.
+
+## Beside a quieter floor
+
+Later machines had a floor with hardly any tail, so Kestrel's p99 halved and its ratio still got worse. These are all the runs before
+the manual's, of 60 seconds with 2 million accounts. The three at `4780d50` ran at once, on three sets of machines.
+
+| Layout | Commit | Seed | p50 / p99 / p99.9 | Floor p50 / p99 | Ratio |
+|---|---|---|---|---|---|
+| Small | `9fd6a07` | 667277605 | 5.0 / 19.2 / 51.1 | 4.8 / 5.8 | 1.04 / 3.33 |
+| Small | `4780d50` | 941504044 | 4.8 / 10.7 / 23.1 | 4.9 / 90.3, a disturbed run | 0.99 / 0.12 |
+| Small | `4780d50` | 107459122 | 4.1 / 8.0 / 11.3 | 4.2 / 5.7 | 0.97 / 1.41 |
+| Small | `4780d50` | 7651475 | 4.6 / 8.7 / 12.6 | 4.3 / 6.2 | 1.06 / 1.40 |
+| Venue | `ff6ccce` | 544661117 | 6.4 / 11.3 / 14.8 | 4.4 / 6.5 | 1.47 / 1.76 |
+
+The manual's seeds are 4980586, 392578328 and 293115160. In the first row the acknowledgements' p99 was only 8.1, and results stopped
+three times for 50 to 65 ms. The guess was garbage collection. The next run had one such stop, and its logs showed no pause over
+12 ms during the traffic, so the cause is not known.
+
+A repeat of the manual's faults at `4780d50`, seed 986144229, had gaps of at most 267 ms for one machine.

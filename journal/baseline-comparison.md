@@ -75,3 +75,33 @@ These are A and B in [the benchmarks](../docs/benchmarks.md#figures). The spinni
 
 One partition answered only 668,000 of 800,000 a second, though [an earlier trial](bursts.md#overload) put its capacity at about 850,000. Refusals
 that sustain themselves may be the cause. It was not looked into.
+
+## The baseline and 0.1.0 against `a99904b`
+
+`bench --seconds 20`, alternately on an idle 32-core Zen 3 virtual machine. These are all the runs; times are in ms, and none had a refusal or a violation.
+
+| Commit | Seeds | Result p50 | p99 | p99.9 | Maximum |
+|---|---|---|---|---|---|
+| `e030ec6` | 752206603, 579117785, 890833379 | 2.82, 2.61, 2.94 | 183, 135, 197 | 328, 318, 365 | 359, 362, 399 |
+| `a99904b` | 920476190, 559152775, 298791502 | 1.17, 1.27, 1.38 | 3.59, 4.20, 4.99 | 5.6, 6.6, 17.7 | 15, 16, 29 |
+| `9991904`, which is 0.1.0 | 326450081, 593772190, 52990793 | 1.02, 1.22, 1.08 | 3.15, 3.57, 3.33 | 5.4, 5.0, 5.2 | 9, 7, 13 |
+| `a99904b` | 291432846, 509074106, 956528874 | 1.08, 1.23, 1.12 | 3.65, 4.07, 3.47 | 6.4, 7.3, 5.3 | 17, 11, 8 |
+
+The p99 is some forty times lower than the baseline's. **Against 0.1.0 there is no gain at this rate**: the median p99 is a tenth higher, with ranges that overlap, and a run uses 7% more
+processor time. The writer's own core helped on a busy host, and does nothing on an idle one. So T1 and T2 are now met because the Zen 5 machine is faster, and not by a change
+of the code. On another Zen 5 machine, 0.1.0 had a p99 of 1.45 ms in a single run of 15 s.
+
+### Seeds of the figures in the manual
+
+| Run | Seeds |
+|---|---|
+| T1, with maxima of 6.9, 7.9 and 34 ms; spinning; `venue` | 821395049, 286496879, 666416077; 294319121, 633362058; 200899160 |
+| 1, 1.25 and 2 million a second; the peers | 941983830, 569449251, 524668528; 974230029 |
+| `one-pair`; `one-account`; `heavy-trading` with one and two partitions | 365663658; 483294374; 546955918, 48314940 |
+| `many-connections`; with a gateway killed; `reads` | 67350292; 352295292; 546543499 |
+| Kills: leader (81 ms on Zen 5, and 70), follower, matching, gateway, settlement | 851933761, 206611325, 869507117, 25983951, 955226939, 987579310 |
+| Pauses: leader, follower, matching, gateway | 710058066, 308761190, 347188546, 599870857 |
+| `snapshot-stall` | 92276904, 623413598, 719612710, 455531454 |
+| `replay-storm`; corrupt; one twin; `restart-times`; `overload` | 244920292; 626698110; 886584872; 681880521; 409250660 |
+
+Two more runs missed T3 on the Zen 5 machine: 2.25 million a second on two partitions had refusals and a p99 of 258 ms, and 2.75 million on three, with one sender for each, 354 ms.

@@ -7,8 +7,8 @@
   since the error did not say how far behind the client was. It now does, and anything under 30,000 ms would be a bug. A second run, which
   the host held to a third of the rate, passed. Two guesses were staged in the gateway's tests, and neither showed: that a slow
   client's earlier shards starve its later ones, and that its live shards starve the one on which it is behind.
-- **Refusals near the highest rate** may sustain themselves through the clients' retries. In the runs above they stopped between faults,
-  with up to 2 million requests waiting, but there the generator was starved too. `chaos overload` on a quiet host would settle it.
+  A third, on an idle Zen 3 host, passed at 251,000 a second, and its slowest result took 33.9 s.
+- **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
 
 The balance reads that this seed once reported are explained in [checker](checker.md), and the simulator's seed 753873289267 in
 [bugs-simulator](bugs-simulator.md).

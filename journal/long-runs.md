@@ -66,3 +66,6 @@ clear their backlog, so the senders ran up to 150 s late, and what was overdue a
 `chaos settlement-lag`, seed 516768135, on 15 cores at a load average near 70, **failed** after 39.4 million of its 360 million requests. Results fell to
 about 230,000 a second, and requests were refused, which ends the lag and counts as a violation. No process held more than 758 MB, so no disk was short. The checker found nothing
 else, and the drain took 27.6 s. The scenario needs a host to itself.
+
+At `0166899` on a 32-core Zen 5 machine, seed 203345349, it passed: 360.6 million requests behind, drained in 80.6 s, with no refusal and no violation in 389 million. The result
+p99 was 8.0 ms during the lag, part of which shared the host with other tests, and 7.4 ms during the drain. Funds peaked at 1,377 MiB, and settlement at 1,075.

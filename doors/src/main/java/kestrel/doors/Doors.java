@@ -13,8 +13,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
-import kestrel.client.Markets;
 import kestrel.client.ClientOptions;
+import kestrel.client.Markets;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
@@ -111,8 +111,8 @@ public final class Doors implements AutoCloseable {
     public CompletableFuture<Boolean> hasEveryPair(Markets markets, DoorLoop on) {
         int pairs = markets.listing().pairs().size();
         CompletableFuture<Boolean> every = new CompletableFuture<>();
-        confirmVenue.accept(fresh ->
-                on.post(() -> every.complete(fresh && directory().venue().listing().pairs().size() == pairs)));
+        confirmVenue.accept(fresh -> on.post(() ->
+                every.complete(fresh && directory().venue().listing().pairs().size() == pairs)));
         return every;
     }
 

@@ -15,29 +15,23 @@ public final class SliceReader {
     private @Nullable Pair pair;
     private @Nullable Operated operated;
     private long salt;
-    private boolean beginsRules;
+    private Rulebook rules = Rulebook.V0_2;
 
     public SliceReader wrap(Decoder slice) {
         in = slice;
         codec.reset();
         transfers.reset();
-        beginsRules = in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == SliceWriter.RULES_BYTE;
-        if (beginsRules) {
+        rules = Rulebook.V0_2;
+        if (in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == SliceWriter.RULES_BYTE) {
             in.skip(1);
-            requireKnownRules(in.varint());
+            rules = Rulebook.named(in.varint());
         }
         return this;
     }
 
-    public static void requireKnownRules(long version) {
-        if (version != SliceWriter.RULES_VERSION) {
-            throw new UnknownFormatException("the funds log", version, SliceWriter.RULES_VERSION);
-        }
-    }
-
-    /** Whether the current rules hold from the start of this slice, which may hold nothing else. */
-    public boolean beginsRules() {
-        return beginsRules;
+    /** The rules that hold at least from the start of this slice, which may hold nothing else. Most name none: the first. */
+    public Rulebook rules() {
+        return rules;
     }
 
     public boolean hasNext() {

@@ -4,9 +4,6 @@ import kestrel.protocol.operate.Operated;
 
 /** Writes one lane's slice of each funds batch. It starts afresh whenever its output is empty. */
 public final class SliceWriter {
-    /** Of the rules by which lanes apply what follows. Release 0.2.0's count as 1. */
-    public static final int RULES_VERSION = 2;
-
     static final int RULES_BYTE = LaneRecord.OPERATION.firstByte() | 7 << 5;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
@@ -17,9 +14,9 @@ public final class SliceWriter {
         this.out = out;
     }
 
-    /** Says that the current rules hold from here. It comes first in its slice. */
+    /** Says that the latest rules hold from here. It comes first in its slice. */
     public void beginRules() {
-        output().u8(RULES_BYTE).varint(RULES_VERSION);
+        output().u8(RULES_BYTE).varint(Rulebook.LATEST.version());
     }
 
     public void request(Request request) {

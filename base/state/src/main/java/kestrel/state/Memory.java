@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.UnknownFormatException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,39 +16,45 @@ import org.jspecify.annotations.Nullable;
  * same order, and the frame captures them on another thread while the machine keeps running.
  */
 public final class Memory {
-    /** The first byte of the counters. Releases 0.1.0 and 0.2.0 wrote zero, and had no additions. */
-    private static final int LAYOUT = 1;
+    /** The first byte of the counters: how many rulebooks' additions they cover. */
+    private static final int LAYOUT = Rulebook.LATEST.ordinal();
 
-    private static final int FIRST_ADDED_ID = 1 << 10;
+    private static final int IDS_PER_RULEBOOK = 1 << 10;
 
     /** Of the whole machine, in the order made. */
     private final List<LongArray> arrays;
 
+    /** By rulebook. The first is the machine's own. */
+    private final List<Memory> parts;
+
     private final List<LongArray> ownArrays = new ArrayList<>();
     private final List<RecordTable> ownTables = new ArrayList<>();
     private final int firstId;
-    private final Memory additions;
     private final UndoLog undo = new UndoLog();
     private @Nullable Capture capture;
 
     public Memory() {
-        arrays = new ArrayList<>();
-        firstId = 0;
-        additions = new Memory(arrays);
+        this(new ArrayList<>(), new ArrayList<>());
+        while (parts.size() <= LAYOUT) {
+            parts.add(new Memory(arrays, parts));
+        }
     }
 
-    private Memory(List<LongArray> arrays) {
+    private Memory(List<LongArray> arrays, List<Memory> parts) {
         this.arrays = arrays;
-        firstId = FIRST_ADDED_ID;
-        additions = this;
+        this.parts = parts;
+        firstId = parts.size() * IDS_PER_RULEBOOK;
+        if (parts.isEmpty()) {
+            parts.add(this);
+        }
     }
 
     /**
-     * Makes the arrays and tables that release 0.2.0 did not have. They are numbered apart from the others, and are empty
-     * after an older snapshot has loaded, so nothing may write to them until {@link Rules#areCurrent}.
+     * Makes the arrays and tables that a release added. They are numbered apart from the others, and are empty after an
+     * older snapshot has loaded, so nothing may write to them until that release's {@link Rules} hold.
      */
-    public Memory additions() {
-        return additions;
+    public Memory addedIn(Rulebook rulebook) {
+        return parts.get(rulebook.ordinal());
     }
 
     public LongArray newArray() {
@@ -85,7 +92,7 @@ public final class Memory {
         for (LongArray array : arrays) {
             total += array.bytes();
         }
-        return total + indexBytes() + additions.indexBytes();
+        return total + tables().mapToLong(RecordTable::indexBytes).sum();
     }
 
     /**
@@ -96,7 +103,8 @@ public final class Memory {
         if (capture != null) {
             capture.stop();
         }
-        counters.u8(LAYOUT).varint(additions.ownTables.size());
+        counters.u8(LAYOUT);
+        parts.stream().skip(1).forEach(part -> counters.varint(part.ownTables.size()));
         tables().forEach(table -> table.save(counters));
         undo.clear();
         // The small arrays are the busy ones, and cost the machine nothing more once they are swept.
@@ -138,31 +146,31 @@ public final class Memory {
         if (layout > LAYOUT) {
             throw new UnknownFormatException("a snapshot's state", layout, LAYOUT);
         }
-        int added = layout == 0 ? 0 : counters.count();
-        if (added > additions.ownTables.size()) {
-            throw new UnknownFormatException("a snapshot's set of tables", added, additions.ownTables.size());
+        int[] saved = new int[parts.size()];
+        saved[0] = ownTables.size();
+        for (int part = 1; part <= layout; part++) {
+            saved[part] = counters.count();
+            int known = parts.get(part).ownTables.size();
+            if (saved[part] > known) {
+                throw new UnknownFormatException("a snapshot's set of tables", saved[part], known);
+            }
         }
-        tables().limit(ownTables.size() + (long) added).forEach(table -> table.load(counters));
-        if (!ownTables.isEmpty()) {
-            // A replay from the start would have salted them with the rest.
-            additions.ownTables.stream().skip(added).forEach(table -> table.saltLike(ownTables.getFirst()));
+        for (int part = 0; part < saved.length; part++) {
+            List<RecordTable> tables = parts.get(part).ownTables;
+            tables.subList(0, saved[part]).forEach(table -> table.load(counters));
+            if (!ownTables.isEmpty()) {
+                // A replay from the start would have salted them with the rest.
+                tables.subList(saved[part], tables.size()).forEach(table -> table.saltLike(ownTables.getFirst()));
+            }
         }
     }
 
     private Stream<RecordTable> tables() {
-        return Stream.concat(ownTables.stream(), additions.ownTables.stream());
-    }
-
-    private long indexBytes() {
-        long total = 0;
-        for (RecordTable table : ownTables) {
-            total += table.indexBytes();
-        }
-        return total;
+        return parts.stream().flatMap(part -> part.ownTables.stream());
     }
 
     private LongArray array(int id) {
-        Memory owner = id < FIRST_ADDED_ID ? this : additions;
+        Memory owner = parts.get(Math.clamp(id / IDS_PER_RULEBOOK, 0, LAYOUT));
         if (id < 0 || id - owner.firstId >= owner.ownArrays.size()) {
             throw new MalformedException("the machine has no array " + id);
         }

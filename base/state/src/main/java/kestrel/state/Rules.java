@@ -1,25 +1,51 @@
 package kestrel.state;
 
+import kestrel.protocol.Rulebook;
+
 /**
- * Whether a machine has passed the entry of the funds log from which the rules of release 0.3.0 hold. What comes before
- * it must replay as it did in the release that wrote it: to the same output, and the same state.
+ * Which release's rules a machine has reached in the funds log. Each entry must replay as it did in the release that wrote
+ * it: to the same output, and the same state. So every change in how entries apply has a predicate here.
  *
- * <p>Each partition logs that entry once, before anything else that this release decides. Shards and settlement change
- * over at the first that they meet. An earlier release can have derived nothing beyond it, since a lane passes a stamp
- * only after every partition has.
+ * <p>Each partition logs its release's rules once, before anything else that the release decides. Shards and settlement
+ * change over at the first such entry that they meet. An earlier release can have derived nothing beyond it, since a lane
+ * passes a stamp only after every partition has.
  */
 public final class Rules {
+    /** The rulebook's ordinal. */
     private final LongArray begun;
 
     public Rules(Memory memory) {
-        begun = memory.additions().newArray();
+        begun = memory.addedIn(Rulebook.V0_3).newArray();
     }
 
-    public boolean areCurrent() {
-        return begun.get(0) != 0;
+    /** Rules never go back, though a partition that was upgraded later may name earlier ones. */
+    public void begin(Rulebook rulebook) {
+        if (!reach(rulebook)) {
+            begun.set(0, rulebook.ordinal());
+        }
     }
 
-    public void begin() {
-        begun.set(0, 1);
+    /** Whether a new leader has nothing to announce. It gates nothing, since its meaning moves with each release. */
+    public boolean areLatest() {
+        return reach(Rulebook.LATEST);
+    }
+
+    /** A shard's entry has a budget, and what does not fit is put off. */
+    public boolean boundWork() {
+        return reach(Rulebook.V0_3);
+    }
+
+    /** A shard keeps each pair's last price, for its collar. */
+    public boolean keepLastPrices() {
+        return reach(Rulebook.V0_3);
+    }
+
+    /** Funds no longer keeps recent fills. */
+    public boolean leaveFillsToTheLedger() {
+        return reach(Rulebook.V0_3);
+    }
+
+    private boolean reach(Rulebook rulebook) {
+        return begun.get(0) >= rulebook.ordinal();
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.UnknownFormatException;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,7 @@ class MemoryTest {
         old.salt(99);
         stored.set(stored.insert(1, 2), 0, 3);
         Memory next = new Memory();
-        RecordTable added = next.additions().newTable(4);
+        RecordTable added = next.addedIn(Rulebook.V0_3).newTable(4);
         RecordTable kept = next.newTable(1);
 
         old.startCapture(new Encoder())
@@ -56,9 +57,43 @@ class MemoryTest {
     }
 
     @Test
+    void whatOneReleaseAddedIsNotMovedByWhatTheNextAdds() {
+        Memory old = new Memory();
+        RecordTable stored = old.addedIn(Rulebook.V0_3).newTable(1);
+        stored.set(stored.insert(1, 2), 0, 3);
+        Memory next = new Memory();
+        RecordTable added = next.addedIn(Rulebook.V0_4).newTable(4);
+        RecordTable kept = next.addedIn(Rulebook.V0_3).newTable(1);
+
+        old.startCapture(new Encoder())
+                .sweep((id, page, words, offset) ->
+                        next.loadPage(id, page, Arrays.copyOfRange(words, offset, offset + PAGE)));
+        Encoder counters = new Encoder().u8(1).varint(1);
+        stored.save(counters);
+        next.finishLoad(new Decoder().wrap(counters));
+
+        assertThat(kept.get(kept.find(1, 2), 0)).isEqualTo(3);
+        assertThat(added.size()).isZero();
+    }
+
+    @Test
+    void rulesBeginInOrderAndNeverGoBack() {
+        Rules rules = new Rules(memory);
+        assertThat(rules.boundWork()).isFalse();
+
+        rules.begin(Rulebook.named(2));
+        assertThat(rules.boundWork()).isTrue();
+        assertThat(rules.areLatest()).isFalse();
+
+        rules.begin(Rulebook.LATEST);
+        rules.begin(Rulebook.V0_3);
+        assertThat(rules.areLatest()).isTrue();
+    }
+
+    @Test
     void aSnapshotWithUnknownTablesIsNotTakenForDamage() {
         Memory later = new Memory();
-        later.additions().newTable(1);
+        later.addedIn(Rulebook.V0_3).newTable(1);
 
         assertThatExceptionOfType(UnknownFormatException.class)
                 .isThrownBy(() -> new MemoryImage(later).restore(new Memory()));

@@ -64,7 +64,7 @@ final class FundsLeader implements Leadership {
         throttles = new Throttles(waiters);
         finder = new OrderFinder(state, waiters);
         recorder = new Recorder(state, context, finder);
-        if (state.venue() != null && !state.rules.areCurrent()) {
+        if (state.venue() != null && !state.rules.areLatest()) {
             recorder.beginRules(state.listing());
         }
         removals = new Removals(state, context, recorder, finder);

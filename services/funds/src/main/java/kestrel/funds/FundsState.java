@@ -24,6 +24,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Venue;
@@ -87,15 +88,15 @@ public final class FundsState {
         batches = new TransferBatches(memory);
         lanes = new Lanes(memory);
         decisions = new Decisions(memory);
-        reversal = new PendingReversal(memory.additions());
+        reversal = new PendingReversal(memory.addedIn(Rulebook.V0_3));
         retiredKeys = new RetiredKeys(memory);
         restrictions = new Restrictions(retiredKeys);
         notes = new OrderNotes(memory);
         receipts = new Receipts(memory, balances);
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
-        fences = new Fences(memory.additions());
-        keyNumbers = new KeyNumbers(memory.additions());
+        fences = new Fences(memory.addedIn(Rulebook.V0_3));
+        keyNumbers = new KeyNumbers(memory.addedIn(Rulebook.V0_3));
         tapes = new Tapes(memory);
         expiries = new Deadlines(memory);
     }
@@ -228,7 +229,7 @@ public final class FundsState {
 
     void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
         notes.addFill(noteOf(order), price, lots);
-        if (!rules.areCurrent()) {
+        if (!rules.leaveFillsToTheLedger()) {
             fills.add(
                     orders.account(order),
                     new Fill(

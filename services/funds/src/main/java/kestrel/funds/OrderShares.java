@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -21,8 +22,8 @@ final class OrderShares {
     private final LongArray owners;
 
     OrderShares(Memory memory) {
-        keys = memory.additions().newTable(NOTES + 1);
-        owners = memory.additions().newArray();
+        keys = memory.addedIn(Rulebook.V0_3).newTable(NOTES + 1);
+        owners = memory.addedIn(Rulebook.V0_3).newArray();
     }
 
     static boolean isCounted(int size, int limit) {

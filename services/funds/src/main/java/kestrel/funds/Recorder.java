@@ -11,6 +11,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
@@ -57,11 +58,11 @@ public final class Recorder {
 
     /** Goes before all else in its batch. No lane reads a partition that has yet to be given accounts. */
     void beginRules(Listing listing) {
-        body.code(Change.RULES_BEGUN).varint(SliceWriter.RULES_VERSION);
+        body.code(Change.RULES_BEGUN).varint(Rulebook.LATEST.version());
         for (int lane = 0; lane < listing.lanes() && state.partition < listing.partitions(); lane++) {
             slice(lane).beginRules();
         }
-        state.rules.begin();
+        state.rules.begin(Rulebook.LATEST);
     }
 
     /** For the lanes alone. The state has the pair from the venue. */

@@ -12,6 +12,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.protocol.Venue;
@@ -220,10 +221,7 @@ final class Replayer {
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());
             case ORDER_CHARGED -> state.charge(count(), number());
-            case RULES_BEGUN -> {
-                SliceReader.requireKnownRules(number());
-                state.rules.begin();
-            }
+            case RULES_BEGUN -> state.rules.begin(Rulebook.named(number()));
             case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED ->
                 throw Invariant.broken(change + " is made as it is read");
         }

@@ -115,9 +115,7 @@ public final class MatchingMachine implements DerivedMachine {
 
     /** Goes through the rest of a slice, and returns the number of the record for which the entry has no room. */
     private int match(SliceReader rest, int firstRecord) {
-        if (rest.beginsRules()) {
-            rules.begin();
-        }
+        rules.begin(rest.rules());
         int record = firstRecord;
         while (rest.hasNext()) {
             if (rest.isAtRequest()) {
@@ -155,7 +153,7 @@ public final class MatchingMachine implements DerivedMachine {
     public void save(Encoder out) {
         pairs.save(out);
         held.save(out);
-        if (rules.areCurrent()) {
+        if (rules.boundWork()) {
             deferred.save(out);
             matcher.save(out);
         }
@@ -165,7 +163,7 @@ public final class MatchingMachine implements DerivedMachine {
     public void load(Decoder in) {
         pairs.load(in);
         held.load(in);
-        if (rules.areCurrent()) {
+        if (rules.boundWork()) {
             deferred.load(in);
             matcher.load(in);
         }

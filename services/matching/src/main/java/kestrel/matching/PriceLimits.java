@@ -1,6 +1,7 @@
 package kestrel.matching;
 
 import kestrel.protocol.Pair;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -9,16 +10,16 @@ import kestrel.state.Rules;
 /** How far an order may move a pair's price: the band of market orders, and the collar around the last trade. */
 final class PriceLimits {
     private final Rules rules;
-    /** By pair. Zero until its first trade under the current rules. */
+    /** By pair. Zero until its first trade under the rules of 0.3.0. */
     private final LongArray lastPrices;
 
     PriceLimits(Memory memory, Rules rules) {
         this.rules = rules;
-        lastPrices = memory.additions().newArray();
+        lastPrices = memory.addedIn(Rulebook.V0_3).newArray();
     }
 
     void onTrade(int pair, long price) {
-        if (rules.areCurrent()) {
+        if (rules.keepLastPrices()) {
             lastPrices.set(pair, price);
         }
     }

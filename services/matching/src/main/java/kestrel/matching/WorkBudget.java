@@ -4,7 +4,7 @@ import kestrel.state.Rules;
 
 /**
  * Bounds one entry of a shard's log, and so what it costs each consumer, and the work of one request. The numbers
- * decide the log's bytes, so they are part of the rules. Entries from before the current rules have no bounds.
+ * decide the log's bytes, so they are part of the rules. Entries from before the rules of 0.3.0 have no bounds.
  */
 public final class WorkBudget {
     public static final int MAX_TRADES = 100_000;
@@ -57,6 +57,6 @@ public final class WorkBudget {
     }
 
     boolean reaches(long count, int limit) {
-        return count >= limit && rules.areCurrent();
+        return count >= limit && rules.boundWork();
     }
 }

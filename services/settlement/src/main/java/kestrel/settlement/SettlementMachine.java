@@ -117,9 +117,7 @@ public final class SettlementMachine implements DerivedMachine {
     }
 
     private void applyTransfers(Decoder in) {
-        if (slice.wrap(in).beginsRules()) {
-            rules.begin();
-        }
+        rules.begin(slice.wrap(in).rules());
         while (slice.hasNext()) {
             switch (slice.next()) {
                 case TRANSFER -> {

@@ -5,6 +5,7 @@ import static kestrel.state.RecordTable.NONE;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
@@ -54,8 +55,8 @@ public final class Receipts {
         receipts = memory.newTable(QUEUE + 1);
         ends = memory.newArray();
         oldest = lookahead();
-        file = new ReceiptFile(memory.additions());
-        forgotten = new ForgottenIds(memory.additions(), balances);
+        file = new ReceiptFile(memory.addedIn(Rulebook.V0_3));
+        forgotten = new ForgottenIds(memory.addedIn(Rulebook.V0_3), balances);
     }
 
     public Lookahead lookahead() {

@@ -2,6 +2,7 @@ package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -19,7 +20,7 @@ final class RetiredIds {
     private final RecordTable blocks;
 
     RetiredIds(Memory memory) {
-        blocks = memory.additions().newTable(BLOCK_WORDS);
+        blocks = memory.addedIn(Rulebook.V0_3).newTable(BLOCK_WORDS);
     }
 
     void add(Digest id) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import kestrel.protocol.Key;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Envelope;
 import kestrel.state.Memory;
@@ -16,7 +17,7 @@ public final class RetiredKeys {
     private final RecordTable tags;
 
     public RetiredKeys(Memory memory) {
-        tags = memory.additions().newTable(0);
+        tags = memory.addedIn(Rulebook.V0_3).newTable(0);
     }
 
     /** Leaves out the oldest of the keys that were revoked before this change. */

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -34,8 +35,8 @@ public final class Tapes {
     public Tapes(Memory memory) {
         tapes = memory.newTable(END + 1);
         blocks = memory.newTable(BLOCK_WORDS);
-        uses = memory.additions().newArray(IDLE + 1);
-        keysWithLosses = memory.additions().newTable(1);
+        uses = memory.addedIn(Rulebook.V0_3).newArray(IDLE + 1);
+        keysWithLosses = memory.addedIn(Rulebook.V0_3).newTable(1);
     }
 
     public int size() {

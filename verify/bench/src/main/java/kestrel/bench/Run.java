@@ -113,7 +113,7 @@ public final class Run implements AutoCloseable {
         measureFromNanos = reportedNanos + settings.warmUp.toNanos();
         load.start(reportedNanos, measureFromNanos, settings.readAfterFills);
         if (settings.ramp) {
-            load().rampUp(settings.warmUp);
+            load.rampUp(settings.warmUp);
         }
         pass(Duration.ofNanos(measureFromNanos - System.nanoTime()));
         collectedBeforeMillis = collectedMillis();

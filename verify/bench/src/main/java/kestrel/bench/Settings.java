@@ -90,8 +90,8 @@ public final class Settings {
                         || connectionCount() % (threadCount() * door.each().size()) == 0,
                 "with --door all, --connections must be a multiple of four times the threads");
         require(
-                fleet == null || !(checkLater || ramp || stages),
-                "--check-later, --ramp and --stages are for a run that sends from this machine");
+                fleet == null || !(checkLater || stages),
+                "--check-later and --stages are for a run that sends from this machine");
         require(fleet == null || door == Door.BINARY, "--generators use only the binary door");
         require(!stages || door == Door.BINARY, "--stages times only the binary door");
         require(!warmUp.isNegative(), "--warmup cannot be negative");

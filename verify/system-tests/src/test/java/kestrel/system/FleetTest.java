@@ -47,7 +47,8 @@ class FleetTest {
             settings.fleet = new Fleet.Plan(address, generators.size());
             settings.accounts = 2000;
             settings.rate = 2000;
-            settings.warmUp = Duration.ZERO;
+            settings.warmUp = Duration.ofSeconds(3);
+            settings.ramp = true;
             settings.workload = Workload.READS;
             settings.readAfterFills = true;
             settings.cancelEverything = true;
@@ -60,6 +61,9 @@ class FleetTest {
             assertThat(figures.at("/result_us/count").asLong() + summary.rejected)
                     .isEqualTo(summary.sent);
             assertThat(figures.get("checked_requests").asLong()).isGreaterThan(summary.sent);
+            assertThat(figures.get("checked_requests").asLong() - summary.sent)
+                    .as("the ramp leaves out nearly a quarter of the warm-up's 6,000 requests")
+                    .isLessThan(6000);
             assertThat(figures.get("checked_reads").asLong()).isPositive();
 
             generators = generators(scratch, address);

@@ -11,6 +11,7 @@ enum Command {
     RECORD,
     PLACE_DEEP_ORDERS,
     START,
+    RAMP_UP,
     STOP_AT,
     FINISH_SCHEDULE,
     DRAIN,

@@ -133,6 +133,11 @@ public final class Fleet implements Generators {
     }
 
     @Override
+    public void rampUp(Duration warmUp) {
+        askEach(Command.RAMP_UP, (_, out) -> out.i64(warmUp.toNanos()));
+    }
+
+    @Override
     public void stopAt(long nanos) {
         askEach(Command.STOP_AT, (_, out) -> out.i64(nanos));
     }

@@ -132,6 +132,7 @@ public final class Generator {
             }
             case PLACE_DEEP_ORDERS -> load().placeDeepOrders();
             case START -> load().start(question.i64() - offsetNanos, question.i64() - offsetNanos, question.flag());
+            case RAMP_UP -> load().rampUp(Duration.ofNanos(question.i64()));
             case STOP_AT -> load().stopAt(question.i64() - offsetNanos);
             case FINISH_SCHEDULE -> answer.flag(load().finishSchedule(Duration.ofNanos(question.i64())));
             case DRAIN -> answer.flag(load().drain());

@@ -29,6 +29,9 @@ public interface Generators extends AutoCloseable {
 
     void start(long startNanos, long measureFromNanos, boolean readAfterFills);
 
+    /** Just after the start: raises the rate in steps during the first half of the warm-up. */
+    void rampUp(Duration warmUp);
+
     void stopAt(long nanos);
 
     /**

@@ -156,7 +156,7 @@ public final class Load implements Generators {
         };
     }
 
-    /** Call it straight after {@link #start}. */
+    @Override
     public void rampUp(Duration warmUp) {
         forEach(sender -> sender.timetable().rampUp(warmUp.toNanos()));
     }

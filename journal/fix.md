@@ -92,3 +92,22 @@ had been there since the first release.
 - Seeds 54, 169 and 213: a drop copy that was catching up lost fills. An id had been used again on another shard, whose events came first, and the
   first order's end then removed the second's row. Rows now know their pair.
 - Seed 242: each garbled message inside a resend cost five seconds, until the timer asked again. An early copy now brings the request at once.
+
+## A long tape
+
+On 4-core machines, sessions whose client read everything were logged out as `too_slow`. A confirmation is a message like any other, so it waits behind
+the orders that the client has already written, and 65,536 of those can cause more than the 32 MiB that might be unconfirmed. Reports had no brake at all:
+a session that was catching up took a second's worth before it sent anything.
+
+| Option | Verdict |
+|---|---|
+| Stop reading orders | No. The confirmations are behind them, so it never ends |
+| Go on reading, and refuse the orders | No. Each refusal is a message on the tape |
+| Trim without confirmations | No. A report that was lost with a connection could not be resent |
+| Keep the passed messages among those that came early, by number | No. A reset of the numbers would overtake them |
+| **Stall, and read ahead into a bounded queue** | What does not fit is dropped, and FIX's own resend brings it again |
+| For reports: stop reading the gateway's socket | No. Pings and the timers' renewals share it |
+| **For reports: discard them, and subscribe again from the cursor** | It is the path of every failover |
+
+The simulator runs sessions with a limit of 512 bytes. Its first two seeds showed that a resend could itself be dropped, after which the gateway waited
+five seconds to ask again.

@@ -3,10 +3,6 @@
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
 
-- **FIX sessions are logged out as `too_slow` on small machines**, in three runs of three of `bench --dir D --door all --chaos-checks --rate 300000` at `bbb54fc` and just before it,
-  with no fault staged. A client that read everything was logged out after about 233,000 reports, and again after each Logon, until only a reset was accepted. The limits are those
-  of 0.2.0, which passed this run on other machines. The likely cause is that its confirmations queue behind its own orders, each of which now waits for one more commit. The
-  session should stop taking reports and orders while its tape is long, in place of logging out.
 - **Seed 7100002 at 1,000 machines did not finish in 15 minutes.** After the faults, processes kept being called sick, and twins moved ten times a simulated second. It looks like a feedback loop.
 
 ## Explained, and not fixed

@@ -73,6 +73,7 @@ public final class Client implements Agent {
     private final Dialer gateway;
     private final Calls calls;
     private final Syncs syncs;
+    private final ReportValve valve;
     private final Reporter reporter;
     private final GapSweep sweep;
     private final Timers timers = new Timers(
@@ -107,6 +108,7 @@ public final class Client implements Agent {
         gateway = new Dialer(platform, options, new Inbox());
         calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
         syncs = new Syncs(gateway);
+        valve = new ReportValve(gateway);
         reporter = new Reporter(listener, accounts, this::fateOfFirst, this::whileMidFrame);
         sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
         if (options.checkpoint == null) {
@@ -334,6 +336,14 @@ public final class Client implements Agent {
                 first -> RemoteTape.open(calls, first.listing().firstPartitions(), name, writer, pass));
     }
 
+    /**
+     * For the venue's own doors: holds the reports and the cursor back, or lets them go on from there. Answers and calls go on
+     * meanwhile. Not for use inside {@link ReportListener#onReport}.
+     */
+    public void holdReports(boolean held) {
+        valve.set(held);
+    }
+
     public long reconnects() {
         return gateway.reconnects();
     }
@@ -507,6 +517,7 @@ public final class Client implements Agent {
 
         @Override
         public void onConnected() {
+            valve.onConnected();
             gateway.send(new ClientMessage.Subscribe(accounts, cursor));
             attachments.forEach(Attachment::attachAgain);
             syncs.sendFirst();
@@ -539,6 +550,9 @@ public final class Client implements Agent {
 
         @Override
         public void onReports(Decoder frame) {
+            if (!valve.admits()) {
+                return;
+            }
             midFrame = true;
             reporter.onReports(frame, cursor, attachments, markets().listing());
             midFrame = false;
@@ -551,7 +565,7 @@ public final class Client implements Agent {
                 case GatewayMessage.Status(int _, int _, ReportCursor reached)
                 when reached.shards() == cursor.shards() -> {
                     subscribed = true;
-                    for (int shard = 0; shard <= cursor.transferLane(); shard++) {
+                    for (int shard = 0; valve.isWhole() && shard <= cursor.transferLane(); shard++) {
                         cursor.advance(shard, reached);
                     }
                     tellCursor();
@@ -559,14 +573,16 @@ public final class Client implements Agent {
                 // The listing with a new partition may come just after news of its leader.
                 case GatewayMessage.Reattach(int partition)
                 when partition < attachments.size() -> attachment(partition).attachAgain();
-                case GatewayMessage.Synced(long id) -> syncs.onSynced(id);
-                case GatewayMessage.Gap(int shard, long afterStamp, long toStamp) ->
-                    onGap(new Gap(shard, Stamp.micros(afterStamp), Stamp.micros(toStamp)));
-                case GatewayMessage.Missed missed -> {
+                case GatewayMessage.Synced(long id) when valve.isWhole() -> syncs.onSynced(id);
+                case GatewayMessage.Gap(int shard, long afterStamp, long toStamp)
+                when valve.admits() -> onGap(new Gap(shard, Stamp.micros(afterStamp), Stamp.micros(toStamp)));
+                case GatewayMessage.Missed missed
+                when valve.admits() -> {
                     whileMidFrame(() -> reporter.onMissed(missed, cursor));
                     tellCursor();
                 }
-                case GatewayMessage.Notices notices -> {
+                case GatewayMessage.Notices notices
+                when valve.admits() -> {
                     whileMidFrame(() -> reporter.onNotices(notices, cursor));
                     tellCursor();
                 }

@@ -125,6 +125,16 @@ final class Dialer {
         send(out);
     }
 
+    /** Starts afresh with the same gateway. */
+    void reconnect() {
+        if (current != null) {
+            lastDialled = current.index - 1;
+            dialNanos = platform.nanos();
+            current.hangUp();
+            owner.wake();
+        }
+    }
+
     void close() {
         closed = true;
         if (current != null) {

@@ -93,6 +93,7 @@ public final class Connection {
                 deadlineNanos = NEVER;
                 onFrame(frame);
             }
+            left = readAhead(left);
         } catch (MalformedException e) {
             refuse(String.valueOf(e.getMessage()));
         }
@@ -112,6 +113,21 @@ public final class Connection {
         deaf = true;
         deadlineNanos = thread.platform().nanos() + PATIENCE_NANOS;
         socket.closeSoon();
+    }
+
+    /** Returns what is left of the limit. */
+    private int readAhead(int limit) {
+        int left = limit;
+        for (ByteBuffer frame;
+                left > 0 && !deaf && session != null && session.isStalled() && (frame = framer.next()) != null;
+                left--) {
+            deadlineNanos = NEVER;
+            Fields message = wire.parse(frame);
+            if (message != null) {
+                session.onMessageAhead(message, frame);
+            }
+        }
+        return left;
     }
 
     private void onFrame(ByteBuffer frame) {

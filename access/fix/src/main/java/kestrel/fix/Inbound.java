@@ -46,6 +46,9 @@ final class Inbound {
     /** The BeginSeqNo of the last ResendRequest. */
     private long askedFrom;
 
+    /** The number of the last ResendRequest that was served ahead of its turn. */
+    private long servedAhead;
+
     private long expectedAtTick;
     private long movedNanos;
 
@@ -150,6 +153,27 @@ final class Inbound {
         }
     }
 
+    /** Messages were dropped unread. The answer to the last ResendRequest may have been among them. */
+    void onDropped() {
+        askedThrough = 0;
+    }
+
+    /** Serves a confirmation or a ResendRequest at once. Like any other message, it comes again in its turn, to be judged. */
+    void onMessageAhead(Fields message) {
+        try {
+            if (message.type() == FIX44MsgTypes.Heartbeat) {
+                listener.onHeartbeat(message);
+            } else if (message.type() == FIX44MsgTypes.ResendRequest) {
+                Validator.check(message);
+                long seq = message.number(FIX44Tags.MsgSeqNum, 1, Logon.MAX_SEQ);
+                onResendRequest(message, seq);
+                servedAhead = seq;
+            }
+        } catch (InvalidField _) {
+            // It gets its Reject in its turn.
+        }
+    }
+
     private void onExpected(Fields message, char type, long seq) {
         // Answering these could go on for ever.
         if (type == FIX44MsgTypes.Reject || type == FIX44MsgTypes.BusinessMessageReject) {
@@ -165,7 +189,7 @@ final class Inbound {
         switch (type) {
             case FIX44MsgTypes.Heartbeat -> listener.onHeartbeat(message);
             case FIX44MsgTypes.TestRequest -> listener.onTestRequest(message.text(FIX44Tags.TestReqID));
-            case FIX44MsgTypes.ResendRequest -> onResendRequest(message);
+            case FIX44MsgTypes.ResendRequest -> onResendRequest(message, seq);
             case FIX44MsgTypes.SequenceReset -> expected = message.number(FIX44Tags.NewSeqNo, expected, Logon.MAX_SEQ);
             case FIX44MsgTypes.Logout -> listener.onLogout();
             case FIX44MsgTypes.Logon -> context.logOut("the session is logged on already");
@@ -184,7 +208,7 @@ final class Inbound {
         } else if (type == FIX44MsgTypes.ResendRequest) {
             keepEarly(seq, HANDLED);
             Validator.check(message);
-            onResendRequest(message);
+            onResendRequest(message, seq);
         } else {
             byte[] copy = new byte[frame.remaining()];
             frame.get(copy);
@@ -192,13 +216,15 @@ final class Inbound {
         }
     }
 
-    private void onResendRequest(Fields message) {
+    private void onResendRequest(Fields message, long seq) {
         long first = message.number(FIX44Tags.BeginSeqNo, 1, Long.MAX_VALUE);
         long end = message.number(FIX44Tags.EndSeqNo, 0, Long.MAX_VALUE);
         if (end != 0 && end < first) {
             throw new InvalidField(FIX44Tags.EndSeqNo, Fault.VALUE);
         }
-        outbound.resend(first, end);
+        if (seq != servedAhead) {
+            outbound.resend(first, end);
+        }
     }
 
     private void keepEarly(long seq, byte[] frame) {

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether a Logon fits what the venue remembers of its session. It changes nothing. */
 final class LogonRules {
-    private static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
+    /** A stall keeps a tape far below this, unless the client draws answers out of turn. */
+    static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
+
     private static final String RESET = "log on with ResetSeqNumFlag=Y";
 
     private LogonRules() {}

@@ -294,11 +294,6 @@ final class MessageStore {
         return tape.isTight() ? TIGHT_HISTORY_BYTES : HISTORY_BYTES;
     }
 
-    /** What the tape may hold beyond its history, whatever the client confirms. */
-    long overheadBytes() {
-        return restatedBytes + spacingBytes();
-    }
-
     void seal(long decided) {
         setDecided(Math.max(decided, decidedSeq));
         if (tape.end() - marks.getLast().position > historyBytes() + spacingBytes()) {

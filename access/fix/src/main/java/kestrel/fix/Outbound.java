@@ -27,6 +27,7 @@ final class Outbound {
     private long lastOwedSeq;
     private long resendPosition;
     private long afterLogonSeq;
+    private long resentMessages;
 
     /** Starts with the next message that is written to the tape. */
     Outbound(SessionContext context, Connection connection, Logon logon, Tape tape) {
@@ -43,6 +44,10 @@ final class Outbound {
 
     long sentSeq() {
         return sentSeq;
+    }
+
+    long resentMessages() {
+        return resentMessages;
     }
 
     boolean isDone() {
@@ -120,6 +125,7 @@ final class Outbound {
         if (seq >= owedSeq) {
             fillGap(Math.min(seq, lastOwedSeq + 1), out, nowMillis);
             if (isResending()) {
+                resentMessages++;
                 render(kind, owedSeq++, true, out, nowMillis);
             }
         }

@@ -10,10 +10,13 @@ public final class Seats {
     /** Each takes two connections of the binary protocol. */
     static final int MAX_SESSIONS = 1024;
 
+    private static final long UNCONFIRMED_BYTES = 32 << 20;
+
     /** A key may hold one seat for every so many that are still free, so those with few always find one. */
     private static final int FREE_PER_SEAT = 3;
 
     private final long budgetBytes;
+    private final long unconfirmedBytes;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<String, Share> shares = new HashMap<>();
     private int free = MAX_SESSIONS;
@@ -48,6 +51,16 @@ public final class Seats {
             return share.bytes.get() <= shareBytes || bytes <= shareBytes / share.seats;
         }
 
+        /** How much of its tape the session's client may leave unconfirmed. */
+        long unconfirmedBytes() {
+            return unconfirmedBytes;
+        }
+
+        /** How much a stalled session may keep of what it reads. Dropping that is better than the end of a session. */
+        long readAheadBytes() {
+            return heldBytes.get() < budgetBytes / 2 ? 2 * unconfirmedBytes : unconfirmedBytes / 32;
+        }
+
         void leave() {
             hold(0);
             release(this);
@@ -56,6 +69,11 @@ public final class Seats {
 
     /** The budget is for the sessions' copies of their tapes. */
     public Seats(long budgetBytes) {
+        this(budgetBytes, UNCONFIRMED_BYTES);
+    }
+
+    public Seats(long budgetBytes, long unconfirmedBytes) {
+        this.unconfirmedBytes = unconfirmedBytes;
         this.budgetBytes = budgetBytes;
     }
 

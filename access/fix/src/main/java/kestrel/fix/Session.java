@@ -30,13 +30,9 @@ final class Session implements SessionContext, Inbound.Listener {
     /** Funds being out of reach for this long ends the connection. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Of tape that the client has not confirmed. Beyond it the client is too slow. */
-    private static final long MAX_BACKLOG_BYTES = 32 << 20;
-
     /** While more than this waits for funds, the client is not read. */
     private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
 
-    private static final String CONFIRM_PREFIX = "confirm-";
     /** Keeps the recorded cursor well within the shard logs. */
     private static final long PROGRESS_NANOS = 2_000_000_000L;
 
@@ -46,6 +42,7 @@ final class Session implements SessionContext, Inbound.Listener {
     /** Requests leave for funds between turns, so the start of a burst is on its way while the rest is parsed. */
     private static final int MESSAGES_PER_TURN = 48;
 
+    private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long DRAIN_NANOS = 1_000_000_000;
 
@@ -66,6 +63,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private final Seats.Seat seat;
     private final Client keeper;
     private final long heartbeatNanos;
+    private final ReadAhead readAhead = new ReadAhead();
     private final Runnable turn = this::work;
     private Stage stage = Stage.OPENING;
     private @Nullable Parts parts;
@@ -80,10 +78,9 @@ final class Session implements SessionContext, Inbound.Listener {
     private long sealedNanos;
     private long spokenSeq;
     private boolean probing;
-    private long askedPosition;
-    private long allowedBacklogBytes;
 
-    private record Parts(MessageStore store, Outbound outbound, Inbound inbound, VenueSession venue) {}
+    private record Parts(
+            MessageStore store, Outbound outbound, Inbound inbound, VenueSession venue, Confirmations confirmations) {}
 
     Session(Connection connection, Logon logon, Seats.Seat seat) {
         this.seat = seat;
@@ -120,13 +117,29 @@ final class Session implements SessionContext, Inbound.Listener {
                         && parts != null
                         && resetting == null
                         && parts.outbound.sentSeq() > 0
+                        && !parts.confirmations.isStalled()
                         && parts.store.tape.end() - parts.store.tape.durable() < MAX_UNWRITTEN_BYTES
                         && parts.venue.hasRoom());
     }
 
+    /** Whether messages should be read although none can be taken, since only a confirmation lets the session go on. */
+    boolean isStalled() {
+        return stage == Stage.OPEN && parts != null && resetting == null && parts.confirmations.isStalled();
+    }
+
+    /** The next of the messages that have been read and have had to wait. */
     @Nullable
     ByteBuffer nextInOrder() {
-        return stage == Stage.OPEN && parts != null ? parts.inbound.nextInOrder() : null;
+        ByteBuffer early = stage == Stage.OPEN && parts != null ? parts.inbound.nextInOrder() : null;
+        return early == null ? readAhead.next() : early;
+    }
+
+    /** Keeps a stalled session's message for its turn. What would end the stall is also acted on now. */
+    void onMessageAhead(Fields message, ByteBuffer frame) {
+        heardNanos = thread.platform().nanos();
+        probing = false;
+        readAhead.add(frame, seat.readAheadBytes());
+        requireNonNull(parts).inbound.onMessageAhead(message);
     }
 
     void onMessage(Fields message, ByteBuffer frame) {
@@ -153,10 +166,8 @@ final class Session implements SessionContext, Inbound.Listener {
 
     @Override
     public void onHeartbeat(Fields message) {
-        String id = message.text(FIX44Tags.TestReqID, "");
-        long seq = id.startsWith(CONFIRM_PREFIX) ? Fields.parse(id.substring(CONFIRM_PREFIX.length())) : 0;
-        if (parts != null && seq > 0 && seq <= parts.outbound.sentSeq()) {
-            parts.store.confirm(seq);
+        if (parts != null) {
+            parts.confirmations.onHeartbeat(message, parts.outbound.sentSeq());
         }
     }
 
@@ -286,7 +297,7 @@ final class Session implements SessionContext, Inbound.Listener {
             turnAway("bad_key: the key has been revoked or changed");
         } else if (stage == Stage.OPEN && parts != null) {
             parts.inbound.tick(nowNanos);
-            keepAlive(parts.store, nowNanos);
+            keepAlive(parts, nowNanos);
         } else if (stage == Stage.DRAINING && inStageNanos > DRAIN_NANOS) {
             logOut("");
         } else if (inStageNanos > CALL_TIMEOUT.toNanos()) {
@@ -349,9 +360,8 @@ final class Session implements SessionContext, Inbound.Listener {
             store.resume(logon.seq());
         }
         Outbound outbound = new Outbound(this, connection, logon, store.tape);
-        VenueSession venue = new VenueSession(this, thread, logon, store);
-        askedPosition = store.tape.start();
-        allowedBacklogBytes = store.tape.length() + MAX_BACKLOG_BYTES / 4;
+        Confirmations confirmations = new Confirmations(store, seat.unconfirmedBytes());
+        VenueSession venue = new VenueSession(this, thread, logon, store, confirmations);
         store.send(Inbound.reply(logon, store));
         if (logon.nextExpected() != 0) {
             outbound.resendAfterLogon(logon.nextExpected(), store.nextSeq() - 1);
@@ -359,7 +369,7 @@ final class Session implements SessionContext, Inbound.Listener {
         if (news != null) {
             store.send(news);
         }
-        parts = new Parts(store, outbound, new Inbound(this, logon, store, outbound, this), venue);
+        parts = new Parts(store, outbound, new Inbound(this, logon, store, outbound, this), venue, confirmations);
         venue.start(() -> {
             heardNanos = thread.platform().nanos();
             enter(Stage.OPEN);
@@ -393,6 +403,7 @@ final class Session implements SessionContext, Inbound.Listener {
         }
         more |= open.outbound.isResending() && connection.socket.isWritable();
         if (stage == Stage.OPEN) {
+            more |= pace(open);
             checkLimits(store);
         } else if (stage == Stage.DRAINING && open.venue.isSettled()) {
             logOut("");
@@ -425,39 +436,46 @@ final class Session implements SessionContext, Inbound.Listener {
         List<MessageStore.Unsent> unsent = store.messagesFrom(open.outbound.position());
         resetting = null;
         store.reset();
+        open.confirmations.restart();
         Outbound outbound = new Outbound(this, connection, logon, store.tape);
         store.send(Inbound.reply(again, store));
         unsent.forEach(store::send);
-        parts = new Parts(store, outbound, new Inbound(this, again, store, outbound, this), open.venue);
+        parts = new Parts(
+                store, outbound, new Inbound(this, again, store, outbound, this), open.venue, open.confirmations);
+    }
+
+    /** Returns whether a stall has begun or ended, which changes how the connection is read. */
+    private boolean pace(Parts open) {
+        boolean stalled = open.confirmations.isStalled();
+        open.venue.pace();
+        if (readAhead.endsInGap()) {
+            open.inbound.onDropped();
+            // The answer's number shows the gap.
+            open.confirmations.ask();
+        }
+        return stalled != open.confirmations.isStalled();
     }
 
     private void checkLimits(MessageStore store) {
-        Tape tape = store.tape;
-        if (!seat.hold(tape.heldBytes())) {
+        if (!seat.hold(store.tape.heldBytes() + readAhead.heldBytes())) {
             logOut("overloaded: the gateway is short of memory for unconfirmed messages");
-        } else if (tape.length() > Math.max(allowedBacklogBytes, MAX_BACKLOG_BYTES + store.overheadBytes())) {
-            logOut("too_slow: too many messages are unread, or a TestRequest is unanswered");
+        } else if (store.tape.length() > LogonRules.MAX_TAPE_BYTES) {
+            logOut(TOO_SLOW);
         } else if (store.orders.size() > OrderTable.MAX_ROWS) {
             logOut("at_capacity: a session follows at most " + OrderTable.MAX_ROWS + " orders; name fewer accounts");
-        } else if (tape.end() - askedPosition > store.historyBytes() / 2) {
-            askedPosition = tape.end();
-            askToConfirm(store);
         }
     }
 
-    /** A client handles messages in order, so its answer shows that it has all those before the question. */
-    private static void askToConfirm(MessageStore store) {
-        store.send(
-                new PlainMessage(FIX44MsgTypes.TestRequest).put(FIX44Tags.TestReqID, CONFIRM_PREFIX + store.nextSeq()));
-    }
-
-    private void keepAlive(MessageStore store, long nowNanos) {
+    private void keepAlive(Parts open, long nowNanos) {
+        MessageStore store = open.store;
         long allowanceNanos = heartbeatNanos + heartbeatNanos / 5 + TimeUnit.MILLISECONDS.toNanos(200);
-        if (nowNanos - heardNanos > 2 * allowanceNanos) {
+        if (!open.confirmations.tick(nowNanos, open.outbound)) {
+            logOut(TOO_SLOW);
+        } else if (nowNanos - heardNanos > 2 * allowanceNanos) {
             logOut("timed_out: no answer to a TestRequest");
         } else if (nowNanos - heardNanos > allowanceNanos && !probing) {
             probing = true;
-            askToConfirm(store);
+            open.confirmations.ask();
         } else if (store.nextSeq() == spokenSeq && nowNanos - spokeNanos >= heartbeatNanos - Connection.TICK_NANOS) {
             store.send(new PlainMessage(FIX44MsgTypes.Heartbeat));
         }

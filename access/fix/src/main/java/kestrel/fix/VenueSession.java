@@ -32,6 +32,7 @@ final class VenueSession implements ReportListener {
     private final DoorThread thread;
     private final Logon logon;
     private final MessageStore store;
+    private final Confirmations confirmations;
     private final Executions executions;
     private final StatusRequests statusRequests;
     private final GapRepair repair;
@@ -44,7 +45,9 @@ final class VenueSession implements ReportListener {
     private boolean stopped;
     private int knownPartitions;
 
-    VenueSession(SessionContext context, DoorThread thread, Logon logon, MessageStore store) {
+    VenueSession(
+            SessionContext context, DoorThread thread, Logon logon, MessageStore store, Confirmations confirmations) {
+        this.confirmations = confirmations;
         this.context = context;
         this.thread = thread;
         this.logon = logon;
@@ -86,6 +89,12 @@ final class VenueSession implements ReportListener {
                     }
                 }),
                 Runnable::run);
+    }
+
+    /** Holds the reports back for as long as the session is stalled. */
+    void pace() {
+        confirmations.review();
+        client().holdReports(confirmations.isStalled());
     }
 
     boolean hasRoom() {
@@ -146,6 +155,11 @@ final class VenueSession implements ReportListener {
     public void onCursor(ReportCursor cursor) {
         if (fresh == null || fresh.isDone()) {
             store.follow(cursor);
+            confirmations.review();
+            if (confirmations.isStalled()) {
+                client().holdReports(true);
+                context.wake();
+            }
         }
     }
 

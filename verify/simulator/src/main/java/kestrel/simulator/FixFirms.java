@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import kestrel.client.Markets;
+import kestrel.fix.Seats;
 import kestrel.platform.Platform;
 import kestrel.protocol.client.Accounts;
 import kestrel.simworld.Host;
@@ -40,7 +42,7 @@ final class FixFirms {
     private boolean trading;
     private boolean stormy = true;
 
-    FixFirms(World world, Scenario scenario, Cluster cluster) {
+    FixFirms(World world, Scenario scenario, Cluster cluster, Supplier<Seats> seats) {
         this.world = world;
         this.scenario = scenario;
         markets = new Markets(cluster.blueprint.listing());
@@ -53,7 +55,8 @@ final class FixFirms {
                 gateways.add(machine.name());
                 machine.restartWith((platform, node) -> {
                     gatewayClocks.put(machine.name(), platform);
-                    return new FixGateway(platform, node, machine.name(), () -> cluster.blueprint.clientOptions(index));
+                    return new FixGateway(
+                            platform, node, machine.name(), seats.get(), () -> cluster.blueprint.clientOptions(index));
                 });
             }
         }

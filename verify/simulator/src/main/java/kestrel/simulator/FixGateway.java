@@ -41,14 +41,15 @@ final class FixGateway implements Agent, DoorThread {
     private final Supplier<ClientOptions> options;
     private final ClientGroup clients;
     private final Wire wire = new Wire();
-    private final Seats seats = new Seats(Long.MAX_VALUE);
+    private final Seats seats;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::order));
     private @Nullable Directory directory;
     private long timersSet;
 
-    FixGateway(Platform platform, Node node, String name, Supplier<ClientOptions> options) {
+    FixGateway(Platform platform, Node node, String name, Seats seats, Supplier<ClientOptions> options) {
+        this.seats = seats;
         this.platform = platform;
         this.node = node;
         this.options = options;

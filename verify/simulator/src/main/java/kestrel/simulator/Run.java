@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import kestrel.checker.FinalState;
 import kestrel.client.Client;
+import kestrel.fix.Seats;
 import kestrel.log.Cursor;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
@@ -121,9 +122,14 @@ public final class Run {
      * client's fills are held against the ledger instead.
      */
     public static Result withFix(long seed, int machines, @Nullable Trace trace) {
+        return withFix(seed, machines, trace, () -> new Seats(Long.MAX_VALUE));
+    }
+
+    /** The same, on gateways that give their sessions these limits. */
+    static Result withFix(long seed, int machines, @Nullable Trace trace, Supplier<Seats> seats) {
         Run run = new Run(seed, machines, Controls.draw(seed), trace);
         run.evidence.missedReports();
-        run.fix = new FixFirms(run.world, run.scenario, run.cluster);
+        run.fix = new FixFirms(run.world, run.scenario, run.cluster, seats);
         run.storm.include(run.fix.hosts());
         return run.play();
     }

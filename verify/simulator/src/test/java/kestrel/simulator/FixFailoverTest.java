@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import kestrel.fix.Seats;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,17 @@ class FixFailoverTest {
                         .filter(Result::failed))
                 .isEmpty();
         assertThat(missed.sum()).isGreaterThan(RUNS);
+    }
+
+    /** With so little room, a burst stalls a session, and what it reads meanwhile often does not fit. */
+    @Tag("slow")
+    @Test
+    void sessionsThatStallAllTheTimeStayLoggedOnAndMissNothing() {
+        assertThat(LongStream.range(0, RUNS)
+                        .parallel()
+                        .mapToObj(seed -> Run.withFix(seed, 0, null, () -> new Seats(Long.MAX_VALUE, 512)))
+                        .filter(Result::failed))
+                .isEmpty();
     }
 
     @Test

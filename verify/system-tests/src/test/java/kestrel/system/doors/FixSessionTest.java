@@ -1,6 +1,7 @@
 package kestrel.system.doors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -237,6 +238,29 @@ class FixSessionTest extends FixStory {
         }
         assertThat(last.get().get(58)).startsWith("too_slow");
         bob.send(sell("1", "1", "10")).expect("150=0");
+    }
+
+    /** The client writes more than may be unconfirmed before its first confirmation, and a fill comes meanwhile. */
+    @Test
+    void confirmationsThatFollowAFloodAreFoundAndTheSessionGoesOn() throws Exception {
+        ann.send(buy("a", "1", "10")).expect("150=0");
+        String padding = "x".repeat(500);
+        int flood = 80_000;
+        for (int i = 0; i < flood; i++) {
+            ann.send("35=1|112=" + padding);
+        }
+        bob.send(sell("1", "1", "10")).expect("150=0");
+        int fills = 0;
+        for (int answers = 0; answers < flood || fills == 0; ) {
+            Map<Integer, String> message = ann.next();
+            switch (message.getOrDefault(35, "")) {
+                case "0" -> answers++;
+                case "1" -> ann.send("35=0|112=" + message.get(112));
+                case "8" -> fills++;
+                default -> fail("after %d answers came %s", answers, message);
+            }
+        }
+        assertThat(fills).isOne();
     }
 
     @Test

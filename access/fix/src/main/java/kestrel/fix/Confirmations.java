@@ -1,0 +1,100 @@
+package kestrel.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.ArrayDeque;
+import kestrel.fix.wire.Fields;
+
+/**
+ * Asks a client to confirm what it has been sent, and <em>stalls</em> the session while too much is unconfirmed. A stalled
+ * session takes neither requests nor reports, so its tape stops growing. A client handles messages in order, so its answer
+ * to a TestRequest shows that it has all those before the question.
+ */
+final class Confirmations {
+    private static final String PREFIX = "confirm-";
+
+    /** The limit while funds is short of room for the key's tapes. */
+    private static final long TIGHT_LIMIT_BYTES = 2 << 20;
+
+    /** A gap fill may have taken the place of the last question, so a stalled session repeats it. */
+    private static final long REPEAT_NANOS = 200_000_000;
+
+    /** For a stalled session whose client neither reads nor confirms. */
+    private static final long PATIENCE_NANOS = 10_000_000_000L;
+
+    private record Question(long seq, long position) {}
+
+    private final MessageStore store;
+    private final long limitBytes;
+    private final ArrayDeque<Question> unanswered = new ArrayDeque<>();
+    private long askedPosition;
+    private long confirmedPosition;
+    private boolean stalled;
+    /** The tape's end when the session stalled. */
+    private long stalledPosition;
+
+    private long progress;
+    private long progressNanos;
+    private long repeatedNanos;
+
+    Confirmations(MessageStore store, long limitBytes) {
+        this.store = store;
+        this.limitBytes = limitBytes;
+        restart();
+    }
+
+    /** For when both sequences have started again. */
+    void restart() {
+        unanswered.clear();
+        askedPosition = store.tape.start();
+        confirmedPosition = askedPosition;
+    }
+
+    boolean isStalled() {
+        return stalled;
+    }
+
+    /** Call it whenever the tape may have grown or an answer has come, between two frames of reports. */
+    void review() {
+        long end = store.tape.end();
+        long limit = store.tape.isTight() ? Math.min(limitBytes, TIGHT_LIMIT_BYTES) : limitBytes;
+        boolean wasStalled = stalled;
+        // Reports start again on a new connection, so it is not done for a little room.
+        stalled = end - confirmedPosition > (stalled ? limit / 2 : limit);
+        stalledPosition = wasStalled ? stalledPosition : end;
+        if (end - askedPosition > Math.min(store.historyBytes() / 2, limit / 4)) {
+            ask();
+        }
+    }
+
+    void ask() {
+        long seq = store.nextSeq();
+        store.send(new PlainMessage(FIX44MsgTypes.TestRequest).put(FIX44Tags.TestReqID, PREFIX + seq));
+        askedPosition = store.tape.end();
+        unanswered.add(new Question(seq, askedPosition));
+    }
+
+    void onHeartbeat(Fields message, long sentSeq) {
+        String id = message.text(FIX44Tags.TestReqID, "");
+        long seq = id.startsWith(PREFIX) ? Fields.parse(id.substring(PREFIX.length())) : 0;
+        if (seq > 0 && seq <= sentSeq) {
+            store.confirm(seq);
+            while (!unanswered.isEmpty() && unanswered.element().seq <= seq) {
+                confirmedPosition = unanswered.remove().position;
+            }
+        }
+    }
+
+    /** Returns false if the client has kept the session stalled for too long. */
+    boolean tick(long nowNanos, Outbound outbound) {
+        long reached = confirmedPosition + Math.min(outbound.position(), stalledPosition) + outbound.resentMessages();
+        if (!stalled || reached != progress) {
+            progress = reached;
+            progressNanos = nowNanos;
+        } else if (outbound.isDone() && nowNanos - repeatedNanos > REPEAT_NANOS) {
+            repeatedNanos = nowNanos;
+            ask();
+        }
+        return nowNanos - progressNanos < PATIENCE_NANOS;
+    }
+}

@@ -34,6 +34,7 @@ final class Feedback {
     private final BitSet moved = new BitSet();
 
     private int nextSource;
+    private long owedBytes;
     /** Of the last batch that logs any. */
     private long loggedStamp;
 
@@ -70,6 +71,11 @@ final class Feedback {
         }
     }
 
+    /** How many bytes of requests may follow what was taken last. */
+    long owedBytes() {
+        return owedBytes;
+    }
+
     boolean hasUnlogged() {
         return unlogged;
     }
@@ -82,7 +88,9 @@ final class Feedback {
             long lead = source == ledger ? ledgerLagStamps : 0;
             oldest = canTake(source, commitStamp) ? Math.min(oldest, streams[source].stamp() + lead) : oldest;
         }
-        long bytesLeft = Backlog.feedbackBytes(Stamp.micros(commitStamp - oldest), atLeisure);
+        long ageMicros = Stamp.micros(commitStamp - oldest);
+        long bytes = Backlog.feedbackBytes(ageMicros, atLeisure);
+        long bytesLeft = bytes;
         reducer.follow(Objects.requireNonNull(state.venue()).listing());
         boolean more = false;
         int first = nextSource;
@@ -99,6 +107,7 @@ final class Feedback {
             }
             more |= canTake(source, commitStamp);
         }
+        owedBytes = Backlog.owedToRequests(bytes - bytesLeft, ageMicros);
         report(round);
         return more;
     }

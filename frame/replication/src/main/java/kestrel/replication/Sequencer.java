@@ -227,7 +227,7 @@ final class Sequencer {
     }
 
     private void takeRequests() {
-        long downTo = Math.max(0, inbox.bytes() - Backlog.requestBytes(inbox.bytes()));
+        long downTo = Math.max(0, inbox.bytes() - Backlog.requestBytes(inbox.bytes(), feedback.owedBytes()));
         while (inbox.bytes() > downTo) {
             Decoder message = inbox.take();
             messagesTaken++;

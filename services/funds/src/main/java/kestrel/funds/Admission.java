@@ -28,7 +28,7 @@ final class Admission {
         /** Depends on results in another way: it spends all that is available, or its id may just have come free. */
         WAIT_FOR_RESULTS,
         /**
-         * Needs no barrier: a mass cancel, until the account's orders have been found and can be sent, or a large taker
+         * Needs no barrier: a mass cancel, until the account's orders have been found and can be sent, or a taker
          * behind too many of its key's.
          */
         WAIT_FOR_TURN;
@@ -46,6 +46,7 @@ final class Admission {
     private final Removals removals;
     private final Capacity capacity;
     private final Throttles throttles;
+    private final Sweeps sweeps;
 
     Admission(
             FundsState state,
@@ -55,7 +56,9 @@ final class Admission {
             RepeatCheck receipts,
             Removals removals,
             Capacity capacity,
-            Throttles throttles) {
+            Throttles throttles,
+            Sweeps sweeps) {
+        this.sweeps = sweeps;
         this.throttles = throttles;
         this.receipts = receipts;
         this.removals = removals;
@@ -156,11 +159,16 @@ final class Admission {
         if (request.locked > 0 && request.locked > state.balances.available(state.orders.balance(target))) {
             return shortOfMoney(from, request, pastBarrier);
         }
+        long reach = request.action == Action.REPLACE && target != NONE ? sweeps.reach(request) : 0;
+        if (!sweeps.hasRoom(from.throttle.keyTag, reach)) {
+            return Verdict.WAIT_FOR_TURN;
+        }
         if (reserve != NONE) {
             recorder.useReserve(reserve);
         }
-
-        return accept(from, request, target);
+        Verdict accepted = accept(from, request, target);
+        sweeps.onSent(from.throttle.keyTag, pair.shard(), reach);
+        return accepted;
     }
 
     /** A repeat of what has been decided is never refused, which would suggest that no copy had any effect. */
@@ -263,7 +271,8 @@ final class Admission {
         if (request.tif == TimeInForce.FOK && from.throttle.isInDebt(Throttle.Kind.ORDER)) {
             return deny(from, request, Reason.RATE_LIMITED);
         }
-        if (SweepWindow.counts(request, state.orders.size()) && !sweepsOf(from).isOpen(pair.shard(), state.lanes)) {
+        long reach = sweeps.reach(request);
+        if (!sweeps.hasRoom(from.throttle.keyTag, reach)) {
             return Verdict.WAIT_FOR_TURN;
         }
         request.expiresByTimer = false;
@@ -288,10 +297,10 @@ final class Admission {
         }
         return available == 0 || request.locked > available
                 ? shortOfMoney(from, request, pastBarrier)
-                : acceptOrder(from, request, pair, balance);
+                : acceptOrder(from, request, pair, balance, reach);
     }
 
-    private Verdict acceptOrder(Attachment from, Request order, Pair pair, int balance) {
+    private Verdict acceptOrder(Attachment from, Request order, Pair pair, int balance, long reach) {
         boolean counted =
                 OrderShares.isCounted(state.orders.size(), capacity.limits().openOrders())
                         || (isNoted(order)
@@ -301,14 +310,8 @@ final class Admission {
         if (counted) {
             recorder.charge(state.orders.find(order.account, order.clientOrderId), from.throttle.keyTag);
         }
-        if (SweepWindow.counts(order, state.orders.size())) {
-            sweepsOf(from).add(order, pair.shard(), state.lanes);
-        }
+        sweeps.onSent(from.throttle.keyTag, pair.shard(), reach);
         return accepted;
-    }
-
-    private SweepWindow sweepsOf(Attachment from) {
-        return from.throttle.sweeps(state.listing().shards());
     }
 
     private static boolean isNoted(Request request) {

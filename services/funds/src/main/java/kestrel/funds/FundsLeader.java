@@ -67,13 +67,22 @@ final class FundsLeader implements Leadership {
         if (state.venue() != null && !state.rules.areLatest()) {
             recorder.beginRules(state.listing());
         }
-        removals = new Removals(state, context, recorder, finder);
+        removals = new Removals(state, context, recorder, finder, waiters);
         receipts = new RepeatCheck(state, context, recorder, capacity);
         outbox = new Outbox(context);
         barriers = new Barriers(state, context);
 
         ReversalSteps reversals = new ReversalSteps(state, recorder, this::configure);
-        Admission admission = new Admission(state, context, recorder, outbox, receipts, removals, capacity, throttles);
+        Admission admission = new Admission(
+                state,
+                context,
+                recorder,
+                outbox,
+                receipts,
+                removals,
+                capacity,
+                throttles,
+                new Sweeps(state, context, waiters));
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         keyOrders = new KeyOrders(state, recorder, outbox, removals, waiters);
         sessions = new SessionRequests(state, recorder, outbox, admission, queues, keyOrders, capacity);

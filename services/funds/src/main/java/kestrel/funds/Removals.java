@@ -19,6 +19,8 @@ public final class Removals {
     private static final int ORDERS_PER_TURN = 4096;
     /** An account with more orders waits until the shards have answered the last such account's removals. */
     private static final int MANY_ORDERS = 1024;
+    /** Accounts with more take their turns apart. */
+    private static final int VERY_MANY_ORDERS = 16_384;
     /** A shard gets no more until it has answered these, so that others' requests never queue behind many. */
     private static final int EXPIRIES_IN_FLIGHT = 8192;
 
@@ -34,12 +36,16 @@ public final class Removals {
     private int earlyLeftInTurn = ORDERS_PER_TURN;
     private int seenInTurn;
 
-    // By shard: the last ticket of many removals, and of expiries and their number.
-    private final Long2LongHashMap manyTickets = new Long2LongHashMap(-1);
+    private final WorkWindow many;
+    private final WorkWindow veryMany;
+
+    // By shard: the last ticket of expiries, and their number.
     private final Long2LongHashMap expiryTickets = new Long2LongHashMap(0);
     private final Long2LongHashMap expiryCounts = new Long2LongHashMap(0);
 
-    Removals(FundsState state, LeaderContext context, Recorder recorder, OrderFinder finder) {
+    Removals(FundsState state, LeaderContext context, Recorder recorder, OrderFinder finder, Waiters waiters) {
+        many = new WorkWindow(state.lanes, context, waiters, MANY_ORDERS);
+        veryMany = new WorkWindow(state.lanes, context, waiters, VERY_MANY_ORDERS);
         this.state = state;
         this.context = context;
         this.recorder = recorder;
@@ -49,9 +55,11 @@ public final class Removals {
 
     /** Whether the methods below can be used for the account. If not, waiters are woken when they can. */
     public boolean isReady(long account, int pair) {
-        return finder.isReady(account)
-                && seenInTurn < ORDERS_PER_TURN
-                && (!areManyInFlight() || finder.count(account, pair) <= MANY_ORDERS);
+        if (!finder.isReady(account) || seenInTurn >= ORDERS_PER_TURN) {
+            return false;
+        }
+        int count = many.isOpen() && veryMany.isOpen() ? 0 : finder.count(account, pair);
+        return count <= MANY_ORDERS || windowFor(count).isOpen();
     }
 
     /** Returns whether the last turn was cut short, so that waiters need waking. */
@@ -178,24 +186,22 @@ public final class Removals {
     }
 
     private void noteSent(int[] orders) {
-        for (int shard = 0;
-                orders.length > MANY_ORDERS && shard < state.listing().shards();
-                shard++) {
-            manyTickets.put(shard, state.lanes.sent(shard));
+        if (orders.length <= MANY_ORDERS) {
+            return;
+        }
+        int[] counts = new int[state.listing().shards()];
+        for (int order : orders) {
+            counts[state.pairOf(order).shard()]++;
+        }
+        for (int shard = 0; shard < counts.length; shard++) {
+            if (counts[shard] > 0) {
+                windowFor(orders.length).add(shard, counts[shard]);
+            }
         }
     }
 
-    private boolean areManyInFlight() {
-        if (manyTickets.isEmpty()) {
-            return false;
-        }
-        for (int shard = 0; shard < state.listing().shards(); shard++) {
-            if (!isAnswered(shard, manyTickets.get(shard))) {
-                return true;
-            }
-        }
-        manyTickets.clear();
-        return false;
+    private WorkWindow windowFor(int orders) {
+        return orders <= VERY_MANY_ORDERS ? many : veryMany;
     }
 
     /** Nothing waits for a dead shard. */

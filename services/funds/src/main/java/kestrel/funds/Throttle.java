@@ -1,7 +1,6 @@
 package kestrel.funds;
 
 import kestrel.protocol.Request;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One key's rate limit in this partition and term. Orders, cancels and calls are counted apart, so that a flood of one
@@ -33,7 +32,6 @@ public final class Throttle {
     /** Its requests of late, as {@link Throttles} counts them. */
     long recentRequests;
 
-    private @Nullable SweepWindow sweeps;
     final ReceiptShare receipts = new ReceiptShare();
 
     private final Waiters clock;
@@ -67,13 +65,6 @@ public final class Throttle {
         boolean within = ahead[kind.ordinal()] + 1 <= (double) perSecond * kind.multiple;
         ahead[kind.ordinal()] += within ? 1 : 0;
         return within;
-    }
-
-    SweepWindow sweeps(int shards) {
-        if (sweeps == null) {
-            sweeps = new SweepWindow(shards);
-        }
-        return sweeps;
     }
 
     /** Whether rows that were charged have taken the key past its limit. */

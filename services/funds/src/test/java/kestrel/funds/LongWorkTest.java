@@ -83,12 +83,14 @@ class LongWorkTest extends Story {
     @Test
     void onlyAFewLargeFoksOfOneKeyAreOnTheirWayAtOnce() {
         transfer("plenty", new Row(BOB, BTC, 10_000_000));
-        for (int id = 1; id <= 20; id++) {
+        for (int id = 1; id <= 30; id++) {
             client.send(new Request().limit(BOB, id, BTC_USD, Side.SELL, TimeInForce.FOK, 1, 100_000));
         }
 
         venue.turn(0);
-        assertThat(client.unanswered).hasSize(17);
+        assertThat(client.unanswered)
+                .as("ten of them could look at 100,000 orders")
+                .hasSize(20);
         venue.run();
         assertThat(client.unanswered).isEmpty();
     }

@@ -167,6 +167,15 @@ public final class Orders {
         return SIDES[(int) orders.get(slot, KIND) & SELL];
     }
 
+    /** As the shard last confirmed it. */
+    public long price(int slot) {
+        return orders.get(slot, PRICE);
+    }
+
+    public long openLots(int slot) {
+        return orders.get(slot, TOTAL) - orders.get(slot, FILLED);
+    }
+
     public long ticket(int slot) {
         return orders.get(slot, TICKET);
     }

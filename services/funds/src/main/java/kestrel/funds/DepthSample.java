@@ -1,0 +1,115 @@
+package kestrel.funds;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import kestrel.funds.tables.Orders;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+
+/**
+ * Estimates how many resting orders a taker would meet. Funds keeps no books, since every order would pay for them. It
+ * looks at evenly spaced slots of its table of orders a few times a second, and lets each order stand for those between.
+ */
+final class DepthSample {
+    private static final int SAMPLES = 1024;
+    private static final long KEEP_NANOS = 200_000_000;
+
+    /** @param rank rises as the price gets worse for a taker */
+    private record Sample(int book, long rank, long lots) implements Comparable<Sample> {
+        @Override
+        public int compareTo(Sample other) {
+            int order = book != other.book ? Integer.compare(book, other.book) : Long.compare(rank, other.rank);
+            return order != 0 ? order : Long.compare(lots, other.lots);
+        }
+    }
+
+    private final Orders orders;
+    private final Waiters clock;
+    private final List<Sample> samples = new ArrayList<>();
+    /** For each side of each pair, where its samples start and the rank of the first. */
+    private int[] starts = {};
+
+    private long[] bestRanks = {};
+    private int spacing;
+    private long staleNanos;
+
+    DepthSample(Orders orders, Waiters clock) {
+        this.orders = orders;
+        this.clock = clock;
+    }
+
+    /** A book may hold this many orders without any being seen. */
+    long margin() {
+        return 2L * spacing;
+    }
+
+    /** For an order, or a replace whose side is set. */
+    boolean crosses(Request taker) {
+        if (clock.hasPassed(staleNanos)) {
+            take();
+        }
+        int book = book(taker.pair, taker.side.opposite());
+        return book < bestRanks.length && bestRanks[book] <= worstRank(taker);
+    }
+
+    /** It stops counting at {@code most}. */
+    long ordersMetBy(Request taker, long most) {
+
+        if (!crosses(taker)) {
+            return 0;
+        }
+        int book = book(taker.pair, taker.side.opposite());
+        long limit = worstRank(taker);
+        long met = 0;
+        long lotsLeft = taker.quantity;
+        for (int i = starts[book]; i < samples.size() && met < most; i++) {
+            Sample sample = samples.get(i);
+            if (sample.book != book || sample.rank > limit) {
+                break;
+            }
+            long whole = Math.min(spacing, lotsLeft / sample.lots);
+            met += whole;
+            lotsLeft -= whole * sample.lots;
+            if (whole < spacing) {
+                break;
+            }
+        }
+        return Math.min(met, most);
+    }
+
+    private void take() {
+        staleNanos = clock.now() + KEEP_NANOS;
+        spacing = Math.ceilDiv(orders.slotLimit(), SAMPLES);
+        samples.clear();
+        // The clock's nanoseconds choose the slots, so that no client can place its orders between them.
+        for (int slot = 1 + (int) (clock.now() % spacing); slot < orders.slotLimit(); slot += spacing) {
+            if (orders.inUse(slot) && orders.canRest(slot)) {
+                Side side = orders.side(slot);
+                long lots = Math.max(1, orders.openLots(slot));
+                samples.add(new Sample(book(orders.pair(slot), side), rank(side, orders.price(slot)), lots));
+            }
+        }
+        samples.sort(null);
+        int books = samples.isEmpty() ? 0 : samples.getLast().book + 1;
+        starts = new int[books];
+        bestRanks = new long[books];
+        Arrays.fill(bestRanks, Long.MAX_VALUE);
+        for (int i = samples.size() - 1; i >= 0; i--) {
+            starts[samples.get(i).book] = i;
+            bestRanks[samples.get(i).book] = samples.get(i).rank;
+        }
+    }
+
+    private static long worstRank(Request taker) {
+        return taker.market ? Long.MAX_VALUE - 1 : rank(taker.side.opposite(), taker.price);
+    }
+
+    private static int book(int pair, Side side) {
+        return 2 * pair + side.ordinal();
+    }
+
+    private static long rank(Side makers, long price) {
+        return makers == Side.BUY ? -price : price;
+    }
+}

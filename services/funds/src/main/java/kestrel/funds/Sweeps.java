@@ -1,0 +1,77 @@
+package kestrel.funds;
+
+import kestrel.protocol.Request;
+import kestrel.protocol.SelfTrade;
+import kestrel.protocol.TimeInForce;
+import kestrel.state.LeaderContext;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Paces each key's takers by the resting orders that they could meet. Its large ones have a {@link WorkWindow} apart, so
+ * that one account's sweep does not hold up the key's ordinary trading.
+ */
+final class Sweeps {
+    // As a shard caps them.
+    private static final long MAX_TRADES = 100_000;
+    private static final long MAX_OWN_ORDERS = 1000;
+
+    private static final long LARGE = 16_384;
+    /** Takers use the books up, so with fewer open orders than this all of them together can do little. */
+    private static final int DEEP_VENUE_ORDERS = 1 << 17;
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Waiters waiters;
+    private final DepthSample depth;
+    private final Long2ObjectHashMap<WorkWindow> small = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<WorkWindow> large = new Long2ObjectHashMap<>();
+
+    Sweeps(FundsState state, LeaderContext context, Waiters waiters) {
+        this.state = state;
+        this.context = context;
+        this.waiters = waiters;
+        depth = new DepthSample(state.orders, waiters);
+    }
+
+    /** For an order, or a replace whose side is set. Zero if it is no more work than any other request. */
+    long reach(Request taker) {
+        if (taker.tif == TimeInForce.FOK) {
+            return reachOfFok(taker);
+        }
+        if (state.orders.size() < DEEP_VENUE_ORDERS || taker.tif == TimeInForce.POST_ONLY || !depth.crosses(taker)) {
+            return 0;
+        }
+        long met = depth.ordersMetBy(taker, MAX_TRADES) + ownOrdersPassed(taker);
+        return met > 1 ? met : 0;
+    }
+
+    boolean hasRoom(long keyTag, long reach) {
+        return reach == 0 || window(keyTag, reach).isOpen();
+    }
+
+    void onSent(long keyTag, int shard, long reach) {
+        if (reach > 0) {
+            window(keyTag, reach).add(shard, reach);
+        }
+    }
+
+    /** One that fails leaves the book as it was, so the next can cost as much again, also in a book too small to be seen. */
+    private long reachOfFok(Request fok) {
+        long met = depth.ordersMetBy(fok, MAX_TRADES) + depth.margin();
+        return Math.min(fok.quantity, Math.min(met, MAX_TRADES)) + ownOrdersPassed(fok);
+    }
+
+    private static long ownOrdersPassed(Request taker) {
+        return taker.options.selfTrade() == SelfTrade.CANCEL_MAKER ? MAX_OWN_ORDERS : 0;
+    }
+
+    private WorkWindow window(long keyTag, long reach) {
+        Long2ObjectHashMap<WorkWindow> windows = reach < LARGE ? small : large;
+        WorkWindow window = windows.get(keyTag);
+        if (window == null) {
+            window = new WorkWindow(state.lanes, context, waiters, MAX_TRADES);
+            windows.put(keyTag, window);
+        }
+        return window;
+    }
+}

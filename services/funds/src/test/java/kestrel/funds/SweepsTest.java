@@ -1,0 +1,95 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC;
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import kestrel.protocol.Key;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One key's takers against a deep book of one-lot bids. */
+@Tag("slow")
+class SweepsTest extends Story {
+    private static final int BIDS = 250_000;
+    private static final long PRICE = 10;
+    private static final long CAT = 3;
+
+    SweepsTest() {
+        super(Limits.DEFAULT);
+        transfer("more", new Row(ANN, USD, 100L * BIDS), new Row(BOB, BTC, 1L << 40), new Row(CAT, BTC, 1000));
+        for (int id = 1; id <= BIDS; id++) {
+            client.send(buy(id, BTC_USD, PRICE, 1));
+            if (id % 50_000 == 0) {
+                venue.run();
+            }
+        }
+        passMillis(250);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GTC", "IOC"})
+    void giantTakersGoOneAtATimeWhileSmallOnesAndOtherKeysPass(TimeInForce tif) {
+        FakeClient other = FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, CAT, CAT), 1);
+        client.send(new Request().limit(BOB, 1, BTC_USD, Side.SELL, tif, PRICE, 100_000));
+        long second = client.send(new Request().limit(BOB, 2, BTC_USD, Side.SELL, tif, PRICE, 100_000));
+        client.send(new Request().limit(CAT, 1, BTC_USD, Side.SELL, tif, PRICE, 50));
+        other.send(new Request().limit(CAT, 2, BTC_USD, Side.SELL, tif, PRICE, 50));
+
+        venue.turn(0);
+
+        assertThat(client.unanswered.keySet()).containsExactly(second);
+        assertThat(other.unanswered).isEmpty();
+        venue.run();
+        assertThat(openIds()).hasSize(BIDS - 200_100);
+    }
+
+    @Test
+    void manySmallTakersArePacedByWhatTheyMeetTogether() {
+        for (int id = 1; id <= 2000; id++) {
+            client.send(sell(id, BTC_USD, PRICE, 100));
+        }
+
+        venue.turn(0);
+
+        assertThat(client.unanswered).hasSize(1000);
+        venue.run();
+        assertThat(openIds()).hasSize(BIDS - 200_000);
+    }
+
+    @Test
+    void largeOrdersThatDoNotCrossAreNotPacedUntilTheyAreReplacedToCross() {
+        client.send(sell(1, BTC_USD, PRICE + 1, 100_000));
+        client.send(sell(2, BTC_USD, PRICE + 1, 100_000));
+        venue.turn(0);
+        assertThat(client.unanswered).isEmpty();
+
+        client.send(new Request().replace(BOB, 3, BTC_USD, 1, PRICE, 100_000));
+        long second = client.send(new Request().replace(BOB, 4, BTC_USD, 2, PRICE, 100_000));
+        venue.turn(0);
+
+        assertThat(client.unanswered.keySet()).containsExactly(second);
+        venue.run();
+    }
+
+    @Test
+    void afterASweepThatTookLongTheNextWaitsAsLongAgain() {
+        client.send(sell(1, BTC_USD, PRICE, 100_000));
+        long second = client.send(sell(2, BTC_USD, PRICE, 100_000));
+        venue.turn(0);
+        venue.advanceMillis(100);
+        venue.run();
+
+        passMillis(50);
+        assertThat(client.unanswered.keySet()).containsExactly(second);
+        passMillis(100);
+        assertThat(client.unanswered).isEmpty();
+    }
+}

@@ -7,10 +7,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
-import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
-import kestrel.protocol.ResultReader;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ClientMessage;
@@ -109,19 +107,10 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     @Override
-    public void startEntry(int shard, long positionAfter, int chainAfter, long stamp) {
+    public ReportWriter startEntry(int shard, long positionAfter, int chainAfter, long stamp) {
         frame = door.spareFrames.isEmpty() ? new Encoder() : door.spareFrames.pop();
         reports.start(shard, positionAfter, chainAfter, stamp, frame);
-    }
-
-    @Override
-    public void forRequester(LaneRecord kind, ResultReader result) {
-        reports.forRequester(kind, result);
-    }
-
-    @Override
-    public void forMaker(LaneRecord kind, ResultReader result) {
-        reports.forMaker(kind, result);
+        return reports;
     }
 
     @Override

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.PlainResult;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Subject;
+import kestrel.protocol.client.ReportWriter;
 
 /** Decodes an entry of a shard's log once, and hands each record to the subscriptions of the account it concerns. */
 final class EntryRouter implements Router {
@@ -27,49 +29,60 @@ final class EntryRouter implements Router {
         if (index.isEmpty()) {
             return served;
         }
-        long requester = -1;
         if (result.wrap(entry).isContinued()) {
             index.find(result.request.account, feed, requesters);
             for (int i = 0; i < requesters.count; i++) {
-                sink(requesters.found[i], feed).forRequester(LaneRecord.REQUEST, result);
+                reports(requesters.found[i], feed).forRequester(LaneRecord.REQUEST, result);
             }
         }
         while (result.hasNext()) {
-            LaneRecord kind = result.next();
-            if (kind == LaneRecord.REQUEST) {
-                stopwatch.onResult(result.request);
-            }
-            if (kind == LaneRecord.REQUEST && result.request.account != requester) {
-                requester = result.request.account;
-                index.find(requester, feed, requesters);
-            } else if (kind == LaneRecord.TRADE) {
-                index.find(result.trade.makerAccount, feed, makers);
-            }
-            boolean endsMaker = kind == LaneRecord.DONE && result.subject == Subject.MAKER;
-            if (!endsMaker) {
-                for (int i = 0; i < requesters.count; i++) {
-                    sink(requesters.found[i], feed).forRequester(kind, result);
-                }
-            }
-            if (endsMaker || kind == LaneRecord.TRADE) {
-                for (int i = 0; i < makers.count; i++) {
-                    sink(makers.found[i], feed).forMaker(kind, result);
-                }
+            if (result.nextPlain()) {
+                route(feed, result.plain);
+            } else {
+                route(feed, result.next());
             }
         }
         for (int i = 0; i < served.size(); i++) {
-            served.get(i).inEntry = false;
+            served.get(i).inEntry = null;
             served.get(i).sink.endEntry();
         }
         return served;
     }
 
-    private ReportSink sink(Subscription subscription, Feed feed) {
-        if (!subscription.inEntry) {
-            subscription.inEntry = true;
-            served.add(subscription);
-            subscription.sink.startEntry(feed.shard, feed.stream.position(), feed.stream.chain(), feed.stream.stamp());
+    private void route(Feed feed, PlainResult plain) {
+        stopwatch.onResult(plain.account, plain.clientOrderId);
+        index.find(plain.account, feed, requesters);
+        for (int i = 0; i < requesters.count; i++) {
+            reports(requesters.found[i], feed).forRequester(plain);
         }
-        return subscription.sink;
+    }
+
+    private void route(Feed feed, LaneRecord kind) {
+        if (kind == LaneRecord.REQUEST) {
+            stopwatch.onResult(result.request.account, result.request.clientOrderId);
+            index.find(result.request.account, feed, requesters);
+        } else if (kind == LaneRecord.TRADE) {
+            index.find(result.trade.makerAccount, feed, makers);
+        }
+        boolean endsMaker = kind == LaneRecord.DONE && result.subject == Subject.MAKER;
+        if (!endsMaker) {
+            for (int i = 0; i < requesters.count; i++) {
+                reports(requesters.found[i], feed).forRequester(kind, result);
+            }
+        }
+        if (endsMaker || kind == LaneRecord.TRADE) {
+            for (int i = 0; i < makers.count; i++) {
+                reports(makers.found[i], feed).forMaker(kind, result);
+            }
+        }
+    }
+
+    private ReportWriter reports(Subscription subscription, Feed feed) {
+        if (subscription.inEntry == null) {
+            served.add(subscription);
+            subscription.inEntry = subscription.sink.startEntry(
+                    feed.shard, feed.stream.position(), feed.stream.chain(), feed.stream.stamp());
+        }
+        return subscription.inEntry;
     }
 }

@@ -1,19 +1,14 @@
 package kestrel.gateway;
 
 import java.util.List;
-import kestrel.protocol.LaneRecord;
-import kestrel.protocol.ResultReader;
 import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.MissedFill;
+import kestrel.protocol.client.ReportWriter;
 
 /** Where a door takes one subscription's reports. It may close the subscription from any of these calls. */
 interface ReportSink {
-    /** The records up to {@link #endEntry} are all that this entry of the shard's log has for the subscription. */
-    void startEntry(int shard, long positionAfter, int chainAfter, long stamp);
-
-    void forRequester(LaneRecord kind, ResultReader result);
-
-    void forMaker(LaneRecord kind, ResultReader result);
+    /** What the result is given up to {@link #endEntry} is all that this entry of the shard's log has for the subscription. */
+    ReportWriter startEntry(int shard, long positionAfter, int chainAfter, long stamp);
 
     void endEntry();
 

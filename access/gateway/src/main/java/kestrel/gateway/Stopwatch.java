@@ -34,7 +34,7 @@ final class Stopwatch {
     void onForwarded(int count, Request last) {
         if (count > 0) {
             requests += count;
-            latestKey = keyOf(last);
+            latestKey = keyOf(last.account, last.clientOrderId);
         }
     }
 
@@ -53,8 +53,8 @@ final class Stopwatch {
         latestKey = NONE;
     }
 
-    void onResult(Request request) {
-        long key = keyOf(request);
+    void onResult(long account, long clientOrderId) {
+        long key = keyOf(account, clientOrderId);
         if (keys[slotOf(key)] == key) {
             stop(slotOf(key));
         }
@@ -81,8 +81,8 @@ final class Stopwatch {
         }
     }
 
-    private static long keyOf(Request request) {
-        return (request.account * SCATTER + request.clientOrderId) * SCATTER | 1;
+    private static long keyOf(long account, long clientOrderId) {
+        return (account * SCATTER + clientOrderId) * SCATTER | 1;
     }
 
     private static int slotOf(long key) {

@@ -2,6 +2,7 @@ package kestrel.gateway;
 
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.client.ReportWriter;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's place in every shard's log. */
@@ -20,7 +21,11 @@ final class Subscription {
     boolean inDoubt;
 
     boolean closed;
-    boolean inEntry;
+
+    /** Where its part of the entry being routed goes, once it has one. */
+    @Nullable
+    ReportWriter inEntry;
+
     long lastLookup;
 
     Subscription(Accounts accounts, ReportCursor cursor, ReportSink sink) {

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import kestrel.protocol.client.Accounts;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the subscriptions of an account, in time that grows with their number and the logarithm of all the rest. Slices
@@ -39,6 +40,9 @@ final class SubscriptionIndex {
     private final List<Modulus> moduli = new ArrayList<>();
     private long lookups;
 
+    /** The one group, while all slices are plain ranges. */
+    private @Nullable Group onlyGroup;
+
     boolean isEmpty() {
         return moduli.isEmpty();
     }
@@ -50,6 +54,7 @@ final class SubscriptionIndex {
             group.items.add(new Item(slice, subscription));
             group.built = false;
         }
+        noteOnlyGroup();
     }
 
     /** Lookups already skip closed subscriptions, which have no feeds, so this can wait for a batch of them. */
@@ -66,20 +71,30 @@ final class SubscriptionIndex {
             }
         }
         moduli.removeIf(modulus -> modulus.residues.isEmpty());
+        noteOnlyGroup();
     }
 
     /** Each subscription once, and only those that the feed serves. */
     void find(long account, Feed feed, Matches matches) {
         matches.count = 0;
         lookups++;
+        if (onlyGroup != null) {
+            onlyGroup.find(account, feed, matches);
+            return;
+        }
         for (int i = 0; i < moduli.size(); i++) {
             Modulus modulus = moduli.get(i);
             Group group = modulus.residues.get(modulus.value == 1 ? 0 : (int) (account % modulus.value));
             if (group != null) {
-                group.build();
                 group.find(account, feed, matches);
             }
         }
+    }
+
+    private void noteOnlyGroup() {
+        onlyGroup = moduli.size() == 1 && moduli.getFirst().value == 1
+                ? moduli.getFirst().residues.get(0)
+                : null;
     }
 
     private Modulus modulusFor(int value) {
@@ -104,18 +119,19 @@ final class SubscriptionIndex {
         /** At the middle of each span that the search visits, the highest last account in that span. */
         private long[] highestLasts = {};
 
-        void build() {
-            if (!built) {
-                items.sort(Comparator.comparingLong(item -> item.slice.first()));
-                firsts = items.stream().mapToLong(item -> item.slice.first()).toArray();
-                lasts = items.stream().mapToLong(item -> item.slice.last()).toArray();
-                highestLasts = new long[firsts.length];
-                summarize(0, firsts.length);
-                built = true;
-            }
+        private void build() {
+            items.sort(Comparator.comparingLong(item -> item.slice.first()));
+            firsts = items.stream().mapToLong(item -> item.slice.first()).toArray();
+            lasts = items.stream().mapToLong(item -> item.slice.last()).toArray();
+            highestLasts = new long[firsts.length];
+            summarize(0, firsts.length);
+            built = true;
         }
 
         void find(long account, Feed feed, Matches matches) {
+            if (!built) {
+                build();
+            }
             if (firsts.length > FEW_SLICES) {
                 find(0, firsts.length, account, feed, matches);
                 return;

@@ -50,7 +50,7 @@ class StopwatchTest {
 
     private void result(long account, long id, long nanos) {
         watch.step(nanos);
-        watch.onResult(request(account, id));
+        watch.onResult(account, id);
     }
 
     private static Request request(long account, long id) {

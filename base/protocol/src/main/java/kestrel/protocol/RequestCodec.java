@@ -18,12 +18,15 @@ public final class RequestCodec {
     /** The first byte and ten numbers. */
     private static final int MAX_USUAL_BYTES = 1 + 10 * Encoder.MAX_VARINT_BYTES;
 
-    private static final int ACTION_MASK = 3;
-    private static final int SELL = 1 << 2;
+    /** The first byte, the account, the session, the number and the id. */
+    static final int MAX_HEAD_BYTES = 1 + 4 * Encoder.MAX_VARINT_BYTES;
+
+    static final int ACTION_MASK = 3;
+    static final int SELL = 1 << 2;
     private static final int TIF_SHIFT = 3;
-    private static final int MARKET = 1 << 5;
-    private static final int SAME_ACCOUNT = 1 << 6;
-    private static final int NEXT_NUMBER = 1 << 7;
+    static final int MARKET = 1 << 5;
+    static final int SAME_ACCOUNT = 1 << 6;
+    static final int NEXT_NUMBER = 1 << 7;
 
     private static final Removal[] REMOVALS = Removal.values();
     private static final long MASS_CANCEL = 1 << RequestOptions.FLAG_BITS;
@@ -33,10 +36,12 @@ public final class RequestCodec {
     private static final long FIRST_SENT = MASS_CANCEL << 4;
 
     private final boolean accepted;
-    private long account;
-    private long clientOrderId;
-    private int session;
-    private long number;
+
+    // Of the request before.
+    long account;
+    long clientOrderId;
+    int session;
+    long number;
 
     private RequestCodec(boolean accepted) {
         this.accepted = accepted;
@@ -64,27 +69,14 @@ public final class RequestCodec {
     }
 
     public void write(Request request, Encoder out) {
-        boolean sameAccount = request.account == account;
-        boolean nextNumber = request.number == number + 1 && (!accepted || request.session == session);
         boolean unusual = !request.isPlain() || request.action.ordinal() > Action.REPLACE.ordinal();
         int at = out.reserve(MAX_USUAL_BYTES);
         byte[] bytes = out.array();
-        bytes[at++] = (byte) (((request.cancels() ? Action.CANCEL : request.action).ordinal() + 1)
+        int kind = ((request.cancels() ? Action.CANCEL : request.action).ordinal() + 1)
                 | (request.side == Side.SELL ? SELL : 0)
                 | request.tif.ordinal() << TIF_SHIFT
-                | (request.market ? MARKET : 0)
-                | (sameAccount ? SAME_ACCOUNT : 0)
-                | (nextNumber ? NEXT_NUMBER : 0));
-        if (!sameAccount) {
-            at = putVarint(bytes, at, request.account);
-        }
-        if (!nextNumber) {
-            if (accepted) {
-                at = putVarint(bytes, at, request.session);
-            }
-            at = putVarint(bytes, at, zigzag(request.number - number));
-        }
-        at = putVarint(bytes, at, zigzag(request.clientOrderId - clientOrderId));
+                | (request.market ? MARKET : 0);
+        at = writeHead(kind, request.account, request.session, request.number, request.clientOrderId, bytes, at);
         at = putVarint(
                 bytes, at, Integer.toUnsignedLong(request.pair) | (unusual ? flagsOf(request) << Integer.SIZE : 0));
         if (request.action != Action.NEW) {
@@ -103,7 +95,28 @@ public final class RequestCodec {
         if (unusual) {
             writeUnusual(request, out);
         }
-        remember(request);
+    }
+
+    /** The part that depends on the request before. Returns the offset after it. */
+    int writeHead(int firstByte, long newAccount, int newSession, long newNumber, long id, byte[] bytes, int offset) {
+        boolean sameAccount = newAccount == account;
+        boolean nextNumber = newNumber == number + 1 && (!accepted || newSession == session);
+        int at = offset;
+        bytes[at++] = (byte) ((firstByte & ~(SAME_ACCOUNT | NEXT_NUMBER))
+                | (sameAccount ? SAME_ACCOUNT : 0)
+                | (nextNumber ? NEXT_NUMBER : 0));
+        if (!sameAccount) {
+            at = putVarint(bytes, at, newAccount);
+        }
+        if (!nextNumber) {
+            if (accepted) {
+                at = putVarint(bytes, at, newSession);
+            }
+            at = putVarint(bytes, at, zigzag(newNumber - number));
+        }
+        at = putVarint(bytes, at, zigzag(id - clientOrderId));
+        remember(newAccount, newSession, newNumber, id);
+        return at;
     }
 
     /** Reads the rest of a request whose first byte the caller has taken. The values are not validated. */
@@ -180,9 +193,13 @@ public final class RequestCodec {
     }
 
     void remember(Request request) {
-        account = request.account;
-        clientOrderId = request.clientOrderId;
-        session = accepted ? request.session : 0;
-        number = request.number;
+        remember(request.account, request.session, request.number, request.clientOrderId);
+    }
+
+    void remember(long newAccount, int newSession, long newNumber, long id) {
+        account = newAccount;
+        clientOrderId = id;
+        session = accepted ? newSession : 0;
+        number = newNumber;
     }
 }

@@ -9,6 +9,7 @@ public final class ResultReader {
     public long pairSeq;
     public final Trade trade = new Trade();
     public final OrderStates states = new OrderStates();
+    public final PlainResult plain = new PlainResult();
 
     /** Whose order or request a {@code resting} or {@code done} event is about. */
     public long account;
@@ -58,6 +59,13 @@ public final class ResultReader {
     /** After the last record: whether the events of {@link #request} go on in the next entry. */
     public boolean isCutShort() {
         return isAt(ResultWriter.CUT_SHORT);
+    }
+
+    /** A shortcut past the next request and all its events, which fills only {@link #plain}. If false, use {@link #next}. */
+    public boolean nextPlain() {
+        boolean taken = plain.read(in, codec);
+        continued &= !taken;
+        return taken;
     }
 
     /** Returns {@code REQUEST}, {@code TRADE}, {@code RESTING} or {@code DONE}. */

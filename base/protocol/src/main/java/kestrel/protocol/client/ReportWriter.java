@@ -3,6 +3,7 @@ package kestrel.protocol.client;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.PlainResult;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.ResultReader;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * records. Nothing in it names the other side of a trade.
  */
 public final class ReportWriter {
+    private static final int RESTING_BYTE = ReportRecord.RESTING.firstByte(Side.BUY);
+    private static final int DONE_BYTE = ReportRecord.DONE.firstByte(Side.BUY);
+
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Encoder out = new Encoder(0);
     private int pair;
@@ -47,6 +51,11 @@ public final class ReportWriter {
             case RESTING -> out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
             default -> done(result);
         }
+    }
+
+    /** The same bytes as for the request and each of its events. */
+    public void forRequester(PlainResult result) {
+        result.copyTo(codec, RESTING_BYTE, DONE_BYTE, out);
     }
 
     /** The reader's current trade, or its maker's {@code done}, for the maker. */

@@ -59,8 +59,8 @@ function showFlow(id, rate) {
 
 function showFigures(state, rates) {
   const ofShards = field => state.shards.some(shard => shard[field] == null) ? null : sum(state.shards.map(shard => shard[field]));
-  const matched = ofShards('requests');
-  const unsettled = matched == null || state.settlement.requests == null ? null : Math.max(0, matched - state.settlement.requests);
+  const traded = ofShards('trades');
+  const unsettled = traded == null || state.settlement.trades == null ? null : Math.max(0, traded - state.settlement.trades);
   const figure = (name, text, tone = '') => html('div', {class: `figure ${tone}`}, html('span', {class: 'hint'}, name), html('b', {}, text));
   show(byId('figures'),
     figure('Requests a second', count(rates?.matched)),
@@ -69,7 +69,7 @@ function showFigures(state, rates) {
     figure('Median latency', micros(rates?.p50)),
     figure('99th percentile', micros(rates?.p99)),
     figure('Open orders', count(ofShards('open_orders'))),
-    figure('Requests to settle', count(unsettled)));
+    figure('Trades to settle', count(unsettled)));
 }
 
 export function showPipeline(state, rates) {

@@ -49,7 +49,7 @@ export function ratesBetween(before, now) {
     sent: sumOfKnown([...sentBy.values()]),
     matched: sumOfKnown(shards),
     trades: sumOfKnown(ofShards('trades')),
-    settled: ofService(now.settlement, before.settlement, 'requests'),
+    settled: ofService(now.settlement, before.settlement, 'trades'),
     refused: sumOfKnown(now.processes.filter(each => each.role === 'funds').map(each => ofProcess(each, process => process.refused))),
     p50: percentile(buckets, 0.5),
     p99: percentile(buckets, 0.99),

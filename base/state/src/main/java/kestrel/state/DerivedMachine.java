@@ -3,6 +3,8 @@ package kestrel.state;
 import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.TradeExtract;
+import org.jspecify.annotations.Nullable;
 
 /** A machine whose output is a pure function of its merged inputs: a shard, the transfer lane or settlement. */
 public interface DerivedMachine extends StateMachine {
@@ -24,6 +26,12 @@ public interface DerivedMachine extends StateMachine {
     }
 
     default void finishRun() {}
+
+    /** A shard's trades in the entry that it wrote last. Null for a machine that never notes any. */
+    default @Nullable TradeExtract lastTrades() {
+        return null;
+    }
+
     /** Gives a shard every stamp from which it has been set aside, before it is given the input with that stamp. */
     default void setAside(List<Long> fromStamps) {}
 }

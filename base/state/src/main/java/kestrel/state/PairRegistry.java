@@ -63,6 +63,15 @@ public final class PairRegistry {
         return pairSeqs.get(id);
     }
 
+    /** For a service that no longer counts requests, after it has loaded an older snapshot. */
+    public void forgetPairSeqs() {
+        for (int id = 0; id < terms.length; id++) {
+            if (pairSeqs.get(id) != 0) {
+                pairSeqs.set(id, 0);
+            }
+        }
+    }
+
     public long lastTradeSeq(int id) {
         return tradeSeqs.get(id);
     }

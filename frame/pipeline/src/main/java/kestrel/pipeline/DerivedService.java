@@ -20,6 +20,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Digests;
 import kestrel.pipeline.stream.Merge;
+import kestrel.pipeline.stream.RecentTrades;
 import kestrel.pipeline.stream.Source;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Agent;
@@ -199,6 +200,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     @Override
+    public void narrowToTrades(long stamp, Decoder payload) {
+        Objects.requireNonNull(run).trades.narrow(stamp, payload);
+    }
+
+    @Override
     public long regeneratedBytes() {
         return run == null ? 0 : run.output.regeneratedBytes();
     }
@@ -275,6 +281,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         final Merge merge;
         final Piece piece;
         final DerivedOutput output;
+        final RecentTrades trades = new RecentTrades();
+        final Piece.Output noteTrades = trades::add;
         final String consumerName = ServiceNames.twin(name, host.mesh().self());
         final BitSet inputsCaughtUp = new BitSet();
         long stamp;
@@ -390,7 +398,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         }
 
         private void publish() {
-            piece.moveOutputTo(output);
+            piece.moveOutputTo(output, noteTrades);
             Piece.Failure failure = piece.failure();
             if (failure == null) {
                 watermark = Math.max(watermark, piece.inputBytes() == 0 ? takenWatermark : piece.appliedStamp());

@@ -4,6 +4,7 @@ import kestrel.pipeline.stream.Merge;
 import kestrel.platform.Partner;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.TradeExtract;
 import kestrel.state.DerivedMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +99,16 @@ public final class Piece implements Merge.Sink {
         return failure;
     }
 
-    void moveOutputTo(Output log) {
+    void moveOutputTo(Output log, Output trades) {
         if (output.isEmpty()) {
             return;
         }
         for (reader.wrap(output); reader.hasRemaining(); ) {
-            log.add(reader.i64(), reader.blob(entry));
+            long stamp = reader.i64();
+            log.add(stamp, reader.blob(entry));
+            if (reader.flag()) {
+                trades.add(stamp, reader.blob(entry));
+            }
         }
         output.clear();
     }
@@ -116,7 +121,11 @@ public final class Piece implements Merge.Sink {
             return;
         }
         if (!results.isEmpty()) {
-            output.i64(stamp).blob(results);
+            TradeExtract trades = machine.lastTrades();
+            output.i64(stamp).blob(results).flag(trades != null);
+            if (trades != null) {
+                output.blob(trades.bytes());
+            }
         }
     }
 }

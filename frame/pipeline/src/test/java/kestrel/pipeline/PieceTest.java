@@ -66,7 +66,7 @@ class PieceTest {
 
     private void applyAndPublish() {
         piece.apply();
-        piece.moveOutputTo((stamp, entry) -> published.add(stamp + ":" + entry.remaining()));
+        piece.moveOutputTo((stamp, entry) -> published.add(stamp + ":" + entry.remaining()), (_, _) -> {});
     }
 
     /** Writes as many bytes as its input says. */

@@ -34,10 +34,12 @@ final class DerivedReplay {
                 List<Survey.Copy> copies = new ArrayList<>(cut.copies(upstream.get(source)));
                 // Spreads the lanes' reads over the funds members.
                 Collections.rotate(copies, index);
+                // Settlement is replayed from whole entries, so a trade that a shard failed to send it would show.
+                int lane = streams.get(source).lane();
                 Entries entries = cut.evidence()
                         .read(
                                 copies,
-                                streams.get(source).lane(),
+                                lane == StreamSpec.TRADES ? StreamSpec.WHOLE : lane,
                                 replay.state.header().input(source),
                                 cut.stamp());
                 inputs.add(

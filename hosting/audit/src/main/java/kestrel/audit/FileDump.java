@@ -205,12 +205,9 @@ public final class FileDump {
         } else if (service.equals(ServiceNames.SETTLEMENT)) {
             SettlementMachine settlement = SnapshotFile.load(folder, name, memory -> new SettlementMachine(memory, 1))
                     .machine();
-            settlement
-                    .pairs()
-                    .forEach(pair ->
-                            sequences(pair, settlement.lastPairSeq(pair.id()), settlement.lastTradeSeq(pair.id())));
-            settlement.forEachBalance((account, asset, free, locked) -> lines.accept(
-                    "balance account=%d asset=%d free=%d locked=%d".formatted(account, asset, free, locked)));
+            settlement.pairs().forEach(pair -> lines.accept(pair + " trade_seq=" + settlement.lastTradeSeq(pair.id())));
+            settlement.forEachBalance((account, asset, total) ->
+                    lines.accept("balance account=%d asset=%d total=%d".formatted(account, asset, total)));
         } else {
             SnapshotFile.verify(folder, name);
         }

@@ -42,7 +42,7 @@ final class InFlight {
             for (int shard = 0; shard < listing.shards(); shard++) {
                 readResults(funds, shard);
                 shards.get(shard).forEachUnfinished((request, begun, locked) -> {
-                    // Settlement hears of a lock only when the shard starts on its request.
+                    // No order needs the lock of a request that the shard has yet to start on.
                     int asset = listing.pairs().get(request.pair).paidAsset(request.side);
                     release(funds, request.account, asset, begun ? 0 : locked);
                     touch(funds, request.account, request.order());

@@ -21,6 +21,9 @@ final class Reconciliation {
     private static final int COMPARED_AT_ONCE = 1 << 17;
 
     private final List<Balance> gathered = new ArrayList<>();
+    /** By account and asset: funds' locks, less those that an order has been found to need. */
+    private final RecordTable unexplained = new Memory().newTable(1);
+
     private final Listing listing;
     private final States states;
     private final SettlementMachine settlement;
@@ -50,25 +53,18 @@ final class Reconciliation {
     private void checkSequences(Pair pair) {
         MatchingMachine shard = states.shards.get(pair.shard());
         long trades = shard.lastTradeSeq(pair.id());
-        if (trades != states.ledger.lastTradeSeq(pair.id())
-                || trades != settlement.lastTradeSeq(pair.id())
-                || shard.lastPairSeq(pair.id()) != settlement.lastPairSeq(pair.id())) {
-            findings.add("%s: its shard has %d requests and %d trades, settlement %d and %d, and the ledger %d trades"
-                    .formatted(
-                            pair.name(),
-                            shard.lastPairSeq(pair.id()),
-                            trades,
-                            settlement.lastPairSeq(pair.id()),
-                            settlement.lastTradeSeq(pair.id()),
-                            states.ledger.lastTradeSeq(pair.id())));
+        long settled = settlement.lastTradeSeq(pair.id());
+        long inLedger = states.ledger.lastTradeSeq(pair.id());
+        if (trades != settled || trades != inLedger) {
+            findings.add("%s: its shard has %d trades, settlement %d, and the ledger %d trades"
+                    .formatted(pair.name(), trades, settled, inLedger));
         }
     }
 
     private void checkTotals() {
         long[] held = new long[listing.assets().size()];
         long[] fingerprints = new long[held.length];
-        settlement.forEachBalance((account, asset, free, locked) -> {
-            long total = Math.addExact(free, locked);
+        settlement.forEachBalance((account, asset, total) -> {
             held[asset] = Math.addExact(held[asset], total);
             fingerprints[asset] += LedgerCheck.weigh(account, total);
             unmatchedBalances += total == 0 ? 0 : 1;
@@ -98,6 +94,9 @@ final class Reconciliation {
     }
 
     private void gather(Balance balance) {
+        if (balance.locked() != 0) {
+            unexplained.add(unexplained.findOrInsert(balance.account(), balance.asset()), 0, balance.locked());
+        }
         gathered.add(balance);
         if (gathered.size() == COMPARED_AT_ONCE) {
             compareGathered();
@@ -113,22 +112,16 @@ final class Reconciliation {
 
     /** Returns 1 if settlement holds anything in this balance, and else 0. */
     private int compare(Balance balance) {
-        long free = settlement.free(balance.account(), balance.asset());
-        long locked = settlement.locked(balance.account(), balance.asset());
-        if (free != balance.available() || locked != balance.locked()) {
-            findings.add("%s: funds has %d available and %d locked, but settlement has %d and %d"
-                    .formatted(
-                            name(balance.account(), balance.asset()),
-                            balance.available(),
-                            balance.locked(),
-                            free,
-                            locked));
+        long total = settlement.total(balance.account(), balance.asset());
+        if (balance.available() < 0 || total - balance.locked() != balance.available()) {
+            findings.add("%s: funds has %d available and %d locked, but settlement has %d in all"
+                    .formatted(name(balance.account(), balance.asset()), balance.available(), balance.locked(), total));
         }
         if (balance.unsettled() != 0) {
             findings.add("%s: funds shows %d as unsettled that no trade accounts for"
                     .formatted(name(balance.account(), balance.asset()), balance.unsettled()));
         }
-        return free == 0 && locked == 0 ? 0 : 1;
+        return total == 0 ? 0 : 1;
     }
 
     private void checkOrders() {
@@ -159,14 +152,8 @@ final class Reconciliation {
         }
     }
 
-    /** Only resting orders hold locks in settlement, and one that a shard is in the middle of. */
+    /** With all that was in flight added, only resting orders hold locks, and one that a shard is in the middle of. */
     private void checkLocks() {
-        RecordTable unexplained = new Memory().newTable(1);
-        settlement.forEachBalance((account, asset, _, locked) -> {
-            if (locked != 0) {
-                unexplained.set(unexplained.insert(account, asset), 0, locked);
-            }
-        });
         for (MatchingMachine shard : states.shards) {
             shard.forEachOrder(order -> {
                 Pair pair = listing.pairs().get(order.pair());

@@ -5,6 +5,7 @@ import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.TradeExtract;
 import kestrel.state.DerivedMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,11 @@ public record Defect(int shard, long fromStamp) {
                 if (stamp >= fromStamp && !out.isEmpty()) {
                     throw new IllegalStateException("a planted defect");
                 }
+            }
+
+            @Override
+            public @Nullable TradeExtract lastTrades() {
+                return machine.lastTrades();
             }
 
             @Override

@@ -24,35 +24,28 @@ final class MachineVitals {
         String service = twin.store().service();
         if (state.machine() instanceof MatchingMachine shard) {
             out.add(Vital.SERVICE_OPEN_ORDERS, service, shard.openOrders());
-            reportCounts(twin, shard.pairs(), shard::lastPairSeq, shard::lastTradeSeq, out);
+            reportCount(Vital.SERVICE_REQUESTS_TOTAL, twin, shard.pairs(), shard::lastPairSeq, out);
+            reportCount(Vital.SERVICE_TRADES_TOTAL, twin, shard.pairs(), shard::lastTradeSeq, out);
         } else if (state.machine() instanceof SettlementMachine ledger) {
-            reportCounts(twin, ledger.pairs(), ledger::lastPairSeq, ledger::lastTradeSeq, out);
+            reportCount(Vital.SERVICE_TRADES_TOTAL, twin, ledger.pairs(), ledger::lastTradeSeq, out);
             for (int asset = 0; asset < ledger.assetLimit(); asset++) {
                 String id = Integer.toString(asset);
                 out.add(Vital.ASSET_HELD, id, ledger.held(asset));
                 out.add(Vital.ASSET_NET_DEPOSITS, id, ledger.netDeposits(asset));
-                out.add(Vital.ASSET_FEES, id, ledger.free(Listing.FEE_ACCOUNT, asset));
+                out.add(Vital.ASSET_FEES, id, ledger.total(Listing.FEE_ACCOUNT, asset));
             }
         }
     }
 
     /** A twin that replays has gone back, which Prometheus would take for a reset followed by a vast rise. */
-    private static void reportCounts(
-            DerivedService twin,
-            List<Pair> pairs,
-            IntToLongFunction requestsOf,
-            IntToLongFunction tradesOf,
-            Vitals out) {
-        if (!twin.isLive()) {
-            return;
+    private static void reportCount(
+            Vital vital, DerivedService twin, List<Pair> pairs, IntToLongFunction countOf, Vitals out) {
+        if (twin.isLive()) {
+            long count = 0;
+            for (Pair pair : pairs) {
+                count += countOf.applyAsLong(pair.id());
+            }
+            out.add(vital, twin.store().service(), count);
         }
-        long requests = 0;
-        long trades = 0;
-        for (Pair pair : pairs) {
-            requests += requestsOf.applyAsLong(pair.id());
-            trades += tradesOf.applyAsLong(pair.id());
-        }
-        out.add(Vital.SERVICE_REQUESTS_TOTAL, twin.store().service(), requests);
-        out.add(Vital.SERVICE_TRADES_TOTAL, twin.store().service(), trades);
     }
 }

@@ -251,8 +251,10 @@ final class FakeVenue {
 
         long[] held = new long[listing.assets().size()];
         for (Balance row : balances()) {
-            long free = settlement.free(row.account(), row.asset());
-            assertThat(row).isEqualTo(new Balance(row.account(), row.asset(), free, lockedBy(booked, row), 0));
+            long locked = lockedBy(booked, row);
+            long free = settlement.total(row.account(), row.asset()) - locked;
+            assertThat(free).isNotNegative();
+            assertThat(row).isEqualTo(new Balance(row.account(), row.asset(), free, locked, 0));
             held[row.asset()] += row.total();
         }
         for (Asset asset : listing.assets()) {

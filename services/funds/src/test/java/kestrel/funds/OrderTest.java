@@ -209,6 +209,6 @@ class OrderTest extends Story {
         pairs.add(new Pair(3, "BTC-USD-2", BTC, USD, 1, 1, 0, 0, 1000, 1));
         group.leadership.configure(FakeVenue.venue(2, new Listing(1, SHARDS, venue.listing.assets(), pairs)));
         answers(sell(1, 3, 10, 2), buy(1, 3, 10, 2));
-        assertThat(venue.settlement.free(ANN, BTC)).isEqualTo(2);
+        assertThat(venue.settlement.total(ANN, BTC)).isEqualTo(2);
     }
 }

@@ -15,6 +15,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
+import kestrel.protocol.TradeExtract;
 import kestrel.state.Invariant;
 import kestrel.state.PairRegistry;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ final class Matcher {
     private boolean stateWanted;
 
     private long nowMicros;
+
+    /** The trades of the entry that is being written. */
+    final TradeExtract forSettlement = new TradeExtract();
 
     Matcher(
             PairRegistry pairs,
@@ -314,6 +318,7 @@ final class Matcher {
             results.makerState(makerState);
         }
         results.trade(trade);
+        forSettlement.add(request, pairs.lastPairSeq(pair.id()), trade);
         if (makerLeft > 0) {
             books.fill(maker, lots);
             return;

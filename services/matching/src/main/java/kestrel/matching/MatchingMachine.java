@@ -12,6 +12,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.TradeExtract;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
@@ -66,6 +67,7 @@ public final class MatchingMachine implements DerivedMachine {
     @Override
     public void apply(int source, long stamp, Decoder in, Encoder out) {
         results.wrap(out);
+        matcher.forSettlement.clear();
         budget.startEntry();
         matcher.setTime(Stamp.micros(stamp));
         expiries.startEntry(Stamp.micros(stamp));
@@ -80,6 +82,11 @@ public final class MatchingMachine implements DerivedMachine {
         if (!deferred.isEmpty() && !out.isEmpty()) {
             results.putOff(matcher.isCutShort());
         }
+    }
+
+    @Override
+    public TradeExtract lastTrades() {
+        return matcher.forSettlement;
     }
 
     @Override

@@ -22,6 +22,7 @@ import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.TradeExtract;
 import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
 import org.junit.jupiter.api.Test;
@@ -179,6 +180,9 @@ class BoundedWorkTest {
         records.accept(new SliceWriter(slice));
         Encoder entry = new Encoder();
         shard.apply(0, Stamp.at(++micros), new Decoder().wrap(slice), entry);
+        assertThat(shard.lastTrades().bytes().toArray())
+                .isEqualTo(
+                        new TradeExtract().of(new Decoder().wrap(entry)).bytes().toArray());
         ResultReader results = new ResultReader().wrap(new Decoder().wrap(entry));
         int events = 0;
         for (; results.hasNext(); events++) {

@@ -15,6 +15,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.SliceWriter;
+import kestrel.protocol.TradeExtract;
 import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
 import net.jqwik.api.Example;
@@ -94,6 +95,9 @@ class MatchingMachineTest {
         Encoder out = new Encoder();
         machine.apply(0, 0, new Decoder().wrap(step.slice), out);
         assertThat(out.toArray()).isEqualTo(step.results.toArray());
+        assertThat(machine.lastTrades().bytes().toArray())
+                .isEqualTo(
+                        new TradeExtract().of(new Decoder().wrap(out)).bytes().toArray());
     }
 
     private static List<Step> script(Random random, int accounts, int priceRange, ReferenceShard reference) {

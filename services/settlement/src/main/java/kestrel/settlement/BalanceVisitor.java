@@ -1,7 +1,7 @@
 package kestrel.settlement;
 
-/** Takes balances of record, in units. An account owns the sum of its free and locked units. */
+/** Amounts are in units. */
 @FunctionalInterface
 public interface BalanceVisitor {
-    void balance(long account, int asset, long free, long locked);
+    void balance(long account, int asset, long total);
 }

@@ -11,14 +11,16 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * The balances of record. No part of one is ever negative.
+ * The balances of record, locked money included. None is ever negative.
  *
  * <p>Changes are gathered, so that their cache misses overlap, and each balance's are made in order, by {@link #flush}
  * at the latest.
  */
 final class Balances {
-    private static final int FREE = 0;
-    private static final int LOCKED = 1;
+    private static final int TOTAL = 0;
+    /** Snapshots from before release 0.4.0 hold the locked part here, and only the rest as the total. */
+    private static final int ONCE_LOCKED = 1;
+
     private static final int FIELDS = 2;
     /** How many balances one thread adds up after a load. */
     private static final int SHARE_SLOTS = 1 << 19;
@@ -26,7 +28,7 @@ final class Balances {
     private static final int SEARCHES_PER_REMEMBERED = 17;
 
     private final RecordTable table;
-    /** By asset: the sum of all free and locked units. */
+    /** By asset: the sum of all balances. */
     private final LongArray held;
     /** By asset: deposits minus withdrawals. */
     private final LongArray netDeposits;
@@ -36,8 +38,7 @@ final class Balances {
     private final Lookahead lookahead;
     private final long[] accounts = new long[Lookahead.GROUP];
     private final int[] assets = new int[Lookahead.GROUP];
-    private final long[] freeChanges = new long[Lookahead.GROUP];
-    private final long[] lockedChanges = new long[Lookahead.GROUP];
+    private final long[] changes = new long[Lookahead.GROUP];
     private int gathered;
 
     private final BusyBalances busy = new BusyBalances();
@@ -50,26 +51,14 @@ final class Balances {
         netDeposits = memory.newArray();
     }
 
-    /** Moves units from free to locked, or back if they are negative. */
-    void lock(long account, int asset, long units) {
-        gather(account, asset, -units, units);
-    }
-
-    /** One posting of a trade: what is paid was locked, and what is received is free. */
-    void settle(long account, int asset, long units) {
-        gather(account, asset, Math.max(units, 0), Math.min(units, 0));
-        held.add(asset, units);
-    }
-
-    /** One posting of an operation, which moves only free money. */
-    void adjust(long account, int asset, long units) {
-        gather(account, asset, units, 0);
+    /** One posting of a trade or an operation. */
+    void post(long account, int asset, long units) {
+        gather(account, asset, units);
         held.add(asset, units);
     }
 
     void transfer(long account, int asset, long units) {
-        gather(account, asset, units, 0);
-        held.add(asset, units);
+        post(account, asset, units);
         netDeposits.add(asset, units);
         assetLimit = Math.max(assetLimit, asset + 1);
     }
@@ -85,7 +74,7 @@ final class Balances {
         lookahead.clear();
         for (int i = 0; i < count; i++) {
             int slot = table.findOrInsert(accounts[i], assets[i]);
-            change(slot, freeChanges[i], lockedChanges[i]);
+            change(slot, changes[i]);
             if (++searches % SEARCHES_PER_REMEMBERED == 0) {
                 busy.remember(accounts[i], assets[i], slot);
             }
@@ -114,10 +103,16 @@ final class Balances {
 
     private long[] totalsFrom(int first) {
         long[] totals = new long[assetLimit];
-        visit(
-                Math.max(first, 1),
-                Math.min(first + SHARE_SLOTS, table.slotLimit()),
-                (_, asset, free, locked) -> totals[asset] = Math.addExact(totals[asset], Math.addExact(free, locked)));
+        int limit = Math.min(first + SHARE_SLOTS, table.slotLimit());
+        for (int slot = Math.max(first, 1); slot < limit; slot++) {
+            long locked = table.get(slot, ONCE_LOCKED);
+            if (locked != 0) {
+                table.add(slot, TOTAL, locked);
+                table.set(slot, ONCE_LOCKED, 0);
+            }
+            int asset = (int) table.keyB(slot);
+            totals[asset] = Math.addExact(totals[asset], table.get(slot, TOTAL));
+        }
         return totals;
     }
 
@@ -134,57 +129,38 @@ final class Balances {
         return netDeposits.get(asset);
     }
 
-    long free(long account, int asset) {
-        return part(account, asset, FREE);
-    }
-
-    long locked(long account, int asset) {
-        return part(account, asset, LOCKED);
+    long total(long account, int asset) {
+        int slot = table.find(account, asset);
+        return slot == NONE ? 0 : table.get(slot, TOTAL);
     }
 
     void forEach(BalanceVisitor visitor) {
-        visit(1, table.slotLimit(), visitor);
-    }
-
-    private void visit(int first, int limit, BalanceVisitor visitor) {
-        for (int slot = first; slot < limit; slot++) {
-            visitor.balance(table.keyA(slot), (int) table.keyB(slot), table.get(slot, FREE), table.get(slot, LOCKED));
+        for (int slot = 1; slot < table.slotLimit(); slot++) {
+            visitor.balance(table.keyA(slot), (int) table.keyB(slot), table.get(slot, TOTAL));
         }
     }
 
-    private long part(long account, int asset, int field) {
-        int slot = table.find(account, asset);
-        return slot == NONE ? 0 : table.get(slot, field);
-    }
-
-    private void gather(long account, int asset, long freeBy, long lockedBy) {
+    private void gather(long account, int asset, long units) {
         // A balance is remembered only by a flush, so none of its earlier changes can still be waiting.
         int slot = busy.slot(account, asset);
         if (slot != NONE) {
-            change(slot, freeBy, lockedBy);
+            change(slot, units);
             return;
         }
         accounts[gathered] = account;
         assets[gathered] = asset;
-        freeChanges[gathered] = freeBy;
-        lockedChanges[gathered] = lockedBy;
+        changes[gathered] = units;
         lookahead.addKey(account, asset);
         if (++gathered == Lookahead.GROUP) {
             flush();
         }
     }
 
-    private void change(int slot, long freeBy, long lockedBy) {
-        long[] words = table.edit(slot);
-        int at = table.offset(slot);
-        long free = Math.addExact(words[at + FREE], freeBy);
-        long locked = Math.addExact(words[at + LOCKED], lockedBy);
-        if ((free | locked) < 0) {
-            throw Invariant.broken("account %d would have a negative %s balance of asset %d"
-                    .formatted(table.keyA(slot), free < 0 ? "free" : "locked", table.keyB(slot)));
+    private void change(int slot, long units) {
+        if (table.add(slot, TOTAL, units) < 0) {
+            throw Invariant.broken("account %d would have a negative balance of asset %d"
+                    .formatted(table.keyA(slot), table.keyB(slot)));
         }
-        words[at + FREE] = free;
-        words[at + LOCKED] = locked;
     }
 
     private void checkTotal(int asset, long total) {

@@ -1,9 +1,9 @@
 package kestrel.settlement;
 
 import java.util.List;
-import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
@@ -22,7 +22,10 @@ import kestrel.state.Rules;
 
 /**
  * Moves the balances of record by the lanes' merged logs, and writes the ledger. It trusts none of its input: a gap or
- * a repeat in a pair's sequences, a negative balance or money that does not add up stops it.
+ * a repeat in a pair's trades, a negative balance or money that does not add up stops it.
+ *
+ * <p>A lock changes no balance's total, so of a shard's entry only the trades count. It may be given the whole entry or
+ * its {@link kestrel.protocol.TradeExtract}, and an entry without trades may be left out.
  */
 public final class SettlementMachine implements DerivedMachine {
     private final int transferLane;
@@ -40,7 +43,7 @@ public final class SettlementMachine implements DerivedMachine {
         rules = new Rules(memory);
         pairs = new PairRegistry(memory);
         balances = new Balances(memory);
-        settle = balances::settle;
+        settle = balances::post;
     }
 
     @Override
@@ -73,15 +76,12 @@ public final class SettlementMachine implements DerivedMachine {
     @Override
     public void load(Decoder in) {
         pairs.load(in);
+        pairs.forgetPairSeqs();
         balances.recount(in.count());
     }
 
     public List<Pair> pairs() {
         return pairs.all();
-    }
-
-    public long lastPairSeq(int pair) {
-        return pairs.lastPairSeq(pair);
     }
 
     public long lastTradeSeq(int pair) {
@@ -93,7 +93,7 @@ public final class SettlementMachine implements DerivedMachine {
         return balances.assetLimit();
     }
 
-    /** The running sum of all accounts' free and locked units. */
+    /** The running sum of all accounts' units. */
     public long held(int asset) {
         return balances.held(asset);
     }
@@ -103,12 +103,9 @@ public final class SettlementMachine implements DerivedMachine {
         return balances.netDeposits(asset);
     }
 
-    public long free(long account, int asset) {
-        return balances.free(account, asset);
-    }
-
-    public long locked(long account, int asset) {
-        return balances.locked(account, asset);
+    /** Locked money included. */
+    public long total(long account, int asset) {
+        return balances.total(account, asset);
     }
 
     /** Every balance that was ever used, in no particular order. */
@@ -126,7 +123,7 @@ public final class SettlementMachine implements DerivedMachine {
                     ledger.transfer(transfer);
                 }
                 case OPERATION -> {
-                    slice.operated().operation().postings(balances::adjust);
+                    slice.operated().operation().postings(settle);
                     ledger.operation(slice.operated());
                 }
                 case PAIR -> {
@@ -140,23 +137,19 @@ public final class SettlementMachine implements DerivedMachine {
 
     private void applyResults(Decoder in) {
         results.wrap(in);
-        Request request = results.request;
         while (results.hasNext()) {
-            switch (results.next()) {
-                case REQUEST -> {
-                    if (request.action != Action.REMOVE || results.pairSeq != 0) {
-                        checkSequence("pair_seq", results.pairSeq, pairs.nextPairSeq(request.pair));
-                    }
-                    lock(request.account, request.side, request.locked);
-                }
-                case TRADE -> applyTrade(request, results.trade);
-                default -> lock(results.account, results.side, -results.released);
+            if (results.next() == LaneRecord.TRADE) {
+                applyTrade(results.request, results.trade);
             }
         }
     }
 
     private void applyTrade(Request taker, Trade trade) {
-        checkSequence("trade_seq", trade.tradeSeq, pairs.nextTradeSeq(taker.pair));
+        long next = pairs.nextTradeSeq(taker.pair);
+        if (trade.tradeSeq != next) {
+            throw Invariant.broken(
+                    "pair %d has trade_seq %d where %d is next".formatted(taker.pair, trade.tradeSeq, next));
+        }
         settled.set(pairs.get(taker.pair), taker, results.pairSeq, trade);
         Invariant.check(
                 trade.price > 0
@@ -165,23 +158,9 @@ public final class SettlementMachine implements DerivedMachine {
                         && isPartOf(settled.fee(Side.SELL), settled.quoteUnits),
                 "a trade's amounts are positive, and its fees are within them");
         settled.postings(settle);
-        lock(taker.account, taker.side, -trade.takerReleased);
         balances.checkConserved(settled.base);
         balances.checkConserved(settled.quote);
         ledger.trade(settled);
-    }
-
-    private void lock(long account, Side side, long units) {
-        if (units != 0) {
-            balances.lock(account, pairs.get(results.request.pair).paidAsset(side), units);
-        }
-    }
-
-    private void checkSequence(String name, long actual, long expected) {
-        if (actual != expected) {
-            throw Invariant.broken(
-                    "pair %d has %s %d where %d is next".formatted(results.request.pair, name, actual, expected));
-        }
     }
 
     private static boolean isPartOf(long fee, long received) {

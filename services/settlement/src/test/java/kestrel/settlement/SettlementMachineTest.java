@@ -25,6 +25,9 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
+import kestrel.state.PairRegistry;
+import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,15 +64,12 @@ class SettlementMachineTest {
         assertThat(new LedgerReader().wrap(Decoder.of(entry)).lane()).isEqualTo(SHARD);
         assertThat(postings(entry)).containsExactly("12 2 -300", "11 2 299", "0 2 1", "11 4 -300", "12 4 298", "0 4 2");
         assertThat(balances())
-                .containsExactlyInAnyOrder(
-                        "11 4 500+200", "11 2 299+0", "12 2 4700+0", "12 4 298+0", "0 2 1+0", "0 4 2+0");
+                .containsExactlyInAnyOrder("11 4 700", "11 2 299", "12 2 4700", "12 4 298", "0 2 1", "0 4 2");
         assertThat(machine.lastTradeSeq(PAIR.id())).isEqualTo(1);
     }
 
     @Test
     void locksAloneWriteNothingToTheLedger() {
-        assertThat(machine.locked(SELLER, BASE)).isEqualTo(500);
-
         byte[] entry = results(shard -> {
             shard.request(new Request().cancel(SELLER, 2, PAIR.id(), 1), 2);
             shard.done(Subject.TARGET, SELL, Outcome.CANCELLED, 500);
@@ -77,7 +77,7 @@ class SettlementMachineTest {
         });
 
         assertThat(entry).isEmpty();
-        assertThat(balances()).containsExactlyInAnyOrder("11 4 1000+0", "12 2 5000+0");
+        assertThat(balances()).containsExactlyInAnyOrder("11 4 1000", "12 2 5000");
     }
 
     @Test
@@ -86,23 +86,20 @@ class SettlementMachineTest {
 
         assertThat(postings(entry)).containsExactly("-1 4 500", "11 4 -500");
         assertThat(machine.netDeposits(BASE)).isEqualTo(500);
-        assertThat(machine.free(SELLER, BASE)).isZero();
+        assertThat(machine.total(SELLER, BASE)).isEqualTo(500);
     }
 
     @Test
-    void lockedMoneyCannotBeWithdrawn() {
-        assertStops("negative free", () -> transfers(lane -> lane.transfer(new Transfer().set(SELLER, BASE, -501))));
+    void moreThanABalanceCannotBeWithdrawn() {
+        assertStops(
+                "account 11 would have a negative balance of asset 4",
+                () -> transfers(lane -> lane.transfer(new Transfer().set(SELLER, BASE, -1_001))));
     }
 
     @Test
-    void anOrderCannotLockMoreThanIsFree() {
-        assertStops("negative free", () -> results(shard -> shard.request(order(SELLER, SELL, 50, 6), 2)));
-    }
-
-    @Test
-    void aMakerCannotPayMoreThanItLocked() {
-        buyThreeLots(2, 1);
-        assertStops("account 11 would have a negative locked", () -> buyThreeLots(3, 2));
+    void aMakerCannotPayMoreThanItHas() {
+        transfers(lane -> lane.transfer(new Transfer().set(SELLER, BASE, -701)));
+        assertStops("account 11 would have a negative balance of asset 4", () -> buyThreeLots(2, 1));
     }
 
     @Test
@@ -114,11 +111,6 @@ class SettlementMachineTest {
     void aTradeGivenTwiceStopsSettlement() {
         buyThreeLots(2, 1);
         assertStops("trade_seq 1 where 2 is next", () -> buyThreeLots(3, 1));
-    }
-
-    @Test
-    void aLostRequestStopsSettlement() {
-        assertStops("pair_seq 3 where 2 is next", () -> buyThreeLots(3, 1));
     }
 
     @Test
@@ -144,13 +136,48 @@ class SettlementMachineTest {
         machine.save(saved);
         memory.startCapture(counters).sweep((array, page, words, offset) -> {
             long[] altered = Arrays.stream(words, offset, offset + LongArray.PAGE_WORDS)
-                    .map(word -> word == 500 ? 501 : word)
+                    .map(word -> word == 5_000 && array == 2 ? 5_001 : word)
                     .toArray();
             reloaded.loadPage(array, page, altered);
         });
         reloaded.finishLoad(new Decoder().wrap(counters));
 
-        assertStops("accounts hold 1002 units of asset 4", () -> copy.load(new Decoder().wrap(saved)));
+        assertStops("accounts hold 5001 units of asset 2", () -> copy.load(new Decoder().wrap(saved)));
+    }
+
+    /** The audit compares them page for page. */
+    @Test
+    void aSnapshotThatKeptLocksApartLoadsAsTheStateThatAReplayReaches() {
+        Memory old = new Memory();
+        new Rules(old);
+        PairRegistry pairs = new PairRegistry(old);
+        RecordTable balances = old.newTable(2);
+        List<LongArray> sums = List.of(old.newArray(), old.newArray());
+        pairs.list(PAIR);
+        pairs.nextPairSeq(PAIR.id());
+        int seller = balances.insert(SELLER, BASE);
+        balances.set(seller, 0, 500);
+        balances.set(seller, 1, 500);
+        balances.set(balances.insert(BUYER, QUOTE), 0, 5_000);
+        sums.forEach(sum -> sum.set(BASE, 1_000));
+        sums.forEach(sum -> sum.set(QUOTE, 5_000));
+        Encoder saved = new Encoder();
+        machine.save(saved);
+
+        Memory reloaded = new Memory();
+        SettlementMachine copy = new SettlementMachine(reloaded, SHARDS);
+        new MemoryImage(old).restore(reloaded);
+        copy.load(new Decoder().wrap(saved));
+
+        assertThat(pages(reloaded)).isEqualTo(pages(memory));
+    }
+
+    private static List<String> pages(Memory of) {
+        List<String> all = new ArrayList<>();
+        of.startCapture(new Encoder())
+                .sweep((array, page, words, offset) -> all.add(array + " " + page + " "
+                        + Arrays.toString(Arrays.copyOfRange(words, offset, offset + LongArray.PAGE_WORDS))));
+        return all.stream().sorted().toList();
     }
 
     private byte[] buyThreeLots(long pairSeq, long tradeSeq) {
@@ -195,11 +222,10 @@ class SettlementMachineTest {
         return out.toArray();
     }
 
-    /** Each as "account asset free+locked". */
+    /** Each as "account asset total". */
     private List<String> balances() {
         List<String> all = new ArrayList<>();
-        machine.forEachBalance(
-                (account, asset, free, locked) -> all.add(account + " " + asset + " " + free + "+" + locked));
+        machine.forEachBalance((account, asset, total) -> all.add(account + " " + asset + " " + total));
         return all;
     }
 

@@ -238,7 +238,7 @@ class ConsoleTest {
                   latency: [{up_to_us: 1000, count: fast}, {up_to_us: 3000, count: slow}, {count: 0}]});
                 const rates = ratesBetween(
                   {asked_ms: 1000, processes: [gateway('a', 50, 100, 500, 0), gateway('restarted', 9000, 7000, 900, 900)],
-                    shards: [{requests: 10, trades: 1}, {}], settlement: {requests: 5}},
+                    shards: [{requests: 10, trades: 1}, {}], settlement: {trades: 1}},
                   {asked_ms: 3000, processes: [gateway('a', 2050, 300, 540, 0), gateway('restarted', 700, 40, 10, 50)],
                     shards: [{requests: 210, trades: 21}, {requests: 1e9, trades: 1e6}], settlement: {}});
                 return [rates.sent, rates.matched, rates.trades, String(rates.settled), rates.p50, rates.p99].join(' ');

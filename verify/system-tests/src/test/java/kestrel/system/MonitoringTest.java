@@ -61,7 +61,6 @@ class MonitoringTest {
                     .contains(inRules("(kestrel_\\w+)"))
                     .contains(
                             "kestrel_service_trades_total{service=\"settlement\"} " + trades + ".0",
-                            "kestrel_service_requests_total{service=\"settlement\"} 1000.0",
                             "kestrel_funds_rejected_total{reason=\"insufficient_funds\"} 1.0")
                     .containsPattern("kestrel_gateway_result_seconds_count [1-9]");
             assertThat(cluster.succeed("targets")).contains("\"https\"", "\"spare-0\"");

@@ -22,8 +22,7 @@ public enum Vital {
     SERVICE_LOG_END_BYTES("service", "The position at which the log ends."),
     SERVICE_DISK_BYTES("service", "The log and snapshots that this copy holds."),
     SERVICE_SNAPSHOT_AGE_SECONDS("service", "Time since a snapshot began, or was found needless, or the copy started."),
-    SERVICE_REQUESTS_TOTAL(
-            "service", "Requests matched, or settled, since the venue began. Twins count the same ones."),
+    SERVICE_REQUESTS_TOTAL("service", "Requests matched since the venue began. Twins count the same ones."),
     SERVICE_TRADES_TOTAL("service", "Trades made, or settled, since the venue began. Twins count the same ones."),
     SERVICE_OPEN_ORDERS("service", "Orders on the shard's books."),
     ARCHIVE_FAILING("service", "Whether the last attempt to archive a segment failed."),

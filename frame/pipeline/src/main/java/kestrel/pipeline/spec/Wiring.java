@@ -46,7 +46,10 @@ public record Wiring(ClusterSpec spec, Venue venue) {
             long pace = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
             List<List<String>> copies = laneCopies(turn);
             return IntStream.rangeClosed(0, shards())
-                    .mapToObj(lane -> derivedInput(lane, pace, pace, copies.get(lane)))
+                    .mapToObj(lane -> {
+                        int part = lane < shards() ? StreamSpec.TRADES : StreamSpec.WHOLE;
+                        return new Input(new StreamSpec(service(lane), part, pace, pace), copies.get(lane));
+                    })
                     .toList();
         }
         // With several partitions, one's progress releases another's orders.

@@ -44,6 +44,9 @@ public interface Source {
     /** Narrows an entry's payload to what concerns other funds partitions than its stamp's, if the log can. */
     default void digest(long stamp, Decoder payload) {}
 
+    /** Narrows the payload of a shard's entry to its trades, which may leave nothing. */
+    default void narrowToTrades(long stamp, Decoder payload) {}
+
     /** A consumer has already taken this much of the log. */
     default void onConsumerAt(long position) {}
 }

@@ -20,6 +20,7 @@ final class Subscription {
     static final int LIVE = 1;
     static final int BUSY = 2;
     private static final int MESSAGE_BYTES = 64 * 1024;
+    private static final int SEARCHED_BYTES = 128 * 1024;
     private static final int REPLAY_BYTES = 1 << 20;
     private static final int LINK_BACKLOG_BYTES = 2 << 20;
 
@@ -227,18 +228,16 @@ final class Subscription {
         atKnownBoundary = true;
         unproven = false;
         Entry entry = scratch.entry();
-        for (int left = maxEntries; left > 0 && position < visible && entries.size() < MESSAGE_BYTES; left--) {
+        // Old entries are decoded for their trades, and would hold up the process long before they filled a message.
+        long stop = spec.lane() == StreamSpec.TRADES ? Math.min(visible, position + SEARCHED_BYTES) : visible;
+        for (int left = maxEntries; left > 0 && position < stop && entries.size() < MESSAGE_BYTES; left--) {
             // A block holds little for one lane, and a replay would wait a whole round of turns for the next.
             block = block.holds(position) ? block : log.cached(position);
             if (block == null) {
                 break;
             }
             Decoder payload = entry.read(block, position).payload();
-            if (!spec.wantsAllOf(entry.stamp())) {
-                // An empty digest is sent too, since a client's cursor may name its position.
-                source.digest(entry.stamp(), payload);
-            }
-            if (spec.lane() == StreamSpec.WHOLE || source.narrow(payload, spec.lane())) {
+            if (narrow(entry.stamp(), payload)) {
                 StreamBuffer.writeEntry(entry, payload, entries);
                 host.stageMarks.onSent(spec, entry.stamp());
             }
@@ -251,6 +250,19 @@ final class Subscription {
         if (position == visible) {
             releaseBlock();
         }
+    }
+
+    /** Cuts a payload down to what the consumer wants, and returns whether the entry is to be sent. */
+    private boolean narrow(long stamp, Decoder payload) {
+        if (spec.lane() == StreamSpec.TRADES) {
+            source.narrowToTrades(stamp, payload);
+            return payload.hasRemaining();
+        }
+        if (!spec.wantsAllOf(stamp)) {
+            // An empty digest is sent too, since a client's cursor may name its position.
+            source.digest(stamp, payload);
+        }
+        return spec.lane() == StreamSpec.WHOLE || source.narrow(payload, spec.lane());
     }
 
     private void readFromDisk() {

@@ -1,0 +1,47 @@
+package kestrel.protocol;
+
+/**
+ * All that settlement needs of one entry of a shard's log: its trades, each run of them after the request that caused it.
+ * That is itself a well-formed entry, and usually empty. A shard adds to it as it matches, and a replay finds the same
+ * bytes in the stored entry.
+ */
+public final class TradeExtract {
+    private final Encoder bytes = new Encoder(0);
+    private final ResultWriter writer = new ResultWriter();
+    private final ResultReader stored = new ResultReader();
+    private int lastPair;
+    private long lastPairSeq;
+
+    public void clear() {
+        bytes.clear();
+    }
+
+    public void add(Request taker, long pairSeq, Trade trade) {
+        boolean first = bytes.isEmpty();
+        if (first) {
+            writer.wrap(bytes);
+        }
+        if (first || taker.pair != lastPair || pairSeq != lastPairSeq) {
+            writer.request(taker, pairSeq);
+            lastPair = taker.pair;
+            lastPairSeq = pairSeq;
+        }
+        writer.trade(trade);
+    }
+
+    /** Starts afresh with the trades of a stored entry. */
+    public TradeExtract of(Decoder entry) {
+        clear();
+        for (stored.wrap(entry); stored.hasNext(); ) {
+            if (stored.next() == LaneRecord.TRADE) {
+                add(stored.request, stored.pairSeq, stored.trade);
+            }
+        }
+        return this;
+    }
+
+    /** Valid until the next change. */
+    public Encoder bytes() {
+        return bytes;
+    }
+}

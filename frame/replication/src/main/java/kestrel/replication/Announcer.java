@@ -21,10 +21,13 @@ final class Announcer {
     private boolean leads;
     private boolean shortOfDisk;
     private long venueVersion = -1;
+    /** Written once, since a large cluster has a long venue and many watchers. */
+    private final Encoder venueMessage = new Encoder();
 
     Announcer(Mesh mesh, Leaders leaders) {
         this.leaders = leaders;
         mesh.on(MessageType.WATCH, (from, _) -> {
+            announceVenue();
             watchers.add(from);
             sendVenue(from);
             sendLeader(from);
@@ -34,11 +37,7 @@ final class Announcer {
     }
 
     void update(long newTerm, boolean nowLeads, boolean nowShortOfDisk) {
-        Venue venue = leaders.venue();
-        if (venue != null && venue.version() != venueVersion) {
-            venueVersion = venue.version();
-            watchers.forEach(this::sendVenue);
-        }
+        announceVenue();
         if (nowLeads != leads || (leads && (newTerm != term || nowShortOfDisk != shortOfDisk))) {
             term = newTerm;
             leads = nowLeads;
@@ -60,10 +59,18 @@ final class Announcer {
         to.send();
     }
 
-    private void sendVenue(Link to) {
+    private void announceVenue() {
         Venue venue = leaders.venue();
-        if (venue != null) {
-            venue.write(to.begin(MessageType.VENUE).i64(leaders.venueStamp()));
+        if (venue != null && venue.version() != venueVersion) {
+            venueVersion = venue.version();
+            venue.write(venueMessage.clear().i64(leaders.venueStamp()));
+            watchers.forEach(this::sendVenue);
+        }
+    }
+
+    private void sendVenue(Link to) {
+        if (venueVersion >= 0) {
+            to.begin(MessageType.VENUE).raw(venueMessage);
             to.send();
         }
     }

@@ -253,7 +253,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     @Override
     public boolean isBusy() {
         // A member that is still replaying has long turns, and feeding shards would slow both them and it.
-        return consensus.leader() != null || !couldServe() || triage.feedsBadly();
+        return !couldServe() || triage.shouldNotFeed();
     }
 
     @Override
@@ -412,7 +412,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                     leading.venue().placement().twins().stream().anyMatch(holders -> holders.size() > Placement.TWINS);
             group.reached(moving ? RarePath.TWIN_MOVED : RarePath.TWIN_REPLACED);
             group.note("ends a move, or replaces twins that have stayed away or sick: "
-                    + next.placement().twins());
+                    + TwinReplacement.describe(
+                            new Wiring(group.host.mesh().spec(), leading.venue()), next.placement()));
         }
         leading.passStamp(leaders.venueStamp());
         leading.configure(next);

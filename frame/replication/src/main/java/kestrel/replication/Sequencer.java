@@ -243,14 +243,15 @@ final class Sequencer {
         if (Math.max(requestBytes, decidedBytes) >= FULL_BATCH_BYTES) {
             return 0;
         }
+        long earliest = sealedAt + leader.batchSpacingNanos();
         boolean sealing = lastStamp > log.lastStamp();
         if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
             boolean diskIsFree = !sealing && (log.log.durable() == log.log.end() || log.commit() == log.log.end());
             boolean early = diskIsFree || requestBytes >= EARLY_BATCH_BYTES;
-            return early ? sealedAt : sealedAt + gapNanos;
+            return early ? earliest : Math.max(earliest, sealedAt + gapNanos);
         }
-        return decidedBytes == 0 && !feedback.hasUnlogged() ? Agent.IDLE : sealedAt + FEEDBACK_WAIT_NANOS;
+        return decidedBytes == 0 && !feedback.hasUnlogged() ? Agent.IDLE : earliest + FEEDBACK_WAIT_NANOS;
     }
 
     /** A round that does not work only seals. One that does, seals if that is due. */

@@ -214,8 +214,7 @@ public final class Run {
     private void recover() {
         await("every process to be live", () -> funded && cluster.isLive());
         redundancy.suspectAll();
-        // A deposed leader looks live until it hears of that, so the first wait can end too soon.
-        await("every copy to be repaired", () -> redundancy.weakCopies().isEmpty() && cluster.isLive());
+        await("every copy to be repaired", () -> redundancy.weakCopies().isEmpty());
     }
 
     /** A member of each funds group and a twin's machine never return, and then the rest lose power at once. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trading cluster with the usual timeouts, whose machines fall ill and stay so. Times are simulated. */
 @Tag("slow")
@@ -156,6 +157,42 @@ class SicknessTest {
         floor.requireGoodService();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMemberIsMarkedInThoughOneOfTheOthersHasANarrowLink(boolean leads) {
+        Floor floor = new Floor(1);
+        floor.firstOf(Role.FUNDS).stop(false, Duration.ofSeconds(8));
+        floor.pass(5);
+        Machine patient = floor.runningMember(leads);
+        floor.inflict(Illness.NARROW_LINK, patient);
+        floor.pass(3);
+
+        floor.within(CURE, () -> floor.world.rarePaths().containsKey(RarePath.MEMBER_MARKED_IN));
+        floor.pass(CURE.toSeconds());
+        assertThat(floor.leader()).isNotEqualTo(patient);
+        floor.requireGoodService();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoMembersTradeAsFastAsTheNarrowLinkOfOneAllows(boolean leads) {
+        Floor floor = new Floor(1);
+        floor.firstOf(Role.FUNDS).destroy();
+        floor.pass(5);
+        Machine patient = floor.runningMember(leads);
+        floor.inflict(Illness.NARROW_LINK, patient);
+        floor.pass(5);
+
+        Machine leader = floor.leader();
+        assertThat(leader).isNotEqualTo(patient);
+        for (int second = 0; second < 10; second++) {
+            long finished = floor.evidence.finishedRequests();
+            floor.pass(1);
+            assertThat(floor.evidence.finishedRequests()).isGreaterThan(finished);
+            assertThat(leader.leads()).isTrue();
+        }
+    }
+
     @Test
     void aFaultOfAllMembersAlikeMovesNothing() {
         Floor floor = new Floor(1);
@@ -220,6 +257,16 @@ class SicknessTest {
         floor.requireGoodService();
     }
 
+    @Test
+    void amongManyMachinesHiccupsOfTheNetworkMoveNoTwin() {
+        Floor floor = new Floor(1, 80, TUNING.with(Setting.RELAYS, 8).with(Setting.REPLACE_TWIN_MS, 500));
+        floor.world.network().pace(Duration.ofMillis(2));
+        floor.world.network().stalls(0.02, Duration.ofMillis(50));
+        floor.pass(6);
+
+        assertThat(floor.world.rarePaths()).doesNotContainKey(RarePath.TWIN_REPLACED);
+    }
+
     /** A cluster, with traders at work. */
     private static final class Floor {
         final World world = new World(1);
@@ -227,8 +274,14 @@ class SicknessTest {
         final Evidence evidence;
 
         Floor(int partitions) {
+            this(partitions, 3, TUNING);
+        }
+
+        Floor(int partitions, int matching, Tuning tuning) {
             Duration gap = Duration.ofMillis(20);
-            Scenario scenario = new Scenario(partitions, 3, 2, 2, 2, 4, gap, gap, gap, List.of(), false, false, TUNING);
+            int shards = Math.ceilDiv(matching, 2);
+            Scenario scenario = new Scenario(
+                    partitions, matching, shards, shards, 2, 4, gap, gap, gap, List.of(), false, false, tuning);
             Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
             cluster = new Cluster(world, blueprint);
             evidence = new Evidence(world, blueprint.listing(), true, false);
@@ -252,6 +305,13 @@ class SicknessTest {
 
         Machine leader() {
             return members().stream().filter(Machine::leads).findFirst().orElseThrow();
+        }
+
+        Machine runningMember(boolean leads) {
+            return members().stream()
+                    .filter(member -> member.host.isRunning() && member.leads() == leads)
+                    .findFirst()
+                    .orElseThrow();
         }
 
         Machine firstOf(Role role) {

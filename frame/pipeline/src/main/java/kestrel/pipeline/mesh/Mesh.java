@@ -93,10 +93,14 @@ public final class Mesh implements Agent {
 
     /** Takes the funds log's word on which processes there are, and where. */
     void enrol(List<Enrolment> enrolled) {
+        ClusterSpec before = spec;
         spec = filed.with(enrolled);
         superseded = !spec.find(self)
                 .map(ProcessSpec::address)
                 .equals(filed.find(self).map(ProcessSpec::address));
+        if (spec.equals(before)) {
+            return;
+        }
         for (ProcessSpec process : spec.processes()) {
             Link link = dialled.get(process.name());
             if (link != null) {

@@ -223,7 +223,7 @@ public final class Consensus {
                 && election.onVote(from, message, log.tail())) {
             long now = group.host.platform().nanos();
             election.standDown(now);
-            leader = new Leader(group, log, store, now);
+            leader = new Leader(group, log, store, now - election.stoodAt(), now);
             group.note("leads term " + group.term());
         }
     }

@@ -16,6 +16,7 @@ final class Election {
     private long campaignAt;
     private boolean preVoting;
     private long candidateIn = -1;
+    private long stoodAt;
 
     Election(Group group, BooleanSupplier couldServe) {
         this.couldServe = couldServe;
@@ -34,6 +35,11 @@ final class Election {
             ask(true, group.term() + 1, own);
         }
         return campaignAt;
+    }
+
+    /** When this member last asked for real votes. */
+    long stoodAt() {
+        return stoodAt;
     }
 
     /** A leader has been heard from, or this member has given its vote. */
@@ -101,7 +107,8 @@ final class Election {
         preVoting = false;
         candidateIn = group.term() + 1;
         group.record(candidateIn, group.self);
-        campaignAt = group.host.platform().nanos() + group.timeoutNanos / 2;
+        stoodAt = group.host.platform().nanos();
+        campaignAt = stoodAt + group.timeoutNanos / 2;
         ask(false, candidateIn, own);
     }
 

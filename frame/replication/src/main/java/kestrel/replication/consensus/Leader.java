@@ -17,11 +17,16 @@ public final class Leader {
     private final FollowerFeed[] feeds;
     private final long termStart;
     private final long markOutNanos;
+    /** How long the winning vote took to come. The first answers are no quicker. */
+    private final long voteNanos;
+
+    private final CommitLag lag = new CommitLag();
     private Membership membership;
     /** Entries after this position carry the current membership. */
     private long changedAt;
 
-    Leader(Group group, ReplicatedLog log, Store<?> store, long nowNanos) {
+    Leader(Group group, ReplicatedLog log, Store<?> store, long voteNanos, long nowNanos) {
+        this.voteNanos = voteNanos;
         this.group = group;
         this.log = log;
         feeds = group.peers.stream()
@@ -43,6 +48,14 @@ public final class Leader {
         return log.log.end() == changedAt;
     }
 
+    /**
+     * The least time between two batches. It is zero unless commits are far behind, as on a narrow link that no other
+     * follower can stand in for. Few large batches then leave the most of that link to requests.
+     */
+    public long batchSpacingNanos() {
+        return lag.nanos() > 2 * group.timeoutNanos ? group.timeoutNanos : 0;
+    }
+
     boolean isEstablished() {
         return log.commit() > termStart;
     }
@@ -53,8 +66,9 @@ public final class Leader {
 
     /** Whether no member that could make a majority has been heard from for too long. */
     boolean isAlone(long nowNanos) {
+        long limitNanos = 3 * Math.max(group.patience.nanos(nowNanos), isEstablished() ? 0 : voteNanos);
         for (FollowerFeed feed : feeds) {
-            if (membership.counts(feed.member) && nowNanos - feed.heardAt() < 3 * group.patience.nanos(nowNanos)) {
+            if (membership.counts(feed.member) && nowNanos - feed.heardAt() < limitNanos) {
                 return false;
             }
         }
@@ -81,6 +95,7 @@ public final class Leader {
         if (onTwo > termStart) {
             log.commitTo(onTwo);
         }
+        lag.observe(log.log.end(), log.commit(), nowNanos);
         if (log.commit() > changedAt) {
             reviewMembership(nowNanos);
         }

@@ -43,6 +43,11 @@ public final class Census {
     private @Nullable Health own;
     private Optional<String> shortage = Optional.empty();
     private boolean matchingStalled;
+    /** Reports come in crowds, and each count goes through all processes, so it is made once a turn. */
+    private boolean hasNews;
+
+    private long placedAt;
+    private List<List<String>> placed = List.of();
     private long tickAt;
 
     public Census(Host host, Leaders leaders) {
@@ -54,21 +59,14 @@ public final class Census {
         host.mesh().on(MessageType.HEALTH, (from, message) -> {
             reports.put(from, Health.read(message));
             memory.onReport(from.peer(), MemoryUse.read(message));
-            count(host.platform().nanos());
+            hasNews = true;
         });
         host.mesh().onLinkChange(link -> {
-            if (reports.remove(link) != null) {
-                count(host.platform().nanos());
-            }
+            hasNews |= reports.remove(link) != null;
         });
     }
 
-    /** Whether some twin of the service at this placement index is live, it is not set aside, and it can merge every partition. */
-    boolean isLive(int service) {
-        return live.get(service) && !matchingStalled;
-    }
-
-    /** Every service that {@link #isLive}. */
+    /** The placement index of every service that has a live twin, is not set aside, and can merge every partition. */
     public void copyLive(BitSet into) {
         into.clear();
         if (!matchingStalled) {
@@ -103,6 +101,11 @@ public final class Census {
         return health != null && health.sickness() != null;
     }
 
+    /** The time since any twin was last placed. */
+    long unmovedNanos(long nowNanos) {
+        return nowNanos - placedAt;
+    }
+
     /** For one that is sick now: how long it has been so, short respites included. */
     long sickNanos(String process, long nowNanos) {
         Spell spell = spells.get(process);
@@ -116,11 +119,6 @@ public final class Census {
 
     public Heaps heaps() {
         return heaps;
-    }
-
-    /** Why the process is too small to take a twin of the service, if it is. */
-    Optional<String> heapShortfall(List<List<String>> twins, int service, String process) {
-        return memory.shortfall(twins, service, process);
     }
 
     public HeapCensus heapCensus() {
@@ -142,14 +140,14 @@ public final class Census {
         matchingStalled = value;
     }
 
-    /** Returns true if it counted again. */
+    /** Returns true at each tick. */
     public boolean step(long nowNanos) {
-        if (nowNanos < tickAt) {
-            return false;
+        boolean ticks = nowNanos >= tickAt;
+        if (ticks || hasNews) {
+            count(nowNanos);
         }
-        tickAt = nowNanos + Upkeep.TICK_NANOS;
-        count(nowNanos);
-        return true;
+        tickAt = ticks ? nowNanos + Upkeep.TICK_NANOS : tickAt;
+        return ticks;
     }
 
     private void reviewDisks(@Nullable Venue venue) {
@@ -169,6 +167,7 @@ public final class Census {
     }
 
     private void count(long nowNanos) {
+        hasNews = false;
         live.clear();
         present.clear();
         reports.forEach((link, health) -> {
@@ -186,6 +185,10 @@ public final class Census {
         Venue venue = leaders.venue();
         reviewDisks(venue);
         if (venue != null) {
+            if (!placed.equals(venue.placement().twins())) {
+                placed = venue.placement().twins();
+                placedAt = nowNanos;
+            }
             venue.placement().asides().stream()
                     .filter(aside -> !aside.ended())
                     .forEach(aside -> live.clear(aside.shard()));

@@ -36,6 +36,14 @@ record Fitness(List<Wait> waits, long lateNanos) {
         return waits.size() == other.waits.size() && longest(longerThan(other, usual)) == Yardstick.FOR_EVER;
     }
 
+    /** With that wait, which is the first for a link to funds, raised to at least this. */
+    Fitness withFollowerWait(long nanos) {
+        List<Wait> raised = new ArrayList<>(waits);
+        int index = waits.stream().map(Wait::cause).toList().indexOf(Sickness.FUNDS_LINK);
+        raised.set(index, new Wait(Sickness.FUNDS_LINK, Math.max(nanos, waits.get(index).nanos)));
+        return new Fitness(raised, lateNanos);
+    }
+
     void write(Encoder out) {
         out.list(waits, (wait, item) -> item.code(wait.cause).varint(wait.nanos));
         out.varint(lateNanos);

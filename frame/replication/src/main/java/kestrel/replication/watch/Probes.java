@@ -32,18 +32,27 @@ final class Probes {
         long askedAt = -LONGEST_GAP_NANOS;
         long roundTripNanos;
         Signs signs = Signs.NONE;
+        /** The wait at each of the latest ticks. */
+        final long[] looks = new long[(int) (LONGEST_GAP_NANOS / TICK_NANOS)];
 
         Probe(Link link, boolean urgent) {
             this.link = link;
             this.urgent = urgent;
         }
+
+        long longestWaitNanos() {
+            return Math.max(roundTripNanos, Math.max(signs.diskNanos(), signs.coreNanos()));
+        }
     }
 
     private final Mesh mesh;
+    private final Yardstick yardstick;
     private final Map<String, Probe> probes = new LinkedHashMap<>();
+    private long ticks;
 
     Probes(Group group) {
         mesh = group.host.mesh();
+        yardstick = Yardstick.of(group.host.tuning());
         group.peers.forEach(peer -> probes.put(peer.link().peer(), new Probe(peer.link(), true)));
         mesh.on(MessageType.ASK_PROBES, (from, _) -> {
             if (group.indexOf(from) < 0) {
@@ -56,11 +65,18 @@ final class Probes {
         });
     }
 
-    /** Sends those that are due, each with what {@code verdicts} has to say to that process. */
+    /** Call it once a tick. It sends those that are due, each with what {@code verdicts} has to say to that process. */
     void send(long nowNanos, Function<String, Encoder> verdicts) {
-        long gapNanos = Math.clamp(probes.size() * GAP_PER_PROCESS_NANOS, 2 * TICK_NANOS, LONGEST_GAP_NANOS);
+        ticks++;
+        long gapNanos = gapNanos();
+        long usualNanos = Yardstick.median(probes.values(), Probe::longestWaitNanos);
         probes.forEach((process, probe) -> {
-            if (!probe.asking && probe.link.isOpen() && (probe.urgent || nowNanos - probe.askedAt >= gapNanos)) {
+            probe.looks[Math.floorMod(ticks, probe.looks.length)] = waitNanos(process, nowNanos);
+            // An answer stands until the next, so one that would count against the process is checked at once.
+            boolean due = probe.urgent
+                    || nowNanos - probe.askedAt >= gapNanos
+                    || yardstick.isWorse(probe.longestWaitNanos(), usualNanos);
+            if (due && !probe.asking && probe.link.isOpen()) {
                 probe.asking = true;
                 probe.askedAt = nowNanos;
                 probe.link.call(MessageType.PROBE, verdicts.apply(process), answer -> {
@@ -81,6 +97,23 @@ final class Probes {
         return isSilent(process, CUT_NANOS, nowNanos)
                 ? Yardstick.FOR_EVER
                 : Math.max(probe.asking ? nowNanos - probe.askedAt : 0, probe.roundTripNanos);
+    }
+
+    /**
+     * The least wait since about the last routine probe. Among hundreds of processes some are always having a hiccup, so
+     * the more there are, the longer a wait must last to count.
+     */
+    long lastingWaitNanos(String process, long nowNanos) {
+        long least = waitNanos(process, nowNanos);
+        Probe probe = probes.get(process);
+        for (int back = 0; probe != null && !probe.urgent && back < gapNanos() / TICK_NANOS - 1; back++) {
+            least = Math.min(least, probe.looks[Math.floorMod(ticks - back, probe.looks.length)]);
+        }
+        return least;
+    }
+
+    private long gapNanos() {
+        return Math.clamp(probes.size() * GAP_PER_PROCESS_NANOS, 2 * TICK_NANOS, LONGEST_GAP_NANOS);
     }
 
     /** Whether it has been asked, and has sent nothing at all, for this long. */

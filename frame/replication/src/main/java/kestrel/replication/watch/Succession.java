@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Succession {
     private static final long FRESH_NANOS = 1_000_000_000;
 
-    private record Rival(String name, Fitness fitness, boolean well, long heardAt) {}
+    private record Rival(String name, Fitness fitness, boolean well, boolean hearsThird, long heardAt) {}
 
     private final Group group;
     private final Consensus consensus;
@@ -29,6 +29,7 @@ final class Succession {
     private final Restraint restraint = new Restraint();
     private long ledTerm;
     private long ledSince;
+    private long toldAllAt;
 
     Succession(Group group, Consensus consensus, Probes probes) {
         this.probes = probes;
@@ -37,14 +38,15 @@ final class Succession {
         yardstick = Yardstick.of(group.host.tuning());
         group.host.mesh().on(MessageType.FITNESS, (from, message) -> {
             long nowNanos = group.host.platform().nanos();
-            group.vouchedFor[thirdBeside(group.indexOf(from)).index()] = message.flag();
+            boolean hearsThird = message.flag();
+            group.vouchedFor[thirdBeside(group.indexOf(from)).index()] = hearsThird;
             long sickInTerm = message.varint();
             if (sickInTerm > 0) {
                 restraint.onSickLeader(sickInTerm, nowNanos);
             }
             if (message.hasRemaining()) {
                 boolean well = message.flag();
-                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), well, nowNanos));
+                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), well, hearsThird, nowNanos));
             } else {
                 rivals.remove(from.peer());
             }
@@ -56,6 +58,10 @@ final class Succession {
         return suspicion.verdict();
     }
 
+    boolean hasWellRival(long nowNanos) {
+        return rivals.values().stream().anyMatch(rival -> rival.well && nowNanos - rival.heardAt < FRESH_NANOS);
+    }
+
     /**
      * @param own null while this member could not lead anyway
      * @param gatewaysSilent whether no gateway has been heard for as long as it takes to give up on a leader. To clients
@@ -63,6 +69,7 @@ final class Succession {
      */
     void look(@Nullable Fitness own, boolean gatewaysSilent, long nowNanos) {
         List<Rival> better = rivals.values().stream()
+                .map(rival -> corrected(rival, nowNanos))
                 .filter(rival -> own != null
                         && nowNanos - rival.heardAt < FRESH_NANOS
                         && own.flawBeside(rival.fitness, yardstick) != null)
@@ -84,6 +91,21 @@ final class Succession {
             restraint.onSickLeader(ledTerm, nowNanos);
             handOver(own, better, nowNanos);
         }
+    }
+
+    /**
+     * A rival that has only this member to commit with waits for it as long as the reverse. Its own figure is as old as
+     * that wait is long, so while the wait grows, each of the two would find the other better.
+     */
+    private Rival corrected(Rival rival, long nowNanos) {
+        return rival.hearsThird
+                ? rival
+                : new Rival(
+                        rival.name,
+                        rival.fitness.withFollowerWait(probes.waitNanos(rival.name, nowNanos)),
+                        rival.well,
+                        false,
+                        rival.heardAt);
     }
 
     private void handOver(Fitness own, List<Rival> better, long nowNanos) {
@@ -108,7 +130,13 @@ final class Succession {
     }
 
     private void tell(@Nullable Fitness own, boolean failsAsLeader, long nowNanos) {
+        boolean overdue = nowNanos - toldAllAt >= FRESH_NANOS / 4;
+        toldAllAt = overdue ? nowNanos : toldAllAt;
         for (Group.Peer peer : group.peers) {
+            // Each one would only wait behind the last, and take its share of a link that is already full.
+            if (!overdue && probes.waitNanos(peer.link().peer(), nowNanos) > group.timeoutNanos) {
+                continue;
+            }
             String third = thirdBeside(peer.index()).link().peer();
             Encoder out = peer.link()
                     .begin(MessageType.FITNESS)

@@ -1,7 +1,6 @@
 package kestrel.replication.watch;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ public final class Triage {
     private long floodedUntil;
     private long allLedAt;
     private boolean stalled;
+    private boolean hasWellFollower = true;
     private long tickAt;
 
     public Triage(Group group, Leaders leaders, Consensus consensus, Condition condition) {
@@ -55,12 +55,14 @@ public final class Triage {
         return stalled;
     }
 
-    /** Whether shards should take their input from another member. One that lacks only a client's link feeds them well. */
-    public boolean feedsBadly() {
+    /**
+     * Whether shards should take their input from another member. A leader is spared that work while a follower is well.
+     * A follower that lacks only room, or its link to the gateways, does it as well as any.
+     */
+    public boolean shouldNotFeed() {
         Sickness sickness = condition.sickness();
-        return sickness == Sickness.SLOW_DISK
-                || sickness == Sickness.BUSY_PROCESSORS
-                || sickness == Sickness.FUNDS_LINK;
+        return (consensus.leader() != null && hasWellFollower)
+                || (sickness != null && sickness != Sickness.FULL_DISK && sickness != Sickness.GATEWAY_LINK);
     }
 
     public long step(long nowNanos, boolean couldLead, boolean flooded) {
@@ -85,6 +87,7 @@ public final class Triage {
                                 !probes.isConnected(name) || probes.isSilent(name, group.timeoutNanos, nowNanos))
                 && peers.gateways().stream().anyMatch(probes::isConnected);
         succession.look(couldLead ? new Fitness(waits(peers, nowNanos), lateNanos) : null, gatewaysSilent, nowNanos);
+        hasWellFollower = succession.hasWellRival(nowNanos);
         // A full disk needs no judge, and is well as soon as it has room.
         Sickness own = succession.verdict();
         condition.onVerdict(group.name(group.self), own == Sickness.FULL_DISK ? null : own);
@@ -104,11 +107,12 @@ public final class Triage {
         waits.add(new Wait(Sickness.SLOW_DISK, condition.signs().diskNanos()));
         waits.add(new Wait(Sickness.BUSY_PROCESSORS, condition.signs().coreNanos()));
         waits.add(new Wait(Sickness.FUNDS_LINK, quickest(known.followers(), nowNanos)));
-        // One gateway's trouble is cured by moving its clients.
-        waits.add(new Wait(Sickness.GATEWAY_LINK, median(known.gateways(), name -> probes.waitNanos(name, nowNanos))));
         for (List<String> twins : known.venue().placement().twins()) {
             waits.add(new Wait(Sickness.SHARD_LINK, quickest(twins, nowNanos)));
         }
+        // One gateway's trouble is cured by moving its clients.
+        waits.add(new Wait(
+                Sickness.GATEWAY_LINK, Yardstick.median(known.gateways(), name -> probes.waitNanos(name, nowNanos))));
         for (String member : known.foreigners()) {
             // Only a cut matters here: a slow link to one of many members is that member's trouble.
             boolean cut = probes.waitNanos(member, nowNanos) == Yardstick.FOR_EVER;
@@ -135,7 +139,9 @@ public final class Triage {
                 } else if (isWorse(
                         process, sound, yardstick, name -> probes.signs(name).coreNanos())) {
                     seen = Sickness.BUSY_PROCESSORS;
-                } else if (isWorse(process, sound, fair, name -> probes.waitNanos(name, nowNanos))) {
+                } else if (fair.isWorse(
+                        probes.lastingWaitNanos(process, nowNanos),
+                        Yardstick.median(sound, name -> probes.waitNanos(name, nowNanos)))) {
                     seen = Sickness.FUNDS_LINK;
                 }
             }
@@ -177,18 +183,12 @@ public final class Triage {
     private long quickest(List<String> processes, long nowNanos) {
         long least = Yardstick.FOR_EVER;
         for (String process : processes) {
-            least = Math.min(least, probes.waitNanos(process, nowNanos));
+            least = Math.min(least, probes.lastingWaitNanos(process, nowNanos));
         }
         return least;
     }
 
     private static boolean isWorse(String process, List<String> others, Yardstick by, ToLongFunction<String> wait) {
-        return by.isWorse(wait.applyAsLong(process), median(others, wait));
-    }
-
-    /** Of an even number, the lower one. */
-    private static long median(Collection<String> processes, ToLongFunction<String> wait) {
-        long[] sorted = processes.stream().mapToLong(wait).sorted().toArray();
-        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+        return by.isWorse(wait.applyAsLong(process), Yardstick.median(others, wait));
     }
 }

@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kestrel.pipeline.mesh.Relays;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,9 @@ public final class TwinReplacement {
     /** The venue with such twins moved far from their survivors, to the least loaded processes, or null if none needs to move. */
     public static @Nullable Venue plan(ClusterSpec spec, Venue venue, Census census, long nowNanos) {
         long patience = spec.tuning().nanos(Setting.REPLACE_TWIN_MS);
+        // Each new placement goes to every process. That is a load, which makes others look sick, so moves are
+        // gathered.
+        boolean mayMove = census.unmovedNanos(nowNanos) > patience / 4;
         List<List<String>> twins = new ArrayList<>(venue.placement().twins());
         for (int service = 0; service < twins.size(); service++) {
             if (twins.get(service).size() > Placement.TWINS) {
@@ -41,13 +47,13 @@ public final class TwinReplacement {
                                 name -> census.absentNanos(name, nowNanos) > patience));
                 continue;
             }
-            for (int copy = 0; copy < twins.get(service).size(); copy++) {
+            for (int copy = 0; mayMove && copy < twins.get(service).size(); copy++) {
                 List<String> holders = twins.get(service);
                 // The new twin copies a whole one. Without one, the absent twin's disk is needed.
                 if (census.absentNanos(holders.get(copy), nowNanos) > patience
                         && hasWholeTwin(census, service, holders)) {
                     twins.set(service, moved(spec, census, twins, service, copy, _ -> true));
-                } else if (census.sickNanos(holders.get(copy), nowNanos) > patience
+                } else if (census.sickNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
                         && isSound(census, service, holders.get(1 - copy))) {
                     // A twin that still works is not given up for one that would fail together with the other.
                     ProcessSpec other = spec.process(holders.get(1 - copy));
@@ -60,6 +66,15 @@ public final class TwinReplacement {
         return twins.equals(venue.placement().twins())
                 ? null
                 : venue.withPlacement(venue.placement().withTwins(twins)).nextVersion();
+    }
+
+    /** Each service whose twins differ, with its new ones. */
+    public static String describe(Wiring before, Placement after) {
+        return IntStream.rangeClosed(0, after.settlementIndex())
+                .filter(service -> !before.twins(service).equals(after.twins().get(service)))
+                .mapToObj(service ->
+                        before.service(service) + " on " + after.twins().get(service))
+                .collect(Collectors.joining(", "));
     }
 
     /** Of three copies, the leaver goes once the others are whole, or else one that stays away. */
@@ -102,8 +117,9 @@ public final class TwinReplacement {
         spec.processes().stream()
                 .filter(process -> process.role() != Role.FUNDS && process.role() != Role.GATEWAY)
                 .filter(process -> census.isPresent(process.name()) && !holders.contains(process.name()))
-                .filter(process ->
-                        census.heapShortfall(twins, service, process.name()).isEmpty())
+                .filter(process -> census.heapCensus()
+                        .shortfall(twins, service, process.name())
+                        .isEmpty())
                 .filter(wanted.and(process -> !census.isDiskFull(process.name())))
                 .min(Comparator.comparingInt(survivor::closeness)
                         .thenComparing(process -> census.isSick(process.name()))

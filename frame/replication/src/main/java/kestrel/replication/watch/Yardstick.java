@@ -1,5 +1,7 @@
 package kestrel.replication.watch;
 
+import java.util.Collection;
+import java.util.function.ToLongFunction;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 
@@ -16,6 +18,12 @@ record Yardstick(long marginNanos) {
 
     static Yardstick of(Tuning tuning) {
         return new Yardstick(tuning.nanos(Setting.SLOW_MARGIN_MS));
+    }
+
+    /** Of an even number, the lower one. */
+    static <T> long median(Collection<T> peers, ToLongFunction<T> wait) {
+        long[] sorted = peers.stream().mapToLong(wait).sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 
     /** Long turns come from the load, which would follow the work to a peer. */

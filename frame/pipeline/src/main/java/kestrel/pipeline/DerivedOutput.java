@@ -14,7 +14,7 @@ import kestrel.state.Invariant;
  */
 final class DerivedOutput implements Piece.Output {
     private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
-    private static final long SPILL_BYTES = 48 * 1024;
+    private static final long SPILL_BYTES = 128 * 1024;
     private static final long FLUSH_NANOS = 2_000_000_000L;
 
     private final Platform platform;

@@ -11,25 +11,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a process's threads among its twins. Gateways follow one twin of each shard, so those go first, on the process's
- * own thread. A partner applies the standbys in large pieces. Without one they get small pieces of time afterwards, which a
- * burst can overtake, and larger ones the longer they stay behind.
+ * own thread, and a helper takes some of them when much comes at once. A partner applies the standbys in large pieces. Without
+ * one they get small pieces of time afterwards, which a burst can overtake, and larger ones the longer they stay behind.
  */
 final class Shifts {
     private static final long SMALL_BYTES = 1024;
     private static final long LARGE_BYTES = 32 * 1024;
     private static final long PARTNER_BYTES = 128 * 1024;
+    /** Some 250 requests, which take several times as long as waking the helper. */
+    private static final long SHARED_FROM_BYTES = 3 * 1024;
+    /** The process's own thread also has the sockets and logs to serve. */
+    private static final int HELPER_PERCENT = 60;
     /** A process with fewer shards shares its host with many others, or has little to do. */
     private static final int LEAST_TWINS_FOR_PARTNER = 4;
 
     private static final long PATIENCE_NANOS = 8_000_000;
 
     private final Host host;
-    private final List<Piece> lent = new ArrayList<>();
-    private final Runnable applyLent = this::applyLent;
-    private @Nullable Partner partner;
-    private long ticket;
+    private final List<DerivedService> awaited = new ArrayList<>();
+    private final List<DerivedService> standbys = new ArrayList<>();
+    private final List<DerivedService> helped = new ArrayList<>();
+    private @Nullable Loan ofStandbys;
+    private @Nullable Loan ofAwaited;
     private DerivedService[] services = {};
-    private boolean anyAwaited;
     private int nextStandby;
     private long behindSinceNanos = Long.MAX_VALUE;
 
@@ -39,87 +43,114 @@ final class Shifts {
 
     /** Settlement alone is as much work as many shards. */
     void use(DerivedService[] all, boolean hasSettlement) {
-        if (partner == null && (hasSettlement || all.length >= LEAST_TWINS_FOR_PARTNER)) {
-            partner = host.platform().newPartner("standbys");
+        if (ofStandbys == null && (hasSettlement || all.length >= LEAST_TWINS_FOR_PARTNER)) {
+            ofStandbys = newLoan("standbys");
+        }
+        if (ofAwaited == null && all.length >= LEAST_TWINS_FOR_PARTNER) {
+            ofAwaited = newLoan("helper");
         }
         services = all;
-        nextStandby = 0;
+        helped.clear();
     }
 
+    /** Begins a turn. */
     long stepAwaited(long nowNanos) {
-        long deadline = Agent.IDLE;
-        anyAwaited = false;
+        awaited.clear();
+        standbys.clear();
         for (DerivedService service : services) {
-            if (host.isAwaited(service)) {
-                anyAwaited = true;
-                deadline = Math.min(deadline, service.step(nowNanos));
-            }
+            (host.isAwaited(service) ? awaited : standbys).add(service);
+        }
+        long deadline = ofAwaited != null && ofAwaited.isBack() ? shareAwaited(ofAwaited, nowNanos) : Agent.IDLE;
+        for (int i = 0; i < awaited.size(); i++) {
+            deadline = Math.min(deadline, awaited.get(i).step(nowNanos));
         }
         return deadline;
     }
 
     /** Asks for another turn at once if it applied anything, since the output has yet to be served. */
     long stepStandbys(long nowNanos) {
-        return partner != null && partner.hasThread() ? lendStandbys(partner, nowNanos) : applyStandbys(nowNanos);
+        return ofStandbys != null ? lendStandbys(ofStandbys, nowNanos) : applyStandbys(nowNanos);
     }
 
-    private long lendStandbys(Partner to, long nowNanos) {
-        if (!to.hasEnded(ticket)) {
-            return Agent.IDLE;
-        }
-        lent.clear();
+    private @Nullable Loan newLoan(String threadName) {
+        Partner partner = host.platform().newPartner(threadName);
+        return partner.hasThread() ? new Loan(partner) : null;
+    }
+
+    /** The first shards go to the helper, so that each tends to stay in one core's cache. */
+    private long shareAwaited(Loan loan, long nowNanos) {
         long deadline = Agent.IDLE;
-        long bytes = 0;
-        for (int left = services.length; left > 0 && bytes < PARTNER_BYTES; left--) {
-            DerivedService service = nextInTurn();
-            if (!host.isAwaited(service)) {
-                long watermark = service.watermark();
-                long visible = service.visible();
-                deadline = Math.min(deadline, service.tend(nowNanos));
-                Piece piece = service.nextPiece(PARTNER_BYTES - bytes);
-                if (piece != null) {
-                    lent.add(piece);
-                    bytes += piece.inputBytes();
-                }
-                deadline = service.visible() != visible || service.watermark() != watermark ? nowNanos : deadline;
-            }
+        // One that is lent again and again has no other chance to write its log or to start a snapshot.
+        for (int i = 0; i < helped.size(); i++) {
+            deadline = Math.min(deadline, helped.get(i).tend(nowNanos));
         }
-        if (lent.isEmpty()) {
+        helped.clear();
+        loan.clear();
+        long total = 0;
+        for (int i = 0; i < awaited.size(); i++) {
+            Piece piece = awaited.get(i).nextPiece(LARGE_BYTES);
+            int bytes = piece == null ? 0 : piece.inputBytes();
+            total += bytes;
+            deadline = bytes >= LARGE_BYTES ? nowNanos : deadline;
+        }
+        if (total < SHARED_FROM_BYTES) {
             return deadline;
         }
-        ticket = to.run(bytes < SMALL_BYTES ? Partner.Task.TRIVIAL : Partner.Task.BACKGROUND, applyLent);
-        for (int i = 0; i < lent.size(); i++) {
-            lent.get(i).lendTo(to, ticket);
+        for (int i = 0; i < awaited.size(); i++) {
+            DerivedService service = awaited.get(i);
+            Piece piece = service.nextPiece(0);
+            if (piece != null && (loan.bytes() + piece.inputBytes()) * 100 <= total * HELPER_PERCENT) {
+                loan.add(piece);
+                helped.add(service);
+            }
         }
-        return to.hasEnded(ticket) ? nowNanos : deadline;
+        if (loan.bytes() > 0) {
+            loan.handOver(loan.bytes() < SMALL_BYTES ? Partner.Task.TRIVIAL : Partner.Task.LARGE);
+        }
+        return deadline;
     }
 
-    private void applyLent() {
-        for (int i = 0; i < lent.size(); i++) {
-            lent.get(i).apply();
+    private long lendStandbys(Loan loan, long nowNanos) {
+        if (!loan.isBack()) {
+            return Agent.IDLE;
         }
+        loan.clear();
+        long deadline = Agent.IDLE;
+        for (int left = standbys.size(); left > 0 && loan.bytes() < PARTNER_BYTES; left--) {
+            DerivedService service = nextInTurn();
+            long watermark = service.watermark();
+            long visible = service.visible();
+            deadline = Math.min(deadline, service.tend(nowNanos));
+            Piece piece = service.nextPiece(PARTNER_BYTES - loan.bytes());
+            if (piece != null) {
+                loan.add(piece);
+            }
+            deadline = service.visible() != visible || service.watermark() != watermark ? nowNanos : deadline;
+        }
+        if (loan.bytes() == 0) {
+            return deadline;
+        }
+        loan.handOver(loan.bytes() < SMALL_BYTES ? Partner.Task.TRIVIAL : Partner.Task.BACKGROUND);
+        return loan.isBack() ? nowNanos : deadline;
     }
 
     private DerivedService nextInTurn() {
-        DerivedService service = services[nextStandby];
-        nextStandby = nextStandby + 1 == services.length ? 0 : nextStandby + 1;
-        return service;
+        nextStandby = nextStandby + 1 < standbys.size() ? nextStandby + 1 : 0;
+        return standbys.get(nextStandby);
     }
 
     private long applyStandbys(long nowNanos) {
         long behindNanos = nowNanos - Math.min(nowNanos, behindSinceNanos);
         long allowance =
-                anyAwaited ? Math.min(LARGE_BYTES, SMALL_BYTES * (1 + behindNanos / PATIENCE_NANOS)) : LARGE_BYTES;
+                awaited.isEmpty() ? LARGE_BYTES : Math.min(LARGE_BYTES, SMALL_BYTES * (1 + behindNanos / PATIENCE_NANOS));
         long deadline = Agent.IDLE;
-        for (int left = services.length; left > 0 && allowance > 0; left--) {
+        for (int left = standbys.size(); left > 0 && allowance > 0; left--) {
             DerivedService service = nextInTurn();
-            if (!host.isAwaited(service)) {
                 long before = service.appliedBytes();
                 long watermark = service.watermark();
                 deadline = Math.min(deadline, service.step(nowNanos, allowance));
                 allowance -= Math.max(0, service.appliedBytes() - before);
                 deadline = service.appliedBytes() != before || service.watermark() != watermark ? nowNanos : deadline;
-            }
         }
         behindSinceNanos = allowance > 0 ? Long.MAX_VALUE : Math.min(behindSinceNanos, nowNanos);
         return deadline;

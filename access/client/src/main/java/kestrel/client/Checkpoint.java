@@ -1,5 +1,8 @@
 package kestrel.client;
 
+import java.util.List;
+import java.util.Collection;
+import java.util.ArrayList;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -11,6 +14,18 @@ import kestrel.protocol.client.ReportCursor;
 public final class Checkpoint {
     /** Version 1 had no stamps in its cursor, and no last flag. Version 2 had no history, transfer lane or unsent requests. */
     private static final int VERSION = 3;
+
+    record Contents(
+            long session,
+            ReportCursor cursor,
+            List<Attachment> attachments,
+            boolean sweepIsDue,
+            Collection<Unsent> unsent) {}
+
+    @FunctionalInterface
+    interface Attachments {
+        Attachment create(int partition, long session);
+    }
 
     private final byte[] bytes;
 
@@ -41,7 +56,30 @@ public final class Checkpoint {
         return readCursor(in);
     }
 
-    ReportCursor readCursor(Decoder body) {
+    static Checkpoint of(Contents contents) {
+        Encoder out = new Encoder().u8(VERSION).i64(contents.session);
+        contents.cursor.write(out);
+        contents.cursor.writeStamps(out);
+        contents.cursor.writeLane(out.signed(contents.cursor.history()));
+        out.list(contents.attachments, Attachment::write).flag(contents.sweepIsDue);
+        out.list(contents.unsent, Unsent::write);
+        return new Checkpoint(out.i32(Bytes.crc32c(out.array(), 0, out.size())).toArray());
+    }
+
+    Contents open(Attachments factory) {
+        Decoder in = body();
+        long session = in.i64();
+        ReportCursor cursor = readCursor(in);
+        List<Attachment> attachments = new ArrayList<>();
+        for (int partition = 0, count = in.count(); partition < count; partition++) {
+            attachments.add(factory.create(partition, session));
+            attachments.getLast().restore(in);
+        }
+        boolean sweepIsDue = in.hasRemaining() && in.flag();
+        return new Contents(session, cursor, attachments, sweepIsDue, isCurrent() ? in.list(Unsent::read) : List.of());
+    }
+
+    private ReportCursor readCursor(Decoder body) {
         ReportCursor cursor = ReportCursor.read(body);
         if (bytes[0] > 1) {
             cursor.withStampsFrom(body);
@@ -49,16 +87,11 @@ public final class Checkpoint {
         return isCurrent() ? cursor.inHistory(body.signed()).withLaneFrom(body) : cursor.inHistory(History.FIRST);
     }
 
-    boolean isCurrent() {
+    private boolean isCurrent() {
         return bytes[0] == VERSION;
     }
 
-    static Checkpoint of(Encoder body) {
-        Encoder out = new Encoder().u8(VERSION).raw(body);
-        return new Checkpoint(out.i32(Bytes.crc32c(out.array(), 0, out.size())).toArray());
-    }
-
-    Decoder body() {
+    private Decoder body() {
         return new Decoder().wrap(bytes, 1, bytes.length - 1 - Integer.BYTES);
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,20 +51,6 @@ import org.jspecify.annotations.Nullable;
  * ClientException} as the cause.
  */
 public final class Client implements Agent {
-    /** A request that the client refuses itself, in its next step. */
-    private record Unsent(Request request, long tag, Reason reason) {
-        static Unsent read(Decoder in) {
-            Request request = new Request();
-            RequestCodec.forSent().read(in.u8(), in, request);
-            return new Unsent(request, in.signed(), in.code(Reason.values()));
-        }
-
-        void write(Encoder out) {
-            RequestCodec.forSent().write(request, out);
-            out.signed(tag).code(reason);
-        }
-    }
-
     private final Platform platform;
     private final ReportListener listener;
     private final Accounts accounts;
@@ -91,7 +78,7 @@ public final class Client implements Agent {
     private boolean ready;
     private boolean midFrame;
     private boolean workDue;
-    private boolean holding;
+    private boolean allShardsStarted;
     private @Nullable ClientException failure;
 
     public Client(Platform platform, ClientOptions options, ReportListener listener) {
@@ -115,16 +102,13 @@ public final class Client implements Agent {
             session = options.session.orElseGet(platform.random()::nextLong);
             cursor = options.from == null ? cursor : options.from.copy();
         } else {
-            Decoder saved = options.checkpoint.body();
-            session = saved.i64();
-            cursor = options.checkpoint.readCursor(saved);
-            addAttachments(saved.count());
-            attachments.forEach(attachment -> attachment.restore(saved));
-            if (saved.hasRemaining() && saved.flag()) {
+            Checkpoint.Contents saved = options.checkpoint.open(this::newAttachment);
+            session = saved.session();
+            cursor = saved.cursor();
+            attachments.addAll(saved.attachments());
+            unsent.addAll(saved.unsent());
+            if (saved.sweepIsDue()) {
                 sweep.schedule();
-            }
-            if (options.checkpoint.isCurrent()) {
-                unsent.addAll(saved.list(Unsent::read));
             }
         }
     }
@@ -175,11 +159,11 @@ public final class Client implements Agent {
         Window open = attachment.window;
         if (TermsCheck.hasBadMaxSpend(request) && !request.market) {
             // The wire has no place for it, so funds would never see it.
-            unsent.add(new Unsent(new Request().copyFrom(request), tag, Reason.BAD_AMOUNT));
-        } else if (couldMissEvents(request, listing)) {
-            unsent.add(new Unsent(new Request().copyFrom(request), tag, Reason.SHARD_RECOVERING));
+            unsent.add(Unsent.copyOf(request, tag, Reason.BAD_AMOUNT));
+        } else if (!allShardsStarted && couldMissEvents(request, listing)) {
+            unsent.add(Unsent.copyOf(request, tag, Reason.SHARD_RECOVERING));
         } else if (open.brake.isOn() && open.brake.refuses(request, open.nextNumber() - 1 - open.answeredUpTo())) {
-            unsent.add(new Unsent(new Request().copyFrom(request), tag, Reason.OVERLOADED));
+            unsent.add(Unsent.copyOf(request, tag, Reason.OVERLOADED));
         } else if (!open.add(request, tag)) {
             return false;
         }
@@ -307,12 +291,7 @@ public final class Client implements Agent {
             throw new IllegalStateException(
                     "a checkpoint cannot be taken inside onReport or onNotice; take it in onCheckpoint");
         }
-        Encoder body = new Encoder().i64(session);
-        cursor.write(body);
-        cursor.writeStamps(body);
-        cursor.writeLane(body.signed(cursor.history()));
-        body.list(attachments, Attachment::write).flag(sweep.isDue());
-        return Checkpoint.of(body.list(unsent, Unsent::write));
+        return Checkpoint.of(new Checkpoint.Contents(session, cursor, attachments, sweep.isDue(), unsent));
     }
 
     /** A copy, for {@link ClientOptions#from}. Inside {@link ReportListener#onReport} it lies before that report's frame. */
@@ -360,7 +339,7 @@ public final class Client implements Agent {
 
     /** Stops, without telling the listener. The session stays, so a checkpoint can resume it; orders stay too. */
     public void close() {
-        if (holding) {
+        if (gathering.isHolding()) {
             attachments.forEach(attachment -> attachment.sendRequests(gateway, out));
         }
         stop(new ClientException("closed", "the client was closed"));
@@ -388,7 +367,7 @@ public final class Client implements Agent {
         long renewalDue = failure == null ? timers.step(nowNanos) : IDLE;
         boolean waiting = calls.isWaiting() || syncs.isWaiting();
         // A call must not overtake a request that was offered before it.
-        gather(nowNanos, calls.isWaiting());
+        boolean holding = gathering.review(gateway.isConnected() ? attachments : List.of(), calls.isWaiting(), nowNanos);
         for (int partition = 0; partition < attachments.size(); partition++) {
             Attachment attachment = attachments.get(partition);
             if (gateway.isConnected() && attachment.flush(nowNanos, holding, gateway, out)) {
@@ -404,20 +383,9 @@ public final class Client implements Agent {
         return workDue ? nowNanos : holding ? Math.min(due, gathering.dueNanos()) : due;
     }
 
-    private void gather(long nowNanos, boolean urgent) {
-        long requests = 0;
-        for (int i = 0; i < attachments.size() && gateway.isConnected(); i++) {
-            requests += attachments.get(i).unsent();
-        }
-        holding = requests > 0 && !urgent && gathering.holdsBack(requests, nowNanos);
-        if (requests > 0 && !holding) {
-            gathering.onSent(requests, nowNanos);
-        }
-    }
-
     /** Whether requests wait for others, and so need a step exactly when it is due. */
     boolean isGathering() {
-        return holding;
+        return gathering.isHolding();
     }
 
     private void wake() {
@@ -462,14 +430,18 @@ public final class Client implements Agent {
     private void refuseUnsent() {
         for (int left = unsent.size(); left > 0 && !unsent.isEmpty(); left--) {
             Unsent refused = unsent.removeFirst();
-            reporter.deny(refused.request, refused.tag, refused.reason);
+            reporter.deny(refused.request(), refused.tag(), refused.reason());
         }
     }
 
     private void addAttachments(int partitions) {
         while (attachments.size() < partitions) {
-            attachments.add(new Attachment(attachments.size(), session, window, inOrder, platform.wallMicros()));
+            attachments.add(newAttachment(attachments.size(), session));
         }
+    }
+
+    private Attachment newAttachment(int partition, long ofSession) {
+        return new Attachment(partition, ofSession, window, inOrder, platform.wallMicros());
     }
 
     private boolean stop(ClientException cause) {
@@ -568,6 +540,9 @@ public final class Client implements Agent {
                     for (int shard = 0; valve.isWhole() && shard <= cursor.transferLane(); shard++) {
                         cursor.advance(shard, reached);
                     }
+                    allShardsStarted = allShardsStarted
+                            || IntStream.range(0, cursor.shards())
+                                    .allMatch(shard -> cursor.position(shard) != ReportCursor.UNSET);
                     tellCursor();
                 }
                 // The listing with a new partition may come just after news of its leader.

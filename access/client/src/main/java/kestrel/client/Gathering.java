@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import java.util.List;
 /**
  * Holds a client's requests back for a moment under a high, lasting load. A packet costs the client, its gateway and funds
  * as much as some twenty requests do, and funds spaces its batches further apart at such a load anyway. A burst is too
@@ -16,9 +17,23 @@ final class Gathering {
     private long requests;
     private long gapNanos;
     private long dueNanos;
+    private boolean holding;
 
-    boolean holdsBack(long unsent, long nowNanos) {
-        return nowNanos < dueNanos && unsent < ENOUGH_REQUESTS;
+    /** Says whether the attachments' new requests wait. If not, the caller sends them in this step. */
+    boolean review(List<Attachment> attachments, boolean urgent, long nowNanos) {
+        long unsent = 0;
+        for (int i = 0; i < attachments.size(); i++) {
+            unsent += attachments.get(i).unsent();
+        }
+        holding = unsent > 0 && !urgent && nowNanos < dueNanos && unsent < ENOUGH_REQUESTS;
+        if (unsent > 0 && !holding) {
+            onSent(unsent, nowNanos);
+        }
+        return holding;
+    }
+
+    boolean isHolding() {
+        return holding;
     }
 
     /** When what is held back must leave. */
@@ -26,7 +41,7 @@ final class Gathering {
         return dueNanos;
     }
 
-    void onSent(long count, long nowNanos) {
+    private void onSent(long count, long nowNanos) {
         requests += count;
         if (nowNanos - sinceNanos >= PERIOD_NANOS) {
             long perMilli = requests / ((nowNanos - sinceNanos) / 1_000_000);

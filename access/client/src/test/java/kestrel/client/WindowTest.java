@@ -1,5 +1,8 @@
 package kestrel.client;
 
+import static org.assertj.core.api.Assertions.fail;
+import kestrel.protocol.client.ReportCursor;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,8 +71,8 @@ class WindowTest {
 
     @Test
     void aDamagedCheckpointIsRefused() {
-        byte[] bytes = Checkpoint.of(new Encoder().i64(7)).toBytes();
-        assertThat(Checkpoint.fromBytes(bytes).body().i64()).isEqualTo(7);
+        byte[] bytes = Checkpoint.of(new Checkpoint.Contents(7, new ReportCursor(2), List.of(), false, List.of())).toBytes();
+        assertThat(Checkpoint.fromBytes(bytes).open((_, _) -> fail()).session()).isEqualTo(7);
         bytes[3] ^= 1;
         assertThatThrownBy(() -> Checkpoint.fromBytes(bytes)).isInstanceOf(MalformedException.class);
     }

@@ -47,7 +47,7 @@ final class Sender implements Agent {
     private final Retries retries = new Retries();
     private final Message message = new Message();
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
-    private final BitSet cancelled = new BitSet(CANCEL_MEMORY);
+    private final long[] cancelled = new long[CANCEL_MEMORY / Long.SIZE];
 
     private @Nullable Witness witness;
     private @Nullable Journeys journeys;
@@ -197,7 +197,7 @@ final class Sender implements Agent {
             return;
         }
         if (request.action != Action.REPLACE) {
-            cancelled.set(memoryOf(request), request.action == Action.CANCEL);
+            noteWhetherCancelled(memoryOf(request), request.action == Action.CANCEL);
         }
         inFlight++;
         offerOrBlock(meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos));
@@ -216,7 +216,7 @@ final class Sender implements Agent {
     private void retry(Retries.Retry retry, long nowNanos) {
         Request request = message.request.copyFrom(retry.request);
         retries.remove(retry);
-        if (request.action != Action.CANCEL && cancelled.get(memoryOf(request))) {
+        if (request.action != Action.CANCEL && isCancelled(memoryOf(request))) {
             meter.withdrawn(retry.flight, request.pair, nowNanos);
             end(retry.flight);
         } else {
@@ -257,7 +257,9 @@ final class Sender implements Agent {
     }
 
     private void onReport(Report report) {
-        long nowNanos = System.nanoTime();
+        // Reading the clock costs a good part of a report, and what follows a first result is not timed.
+        boolean timed = report.firstResult || (report.event != Event.DONE && report.event != Event.RESTING);
+        long nowNanos = timed ? System.nanoTime() : 0;
         if (witness == null) {
             origin.include(report);
         } else {
@@ -300,6 +302,16 @@ final class Sender implements Agent {
                 }
             }
         }
+    }
+
+    /** A {@link java.util.BitSet} would branch on the word, and so wait for it to come from memory. */
+    private void noteWhetherCancelled(int order, boolean is) {
+        int word = order / Long.SIZE;
+        cancelled[word] = (cancelled[word] & ~(1L << order)) | (is ? 1L : 0L) << order;
+    }
+
+    private boolean isCancelled(int order) {
+        return (cancelled[order / Long.SIZE] >>> order & 1) != 0;
     }
 
     private static int memoryOf(Request request) {

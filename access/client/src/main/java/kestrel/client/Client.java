@@ -1,6 +1,5 @@
 package kestrel.client;
 
-import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
@@ -21,7 +21,6 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
-import kestrel.protocol.RequestCodec;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TermsCheck;
 import kestrel.protocol.Venue;
@@ -367,7 +366,8 @@ public final class Client implements Agent {
         long renewalDue = failure == null ? timers.step(nowNanos) : IDLE;
         boolean waiting = calls.isWaiting() || syncs.isWaiting();
         // A call must not overtake a request that was offered before it.
-        boolean holding = gathering.review(gateway.isConnected() ? attachments : List.of(), calls.isWaiting(), nowNanos);
+        boolean holding =
+                gathering.review(gateway.isConnected() ? attachments : List.of(), calls.isWaiting(), nowNanos);
         for (int partition = 0; partition < attachments.size(); partition++) {
             Attachment attachment = attachments.get(partition);
             if (gateway.isConnected() && attachment.flush(nowNanos, holding, gateway, out)) {

@@ -1,6 +1,7 @@
 package kestrel.client;
 
 import java.util.List;
+
 /**
  * Holds a client's requests back for a moment under a high, lasting load. A packet costs the client, its gateway and funds
  * as much as some twenty requests do, and funds spaces its batches further apart at such a load anyway. A burst is too

@@ -1,12 +1,11 @@
 package kestrel.client;
 
-import static org.assertj.core.api.Assertions.fail;
-import kestrel.protocol.client.ReportCursor;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -15,6 +14,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Request;
+import kestrel.protocol.client.ReportCursor;
 import org.junit.jupiter.api.Test;
 
 class WindowTest {
@@ -71,7 +71,8 @@ class WindowTest {
 
     @Test
     void aDamagedCheckpointIsRefused() {
-        byte[] bytes = Checkpoint.of(new Checkpoint.Contents(7, new ReportCursor(2), List.of(), false, List.of())).toBytes();
+        byte[] bytes = Checkpoint.of(new Checkpoint.Contents(7, new ReportCursor(2), List.of(), false, List.of()))
+                .toBytes();
         assertThat(Checkpoint.fromBytes(bytes).open((_, _) -> fail()).session()).isEqualTo(7);
         bytes[3] ^= 1;
         assertThatThrownBy(() -> Checkpoint.fromBytes(bytes)).isInstanceOf(MalformedException.class);

@@ -83,10 +83,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         consumers = wiring.consumers(index);
         retired = !wiring.twins(index).contains(host.mesh().self());
         if (run != null) {
-            List<Wiring.Input> inputs = wiring.inputs(index, host.mesh().self());
-            for (int i = 0; i < inputCount; i++) {
-                run.inputs.get(i).useCopies(inputs.get(i).copies());
-            }
+            run.followWiring();
             run.followAsides();
         }
     }
@@ -291,6 +288,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long takenWatermark;
         long knownStateBytes;
         boolean live;
+        boolean awaited = true;
         long tickAt;
         long appliedAtTick;
         /** Once set, the machine's state is not to be trusted. */
@@ -313,6 +311,16 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
             merge = new Merge(inputs, wiring.firstInput(index));
             machine.setAside(wiring.venue().placement().asideStamps(index));
+        }
+
+        /** Takes each input from where, and as often as, suits a twin that is awaited or one that is not. */
+        void followWiring() {
+            List<Wiring.Input> wired = wiring.inputs(index, host.mesh().self());
+            for (int i = 0; i < inputCount; i++) {
+                List<String> copies = wired.get(i).copies();
+                inputs.get(i).useCopies(awaited ? copies : wiring.forStandby(index, copies));
+                inputs.get(i).slowTo(awaited ? 0 : wiring.standbyPaceNanos(index));
+            }
         }
 
         /** A shard that is set aside from where it failed starts again from its snapshot. */
@@ -355,6 +363,10 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         void tend(long nowNanos) {
             publish();
             output.writeOut(nowNanos);
+            if (awaited != host.isAwaited(DerivedService.this)) {
+                awaited = !awaited;
+                followWiring();
+            }
             if (!live && halt == null && piece.inputBytes() == 0) {
                 checkLive();
             }
@@ -440,10 +452,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 halt.requireTwinHaltedToo(host.platform().nanos());
             }
             SnapshotHeader covered = store.covered();
-            long paceNanos =
-                    host.isAwaited(DerivedService.this) ? 0 : host.tuning().nanos(Setting.STANDBY_PACE_US);
             for (int i = 0; i < inputCount; i++) {
-                inputs.get(i).slowTo(paceNanos);
                 inputs.get(i).requireOneHistory();
                 inputs.get(i).pin(consumerName, covered.input(i).position());
             }

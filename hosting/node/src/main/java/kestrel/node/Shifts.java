@@ -141,16 +141,17 @@ final class Shifts {
 
     private long applyStandbys(long nowNanos) {
         long behindNanos = nowNanos - Math.min(nowNanos, behindSinceNanos);
-        long allowance =
-                awaited.isEmpty() ? LARGE_BYTES : Math.min(LARGE_BYTES, SMALL_BYTES * (1 + behindNanos / PATIENCE_NANOS));
+        long allowance = awaited.isEmpty()
+                ? LARGE_BYTES
+                : Math.min(LARGE_BYTES, SMALL_BYTES * (1 + behindNanos / PATIENCE_NANOS));
         long deadline = Agent.IDLE;
         for (int left = standbys.size(); left > 0 && allowance > 0; left--) {
             DerivedService service = nextInTurn();
-                long before = service.appliedBytes();
-                long watermark = service.watermark();
-                deadline = Math.min(deadline, service.step(nowNanos, allowance));
-                allowance -= Math.max(0, service.appliedBytes() - before);
-                deadline = service.appliedBytes() != before || service.watermark() != watermark ? nowNanos : deadline;
+            long before = service.appliedBytes();
+            long watermark = service.watermark();
+            deadline = Math.min(deadline, service.step(nowNanos, allowance));
+            allowance -= Math.max(0, service.appliedBytes() - before);
+            deadline = service.appliedBytes() != before || service.watermark() != watermark ? nowNanos : deadline;
         }
         behindSinceNanos = allowance > 0 ? Long.MAX_VALUE : Math.min(behindSinceNanos, nowNanos);
         return deadline;

@@ -15,6 +15,8 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     /** On one host, packets from this many processes cost a consumer little. */
     private static final int FEW_SUPPLIERS = 8;
 
+    private static final int UNWATCHED_PACES = 5;
+
     /** The placement may name processes that the cluster file does not. */
     public Wiring {
         spec = spec.with(venue.placement().enrolled());
@@ -58,6 +60,20 @@ public record Wiring(ClusterSpec spec, Venue venue) {
                 .mapToObj(partition -> new Input(
                         new StreamSpec(ServiceNames.funds(partition), index, 0, progress), members(partition, turn)))
                 .toList();
+    }
+
+    /**
+     * The least time between two sends to a twin that no gateway follows. Among separate machines funds may follow it, and
+     * its progress is what shows that the other twin is slow.
+     */
+    public long standbyPaceNanos(int index) {
+        long pace = spec.tuning().nanos(Setting.STANDBY_PACE_US);
+        return isSettlement(index) || !hasOneFeeder() ? pace : UNWATCHED_PACES * pace;
+    }
+
+    /** Such a twin leaves alone the funds member that feeds all the awaited ones. */
+    public List<String> forStandby(int index, List<String> copies) {
+        return isSettlement(index) || !hasOneFeeder() ? copies : copies.reversed();
     }
 
     /** Each lane's twins, with the one first that the {@code turn}th consumer prefers. */
@@ -115,11 +131,15 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     /** Consumers pass over the leader, and those who would prefer it split evenly between the followers. */
     private List<String> members(int partition, int turn) {
         List<String> members = spec.members(partition);
-        if (!spec.isSpread() && supplierCount(venue.placement().twins()) <= FEW_SUPPLIERS) {
+        if (hasOneFeeder()) {
             // One follower can feed them all, and the other then leaves the shared disk alone most of the time.
             return members;
         }
         return Upstreams.preferring(turn / members.size() % 2 == 0 ? members : members.reversed(), turn);
+    }
+
+    private boolean hasOneFeeder() {
+        return !spec.isSpread() && supplierCount(venue.placement().twins()) <= FEW_SUPPLIERS;
     }
 
     private static long supplierCount(List<List<String>> copies) {

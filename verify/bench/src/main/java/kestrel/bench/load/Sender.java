@@ -1,7 +1,6 @@
 package kestrel.bench.load;
 
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;

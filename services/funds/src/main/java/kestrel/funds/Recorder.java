@@ -183,6 +183,7 @@ public final class Recorder {
 
     void rename(int order, String label) {
         body.code(Change.RENAMED).varint(order).text(label);
+        finder.onChanging(order);
         state.rename(order, label);
     }
 
@@ -274,6 +275,7 @@ public final class Recorder {
 
     void fill(int order, long price, long lots, long fee) {
         body.code(Change.FILLED).varint(order).varint(price).varint(lots).varint(fee);
+        finder.onChanging(order);
         state.fill(order, price, lots, fee);
     }
 
@@ -301,6 +303,7 @@ public final class Recorder {
     void endReplace(int order, boolean heldLock, long price, long total) {
         body.code(Change.REPLACE_ENDED).varint(order).flag(heldLock);
         body.varint(price).varint(total);
+        finder.onChanging(order);
         state.orders.endReplace(order, heldLock, price, total);
     }
 

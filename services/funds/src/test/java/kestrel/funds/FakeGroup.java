@@ -48,6 +48,9 @@ final class FakeGroup implements LeaderContext {
     Heaps heaps = Heaps.UNKNOWN;
     Leadership leadership;
     boolean watermarkRequested;
+    /** Until the gateway stops keeping up with long answers. */
+    long partsLeft = Long.MAX_VALUE;
+
     long bodyBytes;
     long micros;
 
@@ -168,6 +171,11 @@ final class FakeGroup implements LeaderContext {
             cursor.advance(shard, cursors[shard], 0);
         }
         return cursor;
+    }
+
+    @Override
+    public boolean isCongested(int origin) {
+        return partsLeft-- <= 0;
     }
 
     @Override

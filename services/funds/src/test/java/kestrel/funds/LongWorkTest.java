@@ -15,9 +15,11 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -53,8 +55,28 @@ class LongWorkTest extends Story {
 
         assertThat(order.indexOf("balances")).isBetween(0, 3);
         // The first answer takes the key past its rate, although all the calls had been admitted.
-        assertThat(order).filteredOn("part"::equals).hasSize(3);
+        assertThat(order).filteredOn("part"::equals).hasSize(10);
         assertThat(order).filteredOn("RATE_LIMITED"::equals).hasSize(899);
+    }
+
+    @Test
+    void aListingThatTakesManyTurnsShowsOneMoment() {
+        FakeClient reader = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1);
+        List<OpenOrder> before = new ArrayList<>();
+        group.machine().forEachOpenOrder(before::add);
+        List<OpenOrder> listed = new ArrayList<>();
+        reader.onReply = reply -> listed.addAll(((AccountReply.OrdersPart) reply).rows());
+        reader.call(new AccountCall.ReadOrders(1, ANN, Request.ALL_PAIRS));
+        group.partsLeft = 1;
+        venue.run();
+
+        answers(cancel(20_001, BTC_USD, BIDS), replace(20_002, BTC_USD, BIDS - 1, 2, 3), sell(1, BTC_USD, 2, 1));
+        answers(buy(20_003, BTC_USD, 1, 7), buy(20_004, BTC_USD, 1, 7));
+        assertThat(listed).hasSizeBetween(1, BIDS - 2);
+        group.partsLeft = Long.MAX_VALUE;
+        passMillis(50);
+
+        assertThat(listed).isEqualTo(before);
     }
 
     @Test

@@ -2,9 +2,7 @@ package kestrel.funds.calls;
 
 import static kestrel.state.RecordTable.NONE;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import kestrel.funds.Barriers;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the calls with which a trader reconciles and guards one account. */
 public final class AccountCalls {
-    private static final int ROWS_PER_PART = BalanceReads.ORDERS_PER_PAGE;
+    private static final int ROWS_PER_PART = 1024;
 
     private final FundsState state;
     private final LeaderContext context;
@@ -136,12 +134,12 @@ public final class AccountCalls {
     }
 
     /** Reads the orders at one moment, and gives a part each time that it is asked. Only the last is returned. */
-    private final class OrdersAnswer implements Supplier<@Nullable Reply> {
+    private final class OrdersAnswer implements ReadQueues.Answer {
         private final Caller caller;
         private final Throttle throttle;
         private final AccountCall.ReadOrders read;
-        private final List<OpenOrder> rows = new ArrayList<>(0);
-        private @Nullable ReportCursor cursor;
+        private @Nullable OrdersAtAMoment orders;
+        private ReportCursor cursor = new ReportCursor(0);
         private int index;
 
         OrdersAnswer(Caller caller, Throttle throttle, AccountCall.ReadOrders read) {
@@ -152,19 +150,21 @@ public final class AccountCalls {
 
         @Override
         public @Nullable Reply get() {
-            if (cursor == null) {
+            if (orders == null) {
                 if (!finder.isReady(read.account())) {
                     return null;
                 }
-                Reason obstacle = gather();
+                Reason obstacle = charge();
                 if (obstacle != null) {
                     return new Reply.Failed(read.callId(), obstacle);
                 }
+                orders = finder.startReading(read.account(), read.pair());
                 cursor = context.resultsCursor();
+            } else if (!finder.follows(orders)) {
+                return new Reply.Failed(read.callId(), Reason.RESULTS_PENDING);
             }
-            int parts = Math.max(1, Math.ceilDiv(rows.size(), ROWS_PER_PART));
-            List<OpenOrder> some =
-                    rows.subList(index * ROWS_PER_PART, Math.min(rows.size(), (index + 1) * ROWS_PER_PART));
+            int parts = orders.parts(ROWS_PER_PART);
+            List<OpenOrder> some = orders.part(index, ROWS_PER_PART);
             Reply part = new AccountReply.OrdersPart(read.callId(), index++, parts, cursor, some);
             if (index == parts) {
                 return part;
@@ -173,7 +173,14 @@ public final class AccountCalls {
             return null;
         }
 
-        private @Nullable Reason gather() {
+        @Override
+        public void close() {
+            if (orders != null) {
+                finder.endReading(orders);
+            }
+        }
+
+        private @Nullable Reason charge() {
             int count = finder.count(read.account(), read.pair());
             if (count > AccountCall.ReadOrders.MAX_ROWS) {
                 return Reason.TOO_MANY_ORDERS;
@@ -187,11 +194,7 @@ public final class AccountCalls {
                 return Reason.RATE_LIMITED;
             }
             throttle.chargeRows(Throttle.Kind.CALL, count);
-            finder.forEach(read.account(), read.pair(), order -> {
-                if (state.isResting(order)) {
-                    rows.add(state.describe(order));
-                }
-            });
+
             return null;
         }
     }

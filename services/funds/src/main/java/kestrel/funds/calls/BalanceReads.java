@@ -123,7 +123,7 @@ public final class BalanceReads {
     }
 
     /** Notes the lanes' counts when first asked, so that it ends even while trading goes on. */
-    private final class SettlementWait implements Supplier<@Nullable Reply> {
+    private final class SettlementWait implements ReadQueues.Answer {
         private final long callId;
         private final long laneStamp;
         private final long deadline = waiters.deadline();

@@ -4,13 +4,13 @@ import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import kestrel.funds.FundsState;
 import kestrel.funds.Waiters;
+import kestrel.funds.calls.OrderChains.Chain;
 import kestrel.protocol.Request;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -20,12 +20,14 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 public final class OrderFinder {
     private static final int SLOTS_PER_TURN = 8192;
+    private static final int UNLINKS_PER_TURN = 32_768;
     private static final int MANY_ACCOUNTS = 16_384;
     private static final long TIDY_NANOS = 1_000_000_000;
     private static final long KEEP_NANOS = 300 * TIDY_NANOS;
 
     private static final class Index {
-        final Int2ObjectHashMap<IntHashSet> byPair = new Int2ObjectHashMap<>();
+        final Int2ObjectHashMap<Chain> byPair = new Int2ObjectHashMap<>();
+        final List<OrdersAtAMoment> readings = new ArrayList<>(0);
 
         /** Orders from before the index that the sweep has not reached. */
         int missing;
@@ -36,6 +38,9 @@ public final class OrderFinder {
     private final FundsState state;
     private final Waiters waiters;
     private final Long2ObjectHashMap<Index> indexes = new Long2ObjectHashMap<>();
+    private final OrderChains chains = new OrderChains();
+
+    private int readings;
     private long missing;
     private int nextSlot;
     private long tidyNanos;
@@ -62,24 +67,52 @@ public final class OrderFinder {
         return index.missing == 0;
     }
 
-    /** For an account that is ready: how many orders {@link #forEach} would give. */
+    /** For an account that is ready: how many orders {@link #forEachWhile} could give. */
     public int count(long account, int pair) {
-        return setsOf(account, pair).stream().mapToInt(IntHashSet::size).sum();
+        return chainsOf(account, pair).stream().mapToInt(Chain::size).sum();
     }
 
-    /** Includes orders in flight. The action must not add or end any. */
-    void forEach(long account, int pair, IntConsumer action) {
-        setsOf(account, pair).forEach(orders -> orders.forEachInt(action));
-    }
-
-    /** As {@link #forEach}, until the action returns false. */
+    /** Until the action returns false. Includes orders in flight. The action must not add or end any. */
     public void forEachWhile(long account, int pair, IntPredicate action) {
-        for (IntHashSet orders : setsOf(account, pair)) {
-            for (var each = orders.iterator(); each.hasNext(); ) {
-                if (!action.test(each.nextValue())) {
+        for (Chain chain : chainsOf(account, pair)) {
+            for (int left = chain.size(), order = chain.first(); left > 0; left--, order = chains.next(order)) {
+                if (!action.test(order)) {
                     return;
                 }
             }
+        }
+    }
+
+    /** For an account that is ready. It follows the account's orders until {@link #endReading}. */
+    OrdersAtAMoment startReading(long account, int pair) {
+        IntArrayList slots = new IntArrayList(count(account, pair), NONE);
+        forEachWhile(account, pair, slots::addInt);
+        OrdersAtAMoment reading = new OrdersAtAMoment(state, account, slots.toIntArray());
+        if (!slots.isEmpty()) {
+            indexes.get(account).readings.add(reading);
+            readings++;
+        }
+        return reading;
+    }
+
+    /** False once the account's orders have gone without ending. */
+    boolean follows(OrdersAtAMoment reading) {
+        Index index = indexes.get(reading.account);
+        return index != null && index.readings.contains(reading);
+    }
+
+    void endReading(OrdersAtAMoment reading) {
+        if (follows(reading)) {
+            indexes.get(reading.account).readings.remove(reading);
+            readings--;
+        }
+    }
+
+    /** Before any change to what {@link FundsState#describe} says of the order. */
+    public void onChanging(int order) {
+        Index index = readings == 0 ? null : indexes.get(state.orders.account(order));
+        if (index != null) {
+            index.readings.forEach(reading -> reading.onChanging(order));
         }
     }
 
@@ -96,10 +129,14 @@ public final class OrderFinder {
         if (index == null) {
             return;
         }
-        IntHashSet orders = index.byPair.get(state.orders.pair(order));
-        if (orders == null || !orders.remove(order)) {
+        onChanging(order);
+        if (!chains.contains(order)) {
             found(index);
-        } else if (orders.isEmpty()) {
+            return;
+        }
+        Chain chain = index.byPair.get(state.orders.pair(order));
+        chain.remove(order);
+        if (chain.size() == 0) {
             index.byPair.remove(state.orders.pair(order));
         }
     }
@@ -107,6 +144,8 @@ public final class OrderFinder {
     /** For when orders have gone without ending. */
     public void clear() {
         indexes.clear();
+        chains.clear();
+        readings = 0;
         missing = 0;
         waiters.wake();
     }
@@ -125,12 +164,31 @@ public final class OrderFinder {
         }
         if (waiters.now() >= tidyNanos) {
             tidyNanos = waiters.now() + TIDY_NANOS;
-            long oldest = waiters.now() - (indexes.size() > MANY_ACCOUNTS ? TIDY_NANOS : KEEP_NANOS);
-            indexes.values().removeIf(index -> index.missing == 0 && index.usedNanos < oldest);
+            dropUnused(waiters.now() - (indexes.size() > MANY_ACCOUNTS ? TIDY_NANOS : KEEP_NANOS));
         }
     }
 
-    private List<IntHashSet> setsOf(long account, int pair) {
+    /** A large index stays, since it would take long to unlink and to build again. The table has room for few such. */
+    private void dropUnused(long usedBeforeNanos) {
+        int left = UNLINKS_PER_TURN;
+        for (var each = indexes.values().iterator(); each.hasNext() && left > 0; ) {
+            Index index = each.next();
+            if (index.usedNanos < usedBeforeNanos
+                    && index.missing == 0
+                    && index.readings.isEmpty()
+                    && index.byPair.values().stream().mapToInt(Chain::size).sum() <= UNLINKS_PER_TURN) {
+                for (Chain chain : index.byPair.values()) {
+                    for (; chain.size() > 0; left--) {
+                        chain.remove(chain.first());
+                    }
+                }
+                each.remove();
+            }
+        }
+        tidyNanos = left > 0 ? tidyNanos : waiters.now();
+    }
+
+    private List<Chain> chainsOf(long account, int pair) {
         Index index = indexes.get(account);
         if (index == null) {
             return List.of();
@@ -138,14 +196,18 @@ public final class OrderFinder {
         if (pair == Request.ALL_PAIRS) {
             return new ArrayList<>(index.byPair.values());
         }
-        IntHashSet orders = index.byPair.get(pair);
+        Chain orders = index.byPair.get(pair);
         return orders == null ? List.of() : List.of(orders);
     }
 
     private boolean add(Index index, int order) {
-        return index.byPair
-                .computeIfAbsent(state.orders.pair(order), _ -> new IntHashSet())
-                .add(order);
+        boolean isNew = !chains.contains(order);
+        if (isNew) {
+            index.byPair
+                    .computeIfAbsent(state.orders.pair(order), _ -> chains.new Chain())
+                    .add(order);
+        }
+        return isNew;
     }
 
     private void found(Index index) {

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import kestrel.funds.Barriers;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
@@ -24,6 +23,16 @@ public final class ReadQueues {
     private static final int MAX_READS = 1 << 16;
     /** As much as a turn has, so that the other waiters come between two pieces. */
     private static final int LONG_WORK = 1024;
+
+    @FunctionalInterface
+    interface Answer {
+        /** Null while there is none yet. */
+        @Nullable
+        Reply get();
+
+        /** The read has ended, with or without its reply. */
+        default void close() {}
+    }
 
     private record Place(int origin, long connection) {}
 
@@ -48,7 +57,7 @@ public final class ReadQueues {
     }
 
     /** After the wait, asks for the reply until there is one. */
-    void start(Caller caller, long callId, Barriers.@Nullable Wait wait, Supplier<@Nullable Reply> replies) {
+    void start(Caller caller, long callId, Barriers.@Nullable Wait wait, Answer replies) {
         Read read = open(caller, callId, replies);
         if (read != null) {
             waiters.add(() -> read.isPast(wait) ? read.answer(1) : read.ended);
@@ -56,12 +65,7 @@ public final class ReadQueues {
     }
 
     /** As {@link #start}, for a reply of many rows. Each time that it is asked for in vain, it may send a part. */
-    void startLong(
-            Caller caller,
-            long callId,
-            Barriers.@Nullable Wait wait,
-            BooleanSupplier ready,
-            Supplier<@Nullable Reply> replies) {
+    void startLong(Caller caller, long callId, Barriers.@Nullable Wait wait, BooleanSupplier ready, Answer replies) {
         Read read = open(caller, callId, replies);
         if (read != null) {
             waiters.add(() -> (read.isPast(wait) && ready.getAsBoolean()) ? read.key.enqueue(read) : read.ended);
@@ -80,7 +84,7 @@ public final class ReadQueues {
         connections.forEach((place, connection) -> connection.closed |= place.origin == origin);
     }
 
-    private @Nullable Read open(Caller caller, long callId, Supplier<@Nullable Reply> replies) {
+    private @Nullable Read open(Caller caller, long callId, Answer replies) {
         KeyReads key = keys.computeIfAbsent(caller.keyTag(), _ -> new KeyReads());
         if (key.count >= MAX_READS - reads) {
             outbox.fail(caller, callId, Reason.OVERLOADED);
@@ -123,11 +127,11 @@ public final class ReadQueues {
         private final Place place;
         private final Connection connection;
         private final long callId;
-        private final Supplier<@Nullable Reply> replies;
+        private final Answer replies;
         private final long deadline = waiters.deadline();
         private boolean ended;
 
-        Read(Caller caller, KeyReads key, long callId, Supplier<@Nullable Reply> replies) {
+        Read(Caller caller, KeyReads key, long callId, Answer replies) {
             this.caller = caller;
             this.key = key;
             this.callId = callId;
@@ -171,6 +175,7 @@ public final class ReadQueues {
 
         private void end(@Nullable Reply reply) {
             ended = true;
+            replies.close();
             reads--;
             key.count--;
             if (--connection.reads == 0) {

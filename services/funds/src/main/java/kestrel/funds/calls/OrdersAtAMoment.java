@@ -1,0 +1,58 @@
+package kestrel.funds.calls;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import kestrel.funds.FundsState;
+import kestrel.protocol.funds.OpenOrder;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** An account's resting orders as they were at one moment, to be read over many turns. An order is copied before it changes. */
+final class OrdersAtAMoment {
+    final long account;
+
+    private final FundsState state;
+    /** Orders that were on their way are among these, and their slots may since have gone to others. */
+    private final int[] slots;
+
+    private final long[] answered;
+    private final Int2ObjectHashMap<OpenOrder> changed = new Int2ObjectHashMap<>();
+
+    OrdersAtAMoment(FundsState state, long account, int[] slots) {
+        this.state = state;
+        this.account = account;
+        this.slots = slots;
+        answered = new long[state.listing().shards()];
+        Arrays.setAll(answered, state.lanes::answered);
+    }
+
+    int parts(int rowsPerPart) {
+        return Math.max(1, Math.ceilDiv(slots.length, rowsPerPart));
+    }
+
+    /** It may have fewer rows. */
+    List<OpenOrder> part(int index, int rowsPerPart) {
+        List<OpenOrder> rows = new ArrayList<>();
+        for (int i = index * rowsPerPart; i < Math.min(slots.length, (index + 1) * rowsPerPart); i++) {
+            OpenOrder saved = changed.get(slots[i]);
+            if (saved != null) {
+                rows.add(saved);
+            } else if (wasResting(slots[i])) {
+                rows.add(state.describe(slots[i]));
+            }
+        }
+        return rows;
+    }
+
+    void onChanging(int order) {
+        if (wasResting(order) && !changed.containsKey(order)) {
+            changed.put(order, state.describe(order));
+        }
+    }
+
+    private boolean wasResting(int order) {
+        return state.orders.inUse(order)
+                && state.orders.ticket(order)
+                        <= answered[state.pair(state.orders.pair(order)).shard()];
+    }
+}

@@ -88,7 +88,7 @@ class RemovalTest extends Story {
         assertThat(openIds()).isEmpty();
         assertThat(other.replies)
                 .filteredOn(AccountReply.OrdersPart.class::isInstance)
-                .hasSize(5);
+                .hasSize(20);
     }
 
     @Test

@@ -41,6 +41,11 @@ public interface Platform {
         return 0;
     }
 
+    /** How long this machine's processor now takes over a fixed piece of work, or zero if that is not known. */
+    default long workNanos() {
+        return 0;
+    }
+
     /** Tells the operator what happened. */
     void note(String message);
 

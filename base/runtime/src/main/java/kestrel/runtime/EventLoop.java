@@ -79,6 +79,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final RandomGenerator random = new SecureRandom();
     private final AtomicLong lingeredNanos = new AtomicLong();
     private @Nullable Starvation starvation;
+    private @Nullable ProcessorWatch processor;
     private volatile boolean ownsCore;
     private volatile boolean stopping;
     private volatile boolean closed;
@@ -196,6 +197,11 @@ public final class EventLoop implements Platform, AutoCloseable {
         starvation = Starvation.ofThisThread();
     }
 
+    /** Starts to measure {@link #workNanos}, and to count stops of the whole process as starvation. */
+    public void watchProcessor() {
+        processor = ProcessorWatch.start();
+    }
+
     @Override
     public long heapBytes() {
         return HEAP_BYTES;
@@ -203,7 +209,12 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public double starvedShare() {
-        return starvation == null ? 0 : starvation.share();
+        return Math.max(starvation == null ? 0 : starvation.share(), processor == null ? 0 : processor.stalledShare());
+    }
+
+    @Override
+    public long workNanos() {
+        return processor == null ? 0 : processor.workNanos();
     }
 
     @Override

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine: its disks, its clocks, and at most one process at a time. */
 public final class Host {
+    public static final Duration USUAL_WORK_TIME = Duration.ofNanos(30_000);
+
     private final Packets packets = new Packets();
     private final World world;
     private final String name;
@@ -22,6 +24,7 @@ public final class Host {
     private @Nullable Consumer<RuntimeException> crashHandler;
     private boolean powered = true;
     private double starvedShare;
+    private long workNanos = USUAL_WORK_TIME.toNanos();
     private double clockRate = 1;
     private long clockSetAtNanos;
     private long clockWhenSetNanos;
@@ -117,6 +120,15 @@ public final class Host {
     /** Has the machine say that other programs take its processors. Simulated work takes no time, so it is no slower. */
     public void starve(double share) {
         starvedShare = share;
+    }
+
+    /** Work takes no simulated time, so this only sets what the process measures. */
+    public void setWorkTime(Duration time) {
+        workNanos = time.toNanos();
+    }
+
+    long workNanos() {
+        return workNanos;
     }
 
     double starvedShare() {

@@ -92,6 +92,11 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
+    public long workNanos() {
+        return host.workNanos();
+    }
+
+    @Override
     public void note(String message) {
         world.note(host.name(), message);
     }

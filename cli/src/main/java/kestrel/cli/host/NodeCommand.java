@@ -61,6 +61,9 @@ public final class NodeCommand implements Runnable {
         // Processes that share one host would gain nothing by passing work to each other.
         if (folder.spec().isSpread()) {
             loop.watchStarvation();
+            if (folder.member(name).role() == Role.FUNDS) {
+                loop.watchProcessor();
+            }
         }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {

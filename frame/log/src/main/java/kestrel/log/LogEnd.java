@@ -19,6 +19,10 @@ public final class LogEnd {
         return new LogEnd(segments, from, options);
     }
 
+    public boolean hasEntries() {
+        return cache.last().end() > from.position();
+    }
+
     public boolean follows(Cursor cursor) {
         return from.equals(cursor);
     }

@@ -13,6 +13,7 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Allowance;
+import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -244,6 +245,26 @@ class SicknessTest {
 
         // At once, after 3 s and after 12 s more.
         assertThat(floor.handOvers()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true, 1", "2, false, 0", "1, true, 0"})
+    void aSlowerProcessorCostsTheLeadOnlyIfTheLeaderCannotKeepUp(int slowerTimes, boolean behind, long handOvers) {
+        Floor floor = new Floor(1);
+        Machine first = floor.leader();
+        first.host.setWorkTime(Host.USUAL_WORK_TIME.multipliedBy(slowerTimes));
+        // The long turns follow the lead.
+        for (int turn = 0; turn < 30; turn++) {
+            for (Machine member : floor.members()) {
+                if (behind && member.leads()) {
+                    member.host.pause(Duration.ofMillis(64));
+                }
+            }
+            floor.world.runFor(Duration.ofMillis(65));
+        }
+
+        assertThat(floor.handOvers()).isEqualTo(handOvers);
+        assertThat(first.sickness()).isEqualTo(handOvers == 0 ? null : Sickness.SLOW_PROCESSOR);
     }
 
     @Test

@@ -11,7 +11,8 @@ public enum Sickness {
     BUSY_PROCESSORS("other programs have taken its processors"),
     FUNDS_LINK("its link to funds is cut, or much slower than its peers'"),
     GATEWAY_LINK("its link to the gateways is cut, or much slower than its peers'"),
-    SHARD_LINK("its link to matching or settlement is cut, or much slower than its peers'");
+    SHARD_LINK("its link to matching or settlement is cut, or much slower than its peers'"),
+    SLOW_PROCESSOR("it cannot keep up, and its processor is slower than another member's");
 
     private static final Sickness[] ALL = values();
 

@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
  * How well one member would serve as leader: what requests would wait for each thing that a leader depends on.
  *
  * @param lateNanos the part of any wait that its own load may explain
+ * @param workNanos what its processor takes over a fixed piece of work, or zero if that is not known
  */
-record Fitness(List<Wait> waits, long lateNanos) {
+record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
     /** @param cause what is wrong with the member if this wait is too long */
     record Wait(Sickness cause, long nanos) {}
 
     private static final Sickness[] CAUSES = Sickness.values();
+    /** Processors of one kind differ by less than this. */
+    private static final double SLOWER_TIMES = 1.3;
 
     /** Why the other member would serve clearly better, or null if it would not. Of two flaws the lesser wins. */
     @Nullable
@@ -26,8 +29,14 @@ record Fitness(List<Wait> waits, long lateNanos) {
             return null;
         }
         List<Wait> flaws = longerThan(other, usual);
-        return !flaws.isEmpty() && usual.isWorse(longest(flaws), longest(other.longerThan(this, usual)))
-                ? flaws.getFirst().cause
+        List<Wait> theirs = other.longerThan(this, usual);
+        if (!flaws.isEmpty()) {
+            return usual.isWorse(longest(flaws), longest(theirs)) ? flaws.getFirst().cause : null;
+        }
+        // Being behind is mere overload, unless the other would get through the same work sooner.
+        boolean behind = lateNanos > usual.marginNanos();
+        return behind && theirs.isEmpty() && other.workNanos > 0 && workNanos > SLOWER_TIMES * other.workNanos
+                ? Sickness.SLOW_PROCESSOR
                 : null;
     }
 
@@ -41,16 +50,16 @@ record Fitness(List<Wait> waits, long lateNanos) {
         List<Wait> raised = new ArrayList<>(waits);
         int index = waits.stream().map(Wait::cause).toList().indexOf(Sickness.FUNDS_LINK);
         raised.set(index, new Wait(Sickness.FUNDS_LINK, Math.max(nanos, waits.get(index).nanos)));
-        return new Fitness(raised, lateNanos);
+        return new Fitness(raised, lateNanos, workNanos);
     }
 
     void write(Encoder out) {
         out.list(waits, (wait, item) -> item.code(wait.cause).varint(wait.nanos));
-        out.varint(lateNanos);
+        out.varint(lateNanos).varint(workNanos);
     }
 
     static Fitness read(Decoder in) {
-        return new Fitness(in.list(item -> new Wait(item.code(CAUSES), item.varint())), in.varint());
+        return new Fitness(in.list(item -> new Wait(item.code(CAUSES), item.varint())), in.varint(), in.varint());
     }
 
     private List<Wait> longerThan(Fitness other, Yardstick usual) {

@@ -86,7 +86,9 @@ public final class Triage {
                         .allMatch(name ->
                                 !probes.isConnected(name) || probes.isSilent(name, group.timeoutNanos, nowNanos))
                 && peers.gateways().stream().anyMatch(probes::isConnected);
-        succession.look(couldLead ? new Fitness(waits(peers, nowNanos), lateNanos) : null, gatewaysSilent, nowNanos);
+        Fitness fitness = new Fitness(
+                waits(peers, nowNanos), lateNanos, group.host.platform().workNanos());
+        succession.look(couldLead ? fitness : null, gatewaysSilent, nowNanos);
         hasWellFollower = succession.hasWellRival(nowNanos);
         // A full disk needs no judge, and is well as soon as it has room.
         Sickness own = succession.verdict();

@@ -111,6 +111,11 @@ public final class Ailing implements Platform {
     }
 
     @Override
+    public long workNanos() {
+        return real.workNanos();
+    }
+
+    @Override
     public void note(String message) {
         real.note(message);
     }

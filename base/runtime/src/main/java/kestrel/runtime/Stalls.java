@@ -1,0 +1,28 @@
+package kestrel.runtime;
+
+import java.util.ArrayDeque;
+
+/** The moments for which a whole process has lately stood still. */
+final class Stalls {
+    static final long WINDOW_NANOS = 500_000_000;
+
+    private record Stall(long nanos, long endedAt) {}
+
+    private final ArrayDeque<Stall> recent = new ArrayDeque<>();
+
+    void add(long nanos, long nowNanos) {
+        recent.add(new Stall(nanos, nowNanos));
+    }
+
+    /** Of the last half second. The longest is left out, since one stop says nothing about the next moment. */
+    double share(long nowNanos) {
+        recent.removeIf(stall -> nowNanos - stall.endedAt > WINDOW_NANOS);
+        long totalNanos = 0;
+        long longestNanos = 0;
+        for (Stall stall : recent) {
+            totalNanos += stall.nanos;
+            longestNanos = Math.max(longestNanos, stall.nanos);
+        }
+        return Math.min(1, (double) (totalNanos - longestNanos) / WINDOW_NANOS);
+    }
+}

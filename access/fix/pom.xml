@@ -17,13 +17,12 @@
     </dependency>
     <dependency>
       <groupId>com.paritytrading.philadelphia</groupId>
-      <artifactId>philadelphia-core</artifactId>
+      <artifactId>philadelphia-fix44</artifactId>
       <version>2.0.0</version>
     </dependency>
     <dependency>
-      <groupId>com.paritytrading.philadelphia</groupId>
-      <artifactId>philadelphia-fix44</artifactId>
-      <version>2.0.0</version>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
     </dependency>
     <!-- Only for its FIX44.xml, against which incoming messages are checked. -->
     <dependency>

@@ -3,13 +3,16 @@ package kestrel.client;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.LongStream;
+import kestrel.protocol.Bytes;
 
 /** Bytes of text that grow as needed. Numbers are written without allocating, with no exponent or trailing zeros. */
 public final class TextBuffer {
     private static final int MAX_DIGITS = 19;
-
-    /** With room for a sign and a point. */
-    private final byte[] digits = new byte[MAX_DIGITS + 2];
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> power * 10).limit(MAX_DIGITS).toArray();
+    private static final long EIGHT_DIGITS = 100_000_000;
+    private static final long ZEROS = 0x3030_3030_3030_3030L;
 
     private byte[] bytes;
     private int size;
@@ -54,50 +57,34 @@ public final class TextBuffer {
         return this;
     }
 
+    /** Up to eight bytes, from the lowest. The highest ones that are zero are left out. */
+    public TextBuffer packed(long eight) {
+        return packed(eight, Long.BYTES - Long.numberOfLeadingZeros(eight) / Byte.SIZE);
+    }
+
     public TextBuffer number(long value) {
-        return decimal(value, 0);
+        if (value < 0) {
+            return ascii(Long.toString(value));
+        }
+        if (value >= EIGHT_DIGITS) {
+            return number(value / EIGHT_DIGITS).packed(spread(value % EIGHT_DIGITS) | ZEROS, Long.BYTES);
+        }
+        long digits = spread(value);
+        int zeros = Math.min(Long.BYTES - 1, Long.numberOfTrailingZeros(digits) / Byte.SIZE);
+        return packed((digits | ZEROS) >>> (zeros * Byte.SIZE), Long.BYTES - zeros);
     }
 
     /** Writes {@code unscaled / 10^scale}. */
     public TextBuffer decimal(long unscaled, int scale) {
-        if (unscaled == 0) {
-            return put('0');
-        }
         if (unscaled == Long.MIN_VALUE || scale < 0 || scale >= MAX_DIGITS) {
             return decimal(BigDecimal.valueOf(unscaled, scale));
         }
-        int places = scale;
-        long rest = Math.abs(unscaled);
-        // Amounts in units mostly end in many zeros.
-        for (; places >= 4 && rest % 10_000 == 0; places -= 4) {
-            rest /= 10_000;
-        }
-        for (; places > 0 && rest % 10 == 0; places--) {
-            rest /= 10;
-        }
-        int at = digits.length;
-        for (int place = 0; place < places; place++, rest /= 10) {
-            digits[--at] = (byte) ('0' + rest % 10);
-        }
-        if (places > 0) {
-            digits[--at] = '.';
-        }
-        for (; rest >= 100; rest /= 100) {
-            int two = (int) (rest % 100);
-            digits[--at] = (byte) ('0' + two % 10);
-            digits[--at] = (byte) ('0' + two / 10);
-        }
-        digits[--at] = (byte) ('0' + rest % 10);
-        if (rest >= 10) {
-            digits[--at] = (byte) ('0' + rest / 10);
-        }
         if (unscaled < 0) {
-            digits[--at] = '-';
+            put('-');
         }
-        reserve(digits.length - at);
-        System.arraycopy(digits, at, bytes, size, digits.length - at);
-        size += digits.length - at;
-        return this;
+        long whole = Math.abs(unscaled) / POWERS_OF_TEN[scale];
+        long fraction = Math.abs(unscaled) - whole * POWERS_OF_TEN[scale];
+        return fraction == 0 ? number(whole) : number(whole).put('.').fraction(fraction, scale);
     }
 
     public TextBuffer decimal(BigDecimal value) {
@@ -116,6 +103,36 @@ public final class TextBuffer {
     @Override
     public String toString() {
         return new String(bytes, 0, size, StandardCharsets.UTF_8);
+    }
+
+    /** A positive number, with as many leading zeros as fill the places, and no trailing ones. */
+    private TextBuffer fraction(long value, int places) {
+        int later = places - Long.BYTES;
+        long first = later > 0 ? value / POWERS_OF_TEN[later] : value * POWERS_OF_TEN[-later];
+        long rest = later > 0 ? value - first * POWERS_OF_TEN[later] : 0;
+        long digits = spread(first);
+        return rest == 0
+                ? packed(digits | ZEROS, Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE)
+                : packed(digits | ZEROS, Long.BYTES).fraction(rest, later);
+    }
+
+    /**
+     * The eight digits of a number below 10^8, one in each byte and the first in the lowest. It halves the number three
+     * times, and divides all the parts at once, by multiplying with 2^20 / 100 and 2^10 / 10 rounded up.
+     */
+    private static long spread(long value) {
+        long fours = value / 10_000 | value % 10_000 << 32;
+        long hundreds = (fours * 10_486) >>> 20 & 0x7F_0000_007FL;
+        long twos = hundreds | (fours - hundreds * 100) << 16;
+        long tens = (twos * 103) >>> 10 & 0x000F_000F_000F_000FL;
+        return tens | (twos - tens * 10) << 8;
+    }
+
+    private TextBuffer packed(long eight, int length) {
+        reserve(Long.BYTES);
+        Bytes.putLong(bytes, size, eight);
+        size += length;
+        return this;
     }
 
     private void reserve(int more) {

@@ -9,6 +9,16 @@ import org.junit.jupiter.api.Test;
 
 class TextBufferTest {
     @Test
+    void aNumberIsWrittenAsLongWritesIt() {
+        LongStream everyFourDigits = LongStream.range(0, 10_000).map(four -> four * 10_000 + 9_999 - four);
+        LongStream nearPowers = LongStream.iterate(1, power -> power * 10)
+                .limit(19)
+                .flatMap(power -> LongStream.of(power - 1, power, -power, Long.MAX_VALUE / power));
+        LongStream.concat(everyFourDigits, nearPowers)
+                .forEach(value -> assertThat(new TextBuffer(1).number(value)).hasToString(Long.toString(value)));
+    }
+
+    @Test
     void aDecimalIsWrittenAsBigDecimalWritesIt() {
         Random random = new Random(1);
         LongStream edges = LongStream.of(

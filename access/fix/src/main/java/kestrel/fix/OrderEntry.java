@@ -6,8 +6,6 @@ import static kestrel.state.RecordTable.NONE;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import kestrel.client.ClientException;
@@ -46,7 +44,7 @@ final class OrderEntry {
     private final MessageStore store;
     private final Rejects rejects;
     private final StatusRequests statusRequests;
-    private final SequencedMap<Long, Ticket> undecided = new LinkedHashMap<>();
+    private final Undecided undecided = new Undecided();
     private final Request request = new Request();
     private boolean arming;
 
@@ -74,20 +72,21 @@ final class OrderEntry {
     }
 
     boolean isIdle() {
-        return undecided.isEmpty();
+        return undecided.size() == 0;
     }
 
     long decidedSeq(long expected) {
-        return (undecided.isEmpty() ? expected : undecided.firstEntry().getKey()) - 1;
+        Ticket first = undecided.first();
+        return (first == null ? expected : first.seq) - 1;
     }
 
     void onRequest(Fields message, long seq) {
-        Ticket ticket = new Ticket(seq, message.text(FIX44Tags.MsgType), message.flag(FIX44Tags.PossDupFlag));
+        Ticket ticket = new Ticket(seq, message.typeText(), message.flag(FIX44Tags.PossDupFlag));
         try {
             if (ticket.is(FIX44MsgTypes.OrderStatusRequest)
                     || ticket.type.equals(FIX44MsgTypes.OrderMassStatusRequest)) {
                 statusRequests.ask(message, ticket, () -> finish(ticket, true));
-                undecided.put(seq, ticket);
+                undecided.add(ticket);
             } else if (ticket.type.length() == 1 && "DFGq".contains(ticket.type)) {
                 onOrder(message, ticket);
             } else {
@@ -103,7 +102,7 @@ final class OrderEntry {
 
     /** Takes funds' answer to a request. */
     void onAnswer(Report answer) {
-        Ticket ticket = answer.own ? undecided.get(answer.tag) : null;
+        Ticket ticket = answer.own ? undecided.find(answer.tag) : null;
         if (ticket == null) {
             return;
         }
@@ -202,7 +201,7 @@ final class OrderEntry {
         }
         // No other message is read meanwhile, so the request stays as it is, and nothing overtakes it.
         arming = true;
-        undecided.put(ticket.seq, ticket);
+        undecided.add(ticket);
         cancelOnDisconnect.arm(ticket.account, denial -> {
             arming = false;
             if (denial == null) {
@@ -248,7 +247,7 @@ final class OrderEntry {
     }
 
     private void offer(Ticket ticket, Request next) {
-        undecided.put(ticket.seq, ticket);
+        undecided.add(ticket);
         next.resent = ticket.possDup;
         next.firstSentMicros = ticket.possDup ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
         if (next.action == Action.NEW) {
@@ -340,7 +339,7 @@ final class OrderEntry {
     }
 
     private void finish(Ticket ticket, boolean answered) {
-        undecided.remove(ticket.seq);
+        undecided.remove(ticket);
         if (ticket.sent != null) {
             store.sent.onDecided(ticket.sent, ticket.accepted);
         }

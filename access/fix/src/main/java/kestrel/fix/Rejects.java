@@ -9,8 +9,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
 import kestrel.protocol.OrderState;
@@ -18,6 +16,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Words;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to requests that had no effect. Each one's Text starts with the venue's word for the reason. */
@@ -33,7 +32,7 @@ final class Rejects {
     private final long[] endedNames = new long[RECENT_ORDERS];
     private final long[] endedIds = new long[RECENT_ORDERS];
     private final char[] endedAs = new char[RECENT_ORDERS];
-    private final SequencedMap<Long, Ticket> amendments = new LinkedHashMap<>();
+    private final Long2ObjectHashMap<Ticket> amendments = new Long2ObjectHashMap<>();
 
     Rejects(SessionContext context, MessageStore store) {
         this.context = context;
@@ -51,7 +50,8 @@ final class Rejects {
     /** The shard's log does not say how a client named a target. */
     void noteTarget(Ticket ticket) {
         if (amendments.size() == MAX_AMENDMENTS) {
-            amendments.pollFirstEntry();
+            // Far fewer can be on their way, so these are nearly all of requests whose outcome never came.
+            amendments.clear();
         }
         amendments.put(ticket.id, ticket);
     }

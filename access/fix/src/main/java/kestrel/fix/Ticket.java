@@ -32,6 +32,13 @@ final class Ticket {
 
     boolean accepted;
 
+    // Its neighbours among the undecided.
+    @Nullable
+    Ticket earlier;
+
+    @Nullable
+    Ticket later;
+
     @Nullable
     Reason denial;
 

@@ -1,5 +1,7 @@
 package kestrel.fix.wire;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.Arrays;
 import kestrel.fix.wire.InvalidField.Fault;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,7 @@ public final class Fields {
     /** Stands for a type of more than one character. */
     public static final char LONG_TYPE = 0;
 
-    private static final int INDEXED_TAGS = 10_000;
+    static final int INDEXED_TAGS = 10_000;
     private static final int MAX_DIGITS = 19;
 
     /** By tag: one more than the index of its first field, and negative if it has others. */
@@ -17,6 +19,8 @@ public final class Fields {
 
     private final int[] tags = new int[Wire.MAX_FIELDS];
     private final Value[] values = new Value[Wire.MAX_FIELDS];
+    private byte[] lastTime = {};
+    private long lastTimeMicros;
     private int count;
     private @Nullable InvalidField defect;
 
@@ -70,6 +74,16 @@ public final class Fields {
     /** Never throws. */
     public char type() {
         return values[0].length() == 1 ? values[0].charAt(0) : LONG_TYPE;
+    }
+
+    /** As {@link #text} of MsgType. The usual ones are constants, which saves making and hashing them. */
+    public String typeText() {
+        return switch (isRepeated(FIX44Tags.MsgType) ? LONG_TYPE : type()) {
+            case FIX44MsgTypes.NewOrderSingle -> "D";
+            case FIX44MsgTypes.OrderCancelRequest -> "F";
+            case FIX44MsgTypes.OrderCancelReplaceRequest -> "G";
+            default -> text(FIX44Tags.MsgType);
+        };
     }
 
     /** The tag's first value, or an empty one. It never throws, and so serves to answer a message that is not sound. */
@@ -136,10 +150,23 @@ public final class Fields {
     /** A UTCTimestamp, in microseconds since the Unix epoch. */
     public long micros(int tag) {
         Value time = value(tag);
-        if (!Format.TIMESTAMP.fits(time)) {
+        if (!isTimestamp(time)) {
             throw new InvalidField(tag, Fault.FORMAT);
         }
-        return Format.micros(time);
+        return lastTimeMicros;
+    }
+
+    /** Most of a thread's timestamps repeat the one before, which is therefore remembered. */
+    boolean isTimestamp(Value time) {
+        if (time.equalsBytes(lastTime)) {
+            return true;
+        }
+        if (!Format.TIMESTAMP.fits(time)) {
+            return false;
+        }
+        lastTime = time.toBytes();
+        lastTimeMicros = Format.micros(time);
+        return true;
     }
 
     static long digits(CharSequence text, int from, int to) {

@@ -20,7 +20,7 @@ public final class Framer {
 
     private static final byte[] ANY_VERSION = ascii("8=FIX");
     private static final byte[] VERSION = ascii("8=FIX.4.4\u0001");
-    private static final byte[] PREFIX = ascii("8=FIX.4.4\u00019=");
+    static final byte[] PREFIX = ascii("8=FIX.4.4\u00019=");
     private static final byte[] TRAILER = ascii("\u000110=");
     private static final int MAX_LENGTH_DIGITS = 9;
     private static final int NONE = -1;

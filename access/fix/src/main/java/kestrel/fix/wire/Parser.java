@@ -3,6 +3,7 @@ package kestrel.fix.wire;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
 import kestrel.fix.wire.InvalidField.Fault;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Parser {
     private static final int MAX_TAG_DIGITS = 9;
     private static final int BEFORE_MSG_TYPE = 2;
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
 
     private final Fields fields = new Fields();
     private final Value digits = new Value();
@@ -24,11 +27,7 @@ final class Parser {
         int start = frame.arrayOffset() + frame.position();
         int limit = start + frame.remaining();
         int end = limit - Framer.CHECKSUM_BYTES;
-        int sum = 0;
-        for (int i = start; i < end; i++) {
-            sum += bytes[i];
-        }
-        if (number(bytes, end + "10=".length(), limit - 1) != (sum & 0xFF)) {
+        if (number(bytes, end + "10=".length(), limit - 1) != Wire.checksum(bytes, start, end)) {
             return null;
         }
         int at = start;
@@ -48,6 +47,11 @@ final class Parser {
     /** Returns where the field's delimiter is. A defect does not end the reading, since a Reject needs the MsgSeqNum. */
     private int readField(byte[] bytes, int start, int limit) {
         int equals = start;
+        int digitsSoFar = 0;
+        for (int digit; (digit = bytes[equals] - '0') >= 0 && digit <= 9; equals++) {
+            digitsSoFar = digitsSoFar * 10 + digit;
+        }
+        boolean isNumber = bytes[equals] == '=' && equals > start;
         while (bytes[equals] != '=' && bytes[equals] != Framer.SOH) {
             equals++;
         }
@@ -56,7 +60,7 @@ final class Parser {
             return equals;
         }
         int end = endOfField(bytes, equals);
-        int tag = bytes[start] == '0' || equals - start > MAX_TAG_DIGITS ? -1 : (int) number(bytes, start, equals);
+        int tag = !isNumber || bytes[start] == '0' || equals - start > MAX_TAG_DIGITS ? -1 : digitsSoFar;
         if (tag < 0) {
             fields.noteDefect(InvalidField.NO_TAG, Fault.BAD_TAG);
             return end;
@@ -92,12 +96,15 @@ final class Parser {
         return Fields.parse(digits);
     }
 
+    /** It looks at eight bytes at a time, and may so look into the checksum, which follows every field. */
     private static int endOfField(byte[] bytes, int from) {
-        int at = from;
-        while (bytes[at] != Framer.SOH) {
-            at++;
+        for (int at = from; ; at += Long.BYTES) {
+            long zeroAtDelimiter = Bytes.getLong(bytes, at) ^ LOW_BITS;
+            long found = (zeroAtDelimiter - LOW_BITS) & ~zeroAtDelimiter & HIGH_BITS;
+            if (found != 0) {
+                return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
+            }
         }
-        return at;
     }
 
     /** Zero unless the tag is a data field's, which follows its length. */

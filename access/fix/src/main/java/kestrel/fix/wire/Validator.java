@@ -23,7 +23,7 @@ public final class Validator {
     /** Throws {@link InvalidField} for the first rule that the message breaks. */
     public static void check(Fields message) {
         message.requireNoDefect();
-        String type = message.text(FIX44Tags.MsgType);
+        String type = message.typeText();
         Layout body = DICTIONARY.body(type);
         if (body == null && !DICTIONARY.isType(type)) {
             throw new InvalidField(FIX44Tags.MsgType, Fault.MSG_TYPE);
@@ -83,7 +83,9 @@ public final class Validator {
         if (field == null) {
             return index + 1;
         }
-        if (!field.format().fits(value)) {
+        if (!(field.format() == Format.TIMESTAMP
+                ? message.isTimestamp(value)
+                : field.format().fits(value))) {
             throw new InvalidField(tag, Fault.FORMAT);
         }
         if (!field.codes().isEmpty() && !hasKnownCodes(field, value)) {

@@ -1,6 +1,7 @@
 package kestrel.fix.wire;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** A view of one field's bytes, a character for each, so that echoing it gives the same bytes. Reused. */
 public final class Value implements CharSequence {
@@ -12,6 +13,14 @@ public final class Value implements CharSequence {
         bytes = array;
         from = start;
         length = end - start;
+    }
+
+    boolean equalsBytes(byte[] other) {
+        return Arrays.equals(bytes, from, from + length, other, 0, other.length);
+    }
+
+    byte[] toBytes() {
+        return Arrays.copyOfRange(bytes, from, from + length);
     }
 
     public boolean is(String text) {

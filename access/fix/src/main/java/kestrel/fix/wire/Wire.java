@@ -1,20 +1,14 @@
 package kestrel.fix.wire;
 
-import com.paritytrading.philadelphia.FIXConfig;
-import com.paritytrading.philadelphia.FIXConnection;
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXTimestamp;
-import com.paritytrading.philadelphia.FIXVersion;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.GatheringByteChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import kestrel.client.Step;
 import kestrel.client.TextBuffer;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,21 +17,18 @@ public final class Wire {
     public static final int MAX_FIELDS = 100;
     public static final int MAX_VALUE_BYTES = 511;
 
-    private static final FIXConfig CONFIG = FIXConfig.newBuilder()
-            .setVersion(FIXVersion.FIX_4_4)
-            .setMaxFieldCount(MAX_FIELDS)
-            .setFieldCapacity(MAX_VALUE_BYTES + 1)
-            .setTxBufferCapacity(2 * Framer.MAX_BODY_BYTES)
-            .build();
+    /** By tag, the delimiter that ends the field before, the tag and its equals sign, from the lowest byte up. */
+    private static final long[] OPENINGS =
+            IntStream.range(0, Fields.INDEXED_TAGS).mapToLong(Wire::opening).toArray();
 
     private final Parser parser = new Parser();
-    private final Sink sink = new Sink();
-    private final FIXConnection engine =
-            new FIXConnection(Channels.newChannel(InputStream.nullInputStream()), sink, CONFIG, _ -> {}, 0);
-    private final FIXMessage out = engine.create();
+    private final TextBuffer head = new TextBuffer(32);
+    /** From the delimiter that follows BodyLength. */
+    private final TextBuffer body = new TextBuffer(Framer.MAX_BODY_BYTES);
+
     private final TextBuffer text = new TextBuffer(MAX_VALUE_BYTES);
-    private final CharSequence textView = new TextView();
-    private final FIXTimestamp time = new FIXTimestamp();
+    private final TimeText sendingTime = new TimeText();
+    private final TimeText otherTime = new TimeText();
 
     /**
      * Null if the message is garbled. Takes what a {@link Framer} gave, and does not consume it.
@@ -50,34 +41,34 @@ public final class Wire {
 
     /** Starts a message with its standard header. */
     public Wire begin(String sender, String target, String type, long seq, long nowMillis) {
-        if (nowMillis != engine.getCurrentTimeMillis()) {
-            engine.setCurrentTimeMillis(nowMillis);
-        }
-        engine.setSenderCompID(sender);
-        engine.setTargetCompID(target);
-        engine.setOutMsgSeqNum(seq);
-        engine.prepare(out, type);
-        return this;
+        body.clear();
+        return put(FIX44Tags.MsgType, type)
+                .put(FIX44Tags.SenderCompID, sender)
+                .put(FIX44Tags.TargetCompID, target)
+                .put(FIX44Tags.MsgSeqNum, seq)
+                .put(FIX44Tags.SendingTime, sendingTime.of(nowMillis));
     }
 
-    public Wire put(int tag, CharSequence value) {
-        out.addField(tag).setString(value);
+    /** Each character stands for one byte, as in a {@link Value}. */
+    public Wire put(int tag, String value) {
+        field(tag).ascii(value);
         return this;
     }
 
     public Wire put(int tag, char value) {
-        out.addField(tag).setChar(value);
+        field(tag).put(value);
         return this;
     }
 
     public Wire put(int tag, long value) {
-        out.addField(tag).setInt(value);
+        field(tag).number(value);
         return this;
     }
 
     /** A number of ticks, lots or units, as the exact decimal that it stands for. */
     public Wire put(int tag, long count, Step step) {
-        return put(tag, text().multiple(count, step));
+        field(tag).multiple(count, step);
+        return this;
     }
 
     /** An empty buffer, in which to make a value for {@link #put(int, TextBuffer)}. */
@@ -86,83 +77,46 @@ public final class Wire {
     }
 
     public Wire put(int tag, TextBuffer value) {
-        return put(tag, value.equals(text) ? textView : value.toString());
+        field(tag).bytes(value.array(), value.size());
+        return this;
     }
 
     public Wire putTime(int tag, long epochMillis) {
-        if (epochMillis == engine.getCurrentTimeMillis()) {
-            return put(tag, engine.getCurrentTimestamp());
-        }
-        time.setEpochMilli(epochMillis);
-        out.addField(tag).setTimestampMillis(time);
-        return this;
+        return put(tag, otherTime.of(epochMillis));
     }
 
     /** Frames the message, and adds it to {@code to}. */
     public void end(ByteBuf to) {
-        sink.to = to;
-        try {
-            engine.send(out);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        body.put(Framer.SOH);
+        head.clear().bytes(Framer.PREFIX, Framer.PREFIX.length).number(body.size() - 1);
+        int sum = (checksum(head.array(), 0, head.size()) + checksum(body.array(), 0, body.size())) & 0xFF;
+        body.put('1').put('0').put('=');
+        body.put('0' + sum / 100).put('0' + sum / 10 % 10).put('0' + sum % 10).put(Framer.SOH);
+        to.writeBytes(head.array(), 0, head.size()).writeBytes(body.array(), 0, body.size());
     }
 
-    private final class TextView implements CharSequence {
-        @Override
-        public int length() {
-            return text.size();
+    /** The sum of the bytes modulo 256. Eight are added at a time, in four lanes that never carry into each other. */
+    static int checksum(byte[] bytes, int from, int to) {
+        long everyOtherByte = 0x00FF_00FF_00FF_00FFL;
+        long lanes = 0;
+        int at = from;
+        for (; at + Long.BYTES <= to; at += Long.BYTES) {
+            long eight = Bytes.getLong(bytes, at);
+            lanes = (lanes + (eight & everyOtherByte) + (eight >>> Byte.SIZE & everyOtherByte)) & everyOtherByte;
         }
-
-        @Override
-        public char charAt(int index) {
-            return (char) text.array()[index];
+        int sum = (int) (lanes + (lanes >>> 16) + (lanes >>> 32) + (lanes >>> 48));
+        for (; at < to; at++) {
+            sum += bytes[at];
         }
-
-        @Override
-        public CharSequence subSequence(int start, int end) {
-            return toString().substring(start, end);
-        }
-
-        @Override
-        public String toString() {
-            return text.toString();
-        }
+        return sum & 0xFF;
     }
 
-    /** Always takes everything, since the engine would spin on a channel that does not. */
-    private static final class Sink implements GatheringByteChannel {
-        ByteBuf to = Unpooled.EMPTY_BUFFER;
+    private TextBuffer field(int tag) {
+        return body.packed(OPENINGS[tag]);
+    }
 
-        @Override
-        public long write(ByteBuffer[] sources, int offset, int length) {
-            long written = 0;
-            for (int i = offset; i < offset + length; i++) {
-                written += write(sources[i]);
-            }
-            return written;
-        }
-
-        @Override
-        public long write(ByteBuffer[] sources) {
-            return write(sources, 0, sources.length);
-        }
-
-        @Override
-        public int write(ByteBuffer source) {
-            int length = source.remaining();
-            to.writeBytes(source);
-            return length;
-        }
-
-        @Override
-        public boolean isOpen() {
-            return true;
-        }
-
-        @Override
-        public void close() {
-            to = Unpooled.EMPTY_BUFFER;
-        }
+    private static long opening(int tag) {
+        byte[] bytes = ("\u0001" + tag + "=").getBytes(StandardCharsets.US_ASCII);
+        return Bytes.getLong(Arrays.copyOf(bytes, Long.BYTES), 0);
     }
 }

@@ -1,0 +1,64 @@
+package kestrel.fix.wire;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class WireTest {
+    private static final long NOON = Instant.parse("2030-01-31T12:00:00.007Z").toEpochMilli();
+
+    private final Wire wire = new Wire();
+
+    @Test
+    void aMessageOfAnyLengthAndAnyBytesIsFramedByTheStandardAndParsedBack() {
+        Random random = new Random(1);
+        for (int length = 1; length <= Wire.MAX_VALUE_BYTES; length++) {
+            String value = new String(random.ints(length, 2, 256).toArray(), 0, length);
+            ByteBuf out = Unpooled.buffer();
+            wire.begin("A", "B", "8", length, NOON)
+                    .put(58, value)
+                    .put(9999, value)
+                    .put(1, 'x');
+            wire.end(out);
+
+            String body = "35=8\u000149=A\u000156=B\u000134=" + length + "\u000152=20300131-12:00:00.007\u000158="
+                    + value + "\u00019999=" + value + "\u00011=x\u0001";
+            String summed = "8=FIX.4.4\u00019=" + body.length() + "\u0001" + body;
+            assertThat(out.toString(ISO_8859_1))
+                    .isEqualTo(summed
+                            + String.format(
+                                    Locale.ROOT, "10=%03d\u0001", summed.chars().sum() % 256));
+            Fields parsed = parse(out);
+            assertThat(parsed.text(58)).isEqualTo(value);
+            assertThat(parsed.text(9999)).isEqualTo(value);
+            assertThat(parsed.text(1)).isEqualTo("x");
+        }
+    }
+
+    @Test
+    void aRememberedTimeNeverStandsForAnother() {
+        for (long step : new long[] {0, 0, 1, 992, 993, -8, 86_400_000, 0}) {
+            ByteBuf out = Unpooled.buffer();
+            wire.begin("A", "B", "0", 1, NOON + step).putTime(60, NOON - step).put(62, "20300131-12:00:61.007");
+            wire.end(out);
+            Fields parsed = parse(out);
+            assertThat(parsed.micros(52)).isEqualTo((NOON + step) * 1000);
+            assertThatThrownBy(() -> parsed.micros(62)).isInstanceOf(InvalidField.class);
+            assertThat(parsed.micros(60)).isEqualTo((NOON - step) * 1000);
+        }
+    }
+
+    private Fields parse(ByteBuf frame) {
+        return requireNonNull(wire.parse(ByteBuffer.wrap(ByteBufUtil.getBytes(frame))));
+    }
+}

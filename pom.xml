@@ -44,6 +44,7 @@
     <module>verify/bench</module>
     <module>verify/fuzz</module>
     <module>verify/model</module>
+    <module>verify/races</module>
     <module>cli</module>
     <module>verify/system-tests</module>
   </modules>

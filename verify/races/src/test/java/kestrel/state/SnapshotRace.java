@@ -1,0 +1,48 @@
+package kestrel.state;
+
+import org.openjdk.jcstress.annotations.Actor;
+import org.openjdk.jcstress.annotations.Expect;
+import org.openjdk.jcstress.annotations.JCStressTest;
+import org.openjdk.jcstress.annotations.Outcome;
+import org.openjdk.jcstress.annotations.State;
+import org.openjdk.jcstress.infra.results.JJ_Result;
+
+/** The machine changes two rows while the snapshot's thread copies their chunk. */
+@JCStressTest
+@Outcome(id = "1, 2", expect = Expect.ACCEPTABLE, desc = "The copy has the rows as they were when the snapshot began.")
+@Outcome(expect = Expect.FORBIDDEN, desc = "A later change is in the snapshot.")
+@State
+public class SnapshotRace {
+    private static final int ROW_SHIFT = 6;
+    private static final int LAST = (1 << ROW_SHIFT) - 1;
+    private static final LongArray SHAPE = new Memory().newArray();
+
+    private final long[] chunk = new long[LAST + 1];
+    private final long[] copy = new long[LAST + 1];
+    private final FrozenArray frozen;
+
+    public SnapshotRace() {
+        chunk[0] = 1;
+        chunk[LAST] = 2;
+        UndoLog undo = new UndoLog();
+        // Making its first block would keep the machine out of the race.
+        undo.add(chunk, 0, 1, UndoLog.END);
+        undo.clear();
+        frozen = new FrozenArray(SHAPE, new long[][] {chunk}, ROW_SHIFT, new long[1], undo);
+    }
+
+    @Actor
+    public void machine() {
+        frozen.save(LAST);
+        chunk[LAST] = 20;
+        frozen.save(0);
+        chunk[0] = 10;
+    }
+
+    @Actor
+    public void sweeper(JJ_Result result) {
+        frozen.copy(0, copy);
+        result.r1 = copy[0];
+        result.r2 = copy[LAST];
+    }
+}

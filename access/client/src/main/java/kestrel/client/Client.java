@@ -66,6 +66,10 @@ public final class Client implements Agent {
             (account, name, millis) -> query(queries -> queries.cancelAfter(account, name, millis, session())));
     private final Supplier<Checkpoint> checkpoints = this::checkpoint;
     private final long session;
+
+    /** Until then, a gateway that lacks a partition of the checkpoint's may only have yet to hear of it. */
+    private final long lagEndsNanos;
+
     private final List<Attachment> attachments = new ArrayList<>();
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
     private final Gathering gathering = new Gathering();
@@ -88,6 +92,7 @@ public final class Client implements Agent {
         this.platform = platform;
         this.listener = listener;
         this.wake = wake;
+        lagEndsNanos = platform.nanos() + options.callTimeoutNanos;
         accounts = options.accounts;
         window = options.window;
         inOrder = options.inOrder;
@@ -470,7 +475,10 @@ public final class Client implements Agent {
         }
 
         @Override
-        public void onListing(Listing listing) {
+        public boolean onListing(Listing listing) {
+            if (listing.partitions() < attachments.size() && platform.nanos() < lagEndsNanos) {
+                return false;
+            }
             if (attachments.isEmpty()) {
                 cursor = cursor.shards() == 0 ? new ReportCursor(listing.shards()) : cursor;
             }
@@ -485,6 +493,7 @@ public final class Client implements Agent {
                 onFailure(new ClientException("session_expired", "the session belongs to another venue"));
             }
             markets = new Markets(listing);
+            return true;
         }
 
         @Override

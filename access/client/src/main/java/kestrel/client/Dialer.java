@@ -32,7 +32,8 @@ final class Dialer {
         /** The one that the session and its cursor belong to, if that is known yet. */
         long history();
 
-        void onListing(Listing listing);
+        /** False if the gateway seems to lag behind what the session knows. */
+        boolean onListing(Listing listing);
 
         /** A new connection carries the session from now on. */
         void onConnected();
@@ -352,8 +353,11 @@ final class Dialer {
                 return;
             }
             if (welcome.listing() != null && welcome.venueVersion() > venueVersion) {
+                if (!owner.onListing(welcome.listing())) {
+                    onClose("it has not heard of a funds partition that the session uses");
+                    return;
+                }
                 venueVersion = welcome.venueVersion();
-                owner.onListing(welcome.listing());
             }
             if (closed || current == this) {
                 return;

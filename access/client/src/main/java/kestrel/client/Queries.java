@@ -113,12 +113,16 @@ final class Queries {
 
     CompletableFuture<Long> cancelOrdersOfKey(String keyId) {
         CompletableFuture<Long> all = CompletableFuture.completedFuture(0L);
-        for (int partition = 0; partition < partitions(); partition++) {
+        int asked = partitions();
+        for (int partition = 0; partition < asked; partition++) {
             all = all.thenCombine(
                     calls.make(partition, id -> new Call.CancelKeyOrders(id, keyId), Reply.Cancelled.class),
                     (sum, part) -> sum + part.orders());
         }
-        return all;
+        // A partition that was added meanwhile has taken some of the orders with it.
+        return all.thenCompose(sum -> partitions() == asked
+                ? CompletableFuture.completedFuture(sum)
+                : cancelOrdersOfKey(keyId).thenApply(more -> sum + more));
     }
 
     CompletableFuture<Venue> operate(long operationId, Operation operation) {

@@ -73,8 +73,7 @@ final class Picture {
     }
 
     private void writeRestrictions(Json out) {
-        out.flag("halted", venue.listing().isHalted())
-                .flag("paused", venue.placement().paused());
+        out.flag("halted", venue.listing().isHalted());
         out.name("pairs").array();
         for (Pair pair : venue.listing().pairs()) {
             out.object().text("name", pair.name()).word("state", pair.state());

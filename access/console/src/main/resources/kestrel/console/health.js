@@ -21,7 +21,6 @@ function outage(state) {
   }
   const full = state.processes.filter(process => process.disk_short);
   if (full.length) return `New orders are refused: short of disk on ${names(full)}`;
-  if (state.paused) return 'New orders are refused while a partition is being added';
   const stopped = state.shards.filter(shard => shard.aside || !isServed(shard));
   const aside = state.shards.flatMap((shard, number) => shard.aside ? [`shard ${number}`] : []);
   const why = aside.length ? `: ${subject(aside, 'shard')} set aside` : '';

@@ -33,6 +33,8 @@ public final class Gateway implements Agent {
     public Gateway(Platform platform, Mesh mesh, Leaders leaders, Condition condition, Address address) {
         this(platform, mesh.network(), new MeshBackend(mesh, leaders), address, Limits.DEFAULT);
         isSick = () -> condition.sickness() != null;
+        // Clients must hear of a new partition before any reply that assumes they have.
+        leaders.onVenue(this::followVenue);
     }
 
     Gateway(Platform platform, Network network, Backend backend, Address address, Limits limits) {
@@ -92,13 +94,7 @@ public final class Gateway implements Agent {
         }
         long due = IDLE;
         if (services != null) {
-            if (venue != null && venue.version() > services.venue().version()) {
-                services.configure(venue);
-                if (live) {
-                    venueListener.accept(venue);
-                    door.followVenue();
-                }
-            }
+            followVenue();
             services.sick = isSick.getAsBoolean();
             due = services.step(nowNanos);
         }
@@ -110,5 +106,18 @@ public final class Gateway implements Agent {
             platform.note("the gateway is open to clients");
         }
         return Math.min(due, door.step(nowNanos));
+    }
+
+    private void followVenue() {
+        Venue venue = backend.venue();
+        if (services != null
+                && venue != null
+                && venue.version() > services.venue().version()) {
+            services.configure(venue);
+            if (live) {
+                venueListener.accept(venue);
+                door.followVenue();
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 package kestrel.gateway;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +39,7 @@ final class MeshBackend implements Backend {
     private final Leaders leaders;
     private final Upstreams upstreams;
     private final int turn;
-    private final long[] tenures;
+    private long[] tenures = {};
     private final Map<Link, Pulse> pulses = new HashMap<>();
     private final Set<Link> askedToVouch = new HashSet<>();
     private final List<Stream> streams = new ArrayList<>();
@@ -57,7 +58,6 @@ final class MeshBackend implements Backend {
         this.leaders = leaders;
         upstreams = new Upstreams(mesh);
         turn = mesh.spec().processes().indexOf(mesh.spec().process(mesh.self()));
-        tenures = new long[mesh.spec().partitions()];
     }
 
     @Override
@@ -76,7 +76,7 @@ final class MeshBackend implements Backend {
 
     @Override
     public boolean knowsPartition(int partition) {
-        return partition < tenures.length;
+        return partition < leaders.partitions();
     }
 
     @Override
@@ -128,7 +128,9 @@ final class MeshBackend implements Backend {
     @Override
     public void wantPartitions(long partitions) {
         wantedPartitions = partitions;
-        streams.stream().filter(stream -> stream.isShard).forEach(stream -> stream.upstream.wantPartitions(partitions));
+        streams.stream()
+                .filter(stream -> stream.isShard)
+                .forEach(stream -> stream.upstream.want(narrowed(stream.upstream.spec())));
     }
 
     @Override
@@ -154,6 +156,9 @@ final class MeshBackend implements Backend {
 
     @Override
     public long step(long nowNanos) {
+        if (tenures.length < leaders.partitions()) {
+            tenures = Arrays.copyOf(tenures, leaders.partitions());
+        }
         for (int partition = 0; listener != null && partition < tenures.length; partition++) {
             if (leaders.tenure(partition) != tenures[partition] && leaders.leader(partition) != null) {
                 tenures[partition] = leaders.tenure(partition);
@@ -187,6 +192,12 @@ final class MeshBackend implements Backend {
         }
     }
 
+    private StreamSpec narrowed(StreamSpec spec) {
+        return spec.only(
+                wantedPartitions,
+                Objects.requireNonNull(leaders.venue()).listing().partitions());
+    }
+
     private Pulse pulse(Link link) {
         return pulses.computeIfAbsent(link, Pulse::new);
     }
@@ -218,8 +229,8 @@ final class MeshBackend implements Backend {
             isLive = from == null;
             int shards = Objects.requireNonNull(leaders.venue()).listing().shards();
             isShard = shard < shards;
-            StreamSpec spec = StreamSpec.prompt(ServiceNames.derived(shard, shards))
-                    .only(isShard ? wantedPartitions : StreamSpec.ALL_PARTITIONS);
+            StreamSpec whole = StreamSpec.prompt(ServiceNames.derived(shard, shards));
+            StreamSpec spec = isShard ? narrowed(whole) : whole;
             upstream = from == null
                     ? upstreams.open(spec, twins(shard), null)
                     : upstreams.openClaimed(spec, twins(shard), from);

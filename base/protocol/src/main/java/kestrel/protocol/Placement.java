@@ -1,7 +1,9 @@
 package kestrel.protocol;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which processes hold the twins of each derived service.
@@ -9,8 +11,10 @@ import java.util.stream.Stream;
  * @param twins process names for each lane in order, and last for settlement. While a twin is being moved there are
  *     three: the one that leaves, the one that stays, and the new one
  * @param enrolled what every process must add to its cluster file, or change in it
- * @param paused whether funds refuses all that would change an account, so that a partition can be added
+ * @param paused whether a release up to 0.3.0 had stopped trading to add a partition
  * @param backups for each of the latest backups, oldest first, where it leaves each funds partition's log
+ * @param splits the partitions that were or are being added while the venue trades, in order
+ * @param isolated the shards that are to have their processes to themselves, in rising order
  */
 public record Placement(
         List<List<String>> twins,
@@ -18,15 +22,22 @@ public record Placement(
         List<Aside> asides,
         boolean paused,
         List<Origin> origins,
-        List<List<Long>> backups) {
+        List<List<Long>> backups,
+        List<Split> splits,
+        List<Integer> isolated) {
     public static final int TWINS = 2;
 
     private static final int BACKUPS = 2;
     private static final int PAUSED = 1;
     private static final int HAS_BACKUPS = 2;
+    private static final int HAS_SPLITS = 4;
+    private static final int HAS_ISOLATED = 8;
+
+    /** Settlement's share of a process, against one for a lane. */
+    private static final int SETTLEMENT_LOAD = 20;
 
     public Placement(List<List<String>> twins) {
-        this(twins, List.of(), List.of(), false, List.of(), List.of());
+        this(twins, List.of(), List.of(), false, List.of(), List.of(), List.of(), List.of());
     }
 
     public int settlementIndex() {
@@ -39,6 +50,18 @@ public record Placement(
 
     public boolean holdsTwin(String process) {
         return twins.stream().anyMatch(holders -> holders.contains(process));
+    }
+
+    /** Whether the process holds a twin of an isolated shard, and so should be given nothing else. */
+    public boolean isReserved(String process) {
+        return isolated.stream().anyMatch(shard -> twins.get(shard).contains(process));
+    }
+
+    /** How much the process holds, in lanes. */
+    public int load(String process) {
+        int lanes = (int)
+                twins.stream().filter(holders -> holders.contains(process)).count();
+        return settlement().contains(process) ? lanes + SETTLEMENT_LOAD : lanes;
     }
 
     /** The stamp from which the shard is set aside now, or zero if it is not. */
@@ -60,34 +83,67 @@ public record Placement(
     }
 
     public Placement withTwins(List<List<String>> changed) {
-        return new Placement(List.copyOf(changed), enrolled, asides, paused, origins, backups);
+        return new Placement(List.copyOf(changed), enrolled, asides, paused, origins, backups, splits, isolated);
     }
 
     public Placement withEnrolled(List<Enrolment> changed) {
-        return new Placement(twins, List.copyOf(changed), asides, paused, origins, backups);
+        return new Placement(twins, List.copyOf(changed), asides, paused, origins, backups, splits, isolated);
     }
 
     public Placement withAsides(List<Aside> changed) {
-        return new Placement(twins, enrolled, List.copyOf(changed), paused, origins, backups);
+        return new Placement(twins, enrolled, List.copyOf(changed), paused, origins, backups, splits, isolated);
+    }
+
+    public Placement withIsolated(Collection<Integer> shards) {
+        return new Placement(twins, enrolled, asides, paused, origins, backups, splits, List.copyOf(shards));
     }
 
     public Placement withOrigins(List<Origin> changed) {
-        return new Placement(twins, enrolled, asides, paused, List.copyOf(changed), backups);
-    }
-
-    public Placement withPaused(boolean value) {
-        return new Placement(twins, enrolled, asides, value, origins, backups);
+        return new Placement(twins, enrolled, asides, paused, List.copyOf(changed), backups, splits, isolated);
     }
 
     public Placement withBackup(List<Long> ends) {
         List<List<Long>> latest = Stream.concat(backups.stream(), Stream.of(List.copyOf(ends)))
                 .skip(Math.max(0, backups.size() + 1 - BACKUPS))
                 .toList();
-        return new Placement(twins, enrolled, asides, paused, origins, latest);
+        return new Placement(twins, enrolled, asides, paused, origins, latest, splits, isolated);
+    }
+
+    /** With the split begun, or at its next stage. */
+    public Placement with(Split split) {
+        List<Split> changed = Stream.concat(others(split), Stream.of(split)).toList();
+        return new Placement(twins, enrolled, asides, paused, origins, backups, changed, isolated);
+    }
+
+    /** With the split called off, and its members forgotten. */
+    public Placement without(Split split) {
+        List<Enrolment> left = enrolled.stream()
+                .filter(process -> !split.members().contains(process.name()))
+                .toList();
+        return new Placement(
+                twins, left, asides, paused, origins, backups, others(split).toList(), isolated);
+    }
+
+    /** The one that adds this partition, if any does. */
+    public @Nullable Split split(int partition) {
+        for (Split split : splits) {
+            if (split.partition() == partition) {
+                return split;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Split pendingSplit() {
+        return splits.isEmpty() || splits.getLast().stage() == Split.Stage.DONE ? null : splits.getLast();
+    }
+
+    private Stream<Split> others(Split split) {
+        return splits.stream().filter(other -> other.partition() != split.partition());
     }
 
     public Placement withoutBackups() {
-        return new Placement(twins, enrolled, asides, paused, origins, List.of());
+        return new Placement(twins, enrolled, asides, paused, origins, List.of(), splits, isolated);
     }
 
     /** Where the latest backups that have the partition leave its log, in rising order. */
@@ -103,10 +159,19 @@ public record Placement(
         out.list(twins, (names, list) -> list.list(names, (name, item) -> item.text(name)));
         out.list(enrolled, Enrolment::write)
                 .list(asides, Aside::write)
-                .u8((paused ? PAUSED : 0) | (backups.isEmpty() ? 0 : HAS_BACKUPS))
+                .u8((paused ? PAUSED : 0)
+                        | (backups.isEmpty() ? 0 : HAS_BACKUPS)
+                        | (splits.isEmpty() ? 0 : HAS_SPLITS)
+                        | (isolated.isEmpty() ? 0 : HAS_ISOLATED))
                 .list(origins, Origin::write);
         if (!backups.isEmpty()) {
             out.list(backups, (ends, list) -> list.list(ends, (end, item) -> item.varint(end)));
+        }
+        if (!splits.isEmpty()) {
+            out.list(splits, Split::write);
+        }
+        if (!isolated.isEmpty()) {
+            out.list(isolated, (shard, to) -> to.varint(shard));
         }
     }
 
@@ -115,7 +180,7 @@ public record Placement(
         List<Enrolment> enrolled = in.list(Enrolment::read);
         List<Aside> asides = in.list(Aside::read);
         int flags = in.u8();
-        if (flags > (PAUSED | HAS_BACKUPS)) {
+        if (flags > (PAUSED | HAS_BACKUPS | HAS_SPLITS | HAS_ISOLATED)) {
             throw new MalformedException("a placement has unknown flags");
         }
         return new Placement(
@@ -124,6 +189,8 @@ public record Placement(
                 asides,
                 (flags & PAUSED) != 0,
                 in.list(Origin::read),
-                (flags & HAS_BACKUPS) == 0 ? List.of() : in.list(ends -> ends.list(Decoder::varint)));
+                (flags & HAS_BACKUPS) == 0 ? List.of() : in.list(ends -> ends.list(Decoder::varint)),
+                (flags & HAS_SPLITS) == 0 ? List.of() : in.list(Split::read),
+                (flags & HAS_ISOLATED) == 0 ? List.of() : in.list(Decoder::count));
     }
 }

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one lane's slice of a funds batch, or an entry of the transfer lane's log, which is a copy of one. */
 public final class SliceReader {
+    public static final int NO_FORK = -1;
+
     public final Request request = new Request();
     public final Transfer transfer = new Transfer();
 
@@ -25,8 +27,20 @@ public final class SliceReader {
         if (in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == SliceWriter.RULES_BYTE) {
             in.skip(1);
             rules = Rulebook.named(in.varint());
+        } else if (forkedPartition(in) != NO_FORK) {
+            in.skip(1);
+            in.varint();
         }
         return this;
+    }
+
+    /** The partition whose log starts after this slice's entry, or {@link #NO_FORK}. It reads nothing. */
+    public static int forkedPartition(Decoder slice) {
+        return slice.hasRemaining() && (slice.array()[slice.offset()] & 0xFF) == SliceWriter.FORK_BYTE
+                ? new Decoder()
+                        .wrap(slice.array(), slice.offset() + 1, slice.remaining() - 1)
+                        .count()
+                : NO_FORK;
     }
 
     /** The rules that hold at least from the start of this slice, which may hold nothing else. Most name none: the first. */

@@ -5,6 +5,7 @@ import kestrel.protocol.operate.Operated;
 /** Writes one lane's slice of each funds batch. It starts afresh whenever its output is empty. */
 public final class SliceWriter {
     static final int RULES_BYTE = LaneRecord.OPERATION.firstByte() | 7 << 5;
+    static final int FORK_BYTE = LaneRecord.RESUME.firstByte() | 7 << 5;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private final TransferCodec transfers = new TransferCodec();
@@ -17,6 +18,11 @@ public final class SliceWriter {
     /** Says that the latest rules hold from here. It comes first in its slice. */
     public void beginRules() {
         output().u8(RULES_BYTE).varint(Rulebook.LATEST.version());
+    }
+
+    /** Says that a new partition's log goes on from the end of this entry. The slice holds nothing else. */
+    public void fork(int partition) {
+        output().u8(FORK_BYTE).varint(partition);
     }
 
     public void request(Request request) {

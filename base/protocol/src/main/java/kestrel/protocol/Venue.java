@@ -24,6 +24,12 @@ public record Venue(long version, Listing listing, List<Key> keys, Placement pla
         return new Venue(version, next, keys, placement, frozen);
     }
 
+    /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
+    public Listing ownership() {
+        Split split = placement.pendingSplit();
+        return split != null && split.stage() == Split.Stage.FORKING ? listing.withSplit(split.from()) : listing;
+    }
+
     /** The same on every process, and unknown to anyone who does not hold all of the venue's keys. */
     public long digestOfKeys() {
         String secrets = keys.stream().map(Key::secretHash).collect(Collectors.joining());

@@ -11,6 +11,12 @@ public interface FeedbackReducer {
     /** Goes before the entries. The listing must be no older than their stamps. */
     void follow(Listing listing);
 
+    /** Whether a shard must not cut its entries down for this partition, since it counts requests from before a split. */
+    boolean needsWholeEntries();
+
+    /** Whether all that was in flight at the partition's last split has come back. It cannot be split again until then. */
+    boolean isPastSplit();
+
     /** The next entry of a shard's log. */
     void results(int shard, long stamp, Decoder entry);
 

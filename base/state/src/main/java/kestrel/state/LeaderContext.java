@@ -38,11 +38,6 @@ public interface LeaderContext {
     /** Counts a refused or rejected request, for operators. */
     default void onDenied(Reason reason) {}
 
-    /** Whether this member's cluster file has the partition, which may not have been given accounts yet. */
-    default boolean knowsPartition(int partition) {
-        return false;
-    }
-
     /** As far as the processes have said. */
     default Heaps heaps() {
         return Heaps.UNKNOWN;

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.SiteOptions;
-import kestrel.cluster.Cluster;
 import kestrel.cluster.CommandException;
 import kestrel.operations.Growth;
 import kestrel.operations.Partitions;
@@ -21,9 +20,7 @@ import picocli.CommandLine.Option;
 public final class PartitionCommand {
     private PartitionCommand() {}
 
-    @Command(
-            name = "add",
-            description = "Gives half of a partition's accounts to a new one, in a pause and with a restart.")
+    @Command(name = "add", description = "Gives half of a partition's accounts to a new one while trading goes on.")
     static final class Add implements Runnable {
         @Mixin
         SiteOptions options = new SiteOptions();
@@ -41,7 +38,7 @@ public final class PartitionCommand {
         @Option(names = "--split", paramLabel = "P", description = "The partition that gives. Default: the largest.")
         int from = -1;
 
-        @Option(names = "--abort", description = "Ends the pause of an interrupted run, if that can still be undone.")
+        @Option(names = "--abort", description = "Undoes an interrupted run, unless the accounts have moved.")
         boolean abort;
 
         @Override
@@ -53,16 +50,15 @@ public final class PartitionCommand {
                     .mapToObj(i -> Arguments.place(
                             hosts.isEmpty() ? "127.0.0.1" : hosts.get(i), basePort == 0 ? 0 : basePort + 2 * i))
                     .toList();
-            try (Cluster cluster = new Cluster(options.dir.open())) {
-                Partitions partitions = new Partitions(cluster, options.timeout());
+            options.use(site -> {
+                Partitions partitions = new Partitions(site);
                 if (abort) {
                     partitions.abort();
-                    System.out.println("the pause is over");
+                    System.out.println("the new partition is called off");
                 } else {
-                    System.out.println("funds partition " + partitions.add(from, places)
-                            + " has its accounts, and the pause is over");
+                    System.out.println("funds partition " + partitions.add(from, places) + " has its accounts");
                 }
-            }
+            });
         }
     }
 }

@@ -3,6 +3,7 @@ package kestrel.cli.host;
 import kestrel.cli.options.SiteOptions;
 import kestrel.operations.Asides;
 import kestrel.operations.Growth;
+import kestrel.operations.HotShards;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -10,10 +11,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "shard",
-        description = "Moves shards between processes, or sets one aside.",
+        description = "Moves shards between processes, gives one room, or sets one aside.",
         subcommands = {
             ShardCommand.Move.class,
             ShardCommand.Spread.class,
+            ShardCommand.Isolate.class,
             ShardCommand.PutAside.class,
             ShardCommand.TakeBack.class
         })
@@ -49,6 +51,27 @@ public final class ShardCommand {
         @Override
         public void run() {
             options.use(site -> System.out.println("moved " + new Growth(site).balance() + " twins"));
+        }
+    }
+
+    @Command(name = "isolate", description = "Gives a busy pair's shard two processes of its own, while it trades.")
+    static final class Isolate implements Runnable {
+        @Mixin
+        SiteOptions options = new SiteOptions();
+
+        @Parameters(paramLabel = "PAIR|SHARD", description = "A pair's name, or a shard's number.")
+        String name = "";
+
+        @Option(names = "--undo", description = "Lets other shards use those processes again.")
+        boolean undo;
+
+        @Override
+        public void run() {
+            options.use(site -> System.out.println(
+                    undo
+                            ? HotShards.release(site, name)
+                                    + " may share its processes; kestrel shard balance fills them"
+                            : HotShards.isolate(site, name)));
         }
     }
 

@@ -14,7 +14,7 @@ import kestrel.protocol.Origin;
 public record Cursor(long position, int chain) {
     public static final Cursor START = new Cursor(0, 0);
 
-    /** Where the log of a funds partition that was added later starts.  */
+    /** Where the log of a funds partition starts that a release up to 0.3.0 added.  */
     public static final Cursor FORK = new Cursor(Origin.FORK_POSITION, 0);
 
     public void write(Encoder out) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
@@ -61,7 +62,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         this.machines = machines;
         name = wiring.service(index);
         deadEnd = new DeadEnd(host.platform(), name);
-        inputCount = wiring.inputs(index, host.mesh().self()).size();
+        inputCount = wiring.firstInputs(index);
         consumers = wiring.consumers(index);
         retired = !wiring.twins(index).contains(host.mesh().self());
         Tuning tuning = host.tuning();
@@ -190,8 +191,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     @Override
-    public void digest(long stamp, Decoder payload) {
-        if (index < wiring.shards()) {
+    public void digest(int knownPartitions, long stamp, Decoder payload) {
+        if (index < wiring.shards()
+                && knownPartitions == wiring.venue().listing().partitions()) {
             digests.narrow(wiring.venue().listing(), stamp, payload);
         }
     }
@@ -269,6 +271,15 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         return consumers;
     }
 
+    private List<Wiring.Input> inputs(int count) {
+        String self = host.mesh().self();
+        return wiring.isSettlement(index)
+                ? wiring.inputs(index, self)
+                : IntStream.range(0, count)
+                        .mapToObj(partition -> wiring.fundsInput(index, self, partition))
+                        .toList();
+    }
+
     /** The service from the loading of one snapshot on. */
     private final class Run {
         final Log log;
@@ -286,6 +297,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long watermark;
         long appliedBytes;
         long takenWatermark;
+        /** Of logs that were met at their fork. */
+        long skippedBytes;
+
         long knownStateBytes;
         boolean live;
         boolean awaited = true;
@@ -305,22 +319,35 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             output =
                     new DerivedOutput(host.platform(), name, log, state.header().output());
             stamp = state.header().stamp();
-            for (Wiring.Input input : wiring.inputs(index, host.mesh().self())) {
+            for (Wiring.Input input :
+                    inputs(Math.max(inputCount, state.header().inputs().size()))) {
                 inputs.add(host.upstreams()
                         .open(input.stream(), input.copies(), state.header().input(inputs.size())));
             }
             merge = new Merge(inputs, wiring.firstInput(index));
+            if (!wiring.isSettlement(index)) {
+                merge.followForks(this::openFork);
+            }
             machine.setAside(wiring.venue().placement().asideStamps(index));
         }
 
         /** Takes each input from where, and as often as, suits a twin that is awaited or one that is not. */
         void followWiring() {
-            List<Wiring.Input> wired = wiring.inputs(index, host.mesh().self());
-            for (int i = 0; i < inputCount; i++) {
+            List<Wiring.Input> wired = inputs(inputs.size());
+            for (int i = 0; i < inputs.size(); i++) {
                 List<String> copies = wired.get(i).copies();
                 inputs.get(i).useCopies(awaited ? copies : wiring.forStandby(index, copies));
+                inputs.get(i).want(wired.get(i).stream());
                 inputs.get(i).slowTo(awaited ? 0 : wiring.standbyPaceNanos(index));
             }
+        }
+
+        private Upstream openFork(int partition, Cursor start) {
+            Wiring.Input input = wiring.fundsInput(index, host.mesh().self(), partition);
+            inputs.add(host.upstreams().open(input.stream(), input.copies(), start));
+            skippedBytes += start.position();
+            followWiring();
+            return inputs.getLast();
         }
 
         /** A shard that is set aside from where it failed starts again from its snapshot. */
@@ -402,7 +429,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 appliedBytes += merge.take(next, piece);
             }
             takenWatermark = merge.watermark();
-            for (int i = 0; i < inputCount && !live; i++) {
+            for (int i = 0; i < inputs.size() && !live; i++) {
                 if (inputs.get(i).isCaughtUp() && !inputs.get(i).isAheadOfCopies()) {
                     inputsCaughtUp.set(i);
                 }
@@ -426,7 +453,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         }
 
         long inputPositions() {
-            long sum = 0;
+            long sum = -skippedBytes;
             for (Upstream input : inputs) {
                 sum += input.position();
             }
@@ -434,7 +461,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         }
 
         private void checkLive() {
-            if (inputsCaughtUp.cardinality() == inputCount && !output.isRegenerating()) {
+            if (inputsCaughtUp.cardinality() == inputs.size() && !output.isRegenerating()) {
                 live = true;
                 store.schedule.onLive();
                 if (output.regeneratedBytes() > 0) {
@@ -452,11 +479,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 halt.requireTwinHaltedToo(host.platform().nanos());
             }
             SnapshotHeader covered = store.covered();
-            for (int i = 0; i < inputCount; i++) {
+            for (int i = 0; i < inputs.size(); i++) {
                 inputs.get(i).requireOneHistory();
                 inputs.get(i).pin(consumerName, covered.input(i).position());
             }
-            for (int i = 0; i < inputCount; i++) {
+            for (int i = 0; i < inputs.size(); i++) {
                 // A retired twin keeps its log, since that is all that it is there for.
                 if (inputs.get(i).isTrimmed() && !retired) {
                     int stuck = i;

@@ -42,6 +42,7 @@ final class SnapshotSchedule {
     private double scale = 1;
     private boolean ofShard;
     private boolean catchingUp;
+    private boolean wanted;
 
     SnapshotSchedule(Host host) {
         this.host = host;
@@ -59,6 +60,11 @@ final class SnapshotSchedule {
     /** From a start until the service has first caught up. */
     void setCatchingUp(boolean value) {
         catchingUp = value;
+    }
+
+    /** Makes the next one due now. */
+    void setWanted(boolean value) {
+        wanted = value;
     }
 
     boolean awaitsLive() {
@@ -89,6 +95,7 @@ final class SnapshotSchedule {
 
     void restart(long nowNanos, Store.Progress progress) {
         first = first == First.DUE ? First.WRITING : first;
+        wanted = false;
         replayBase = progress.replayBytes();
         pinnedBase = progress.pinnedBytes();
         takenAt = nowNanos;
@@ -133,7 +140,7 @@ final class SnapshotSchedule {
     }
 
     private boolean isDue(long nowNanos, Store.Progress progress) {
-        if (first == First.DUE) {
+        if (first == First.DUE || wanted) {
             return true;
         }
         if (progress.replayBytes() != lastReplayBytes) {

@@ -44,7 +44,7 @@ final class SnapshotTaker<M extends StateMachine> {
     }
 
     void startIfDue(long nowNanos, Snapshots files) {
-        if (job != null || adding) {
+        if (isBusy()) {
             return;
         }
         Store.Progress progress = owner.progress();
@@ -68,6 +68,10 @@ final class SnapshotTaker<M extends StateMachine> {
         } else {
             schedule.onKept();
         }
+    }
+
+    boolean isBusy() {
+        return job != null || adding;
     }
 
     /** Whether a snapshot is written, and waits for {@link #keepIfSettled}. */

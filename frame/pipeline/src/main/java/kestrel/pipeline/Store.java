@@ -191,7 +191,11 @@ public final class Store<M extends StateMachine> {
 
     /** Starts afresh from another copy's newest snapshot, if it is one that the test accepts. Call it until it has. */
     public void replaceWith(Predicate<SnapshotHeader> useful) {
-        List<String> peers = owner.peers();
+        replaceFrom(owner.peers(), service, useful);
+    }
+
+    /** As {@link #replaceWith}, from the holders of a service whose log this one's continues. */
+    public void replaceFrom(List<String> peers, String theirService, Predicate<SnapshotHeader> useful) {
         if (fetching || snapshots == null || peers.isEmpty() || host.platform().nanos() < fetchAt) {
             return;
         }
@@ -199,7 +203,7 @@ public final class Store<M extends StateMachine> {
         Link peer = host.mesh().link(peers.get(fetches++ % peers.size()));
         new SnapshotFetch(
                         peer,
-                        service,
+                        theirService,
                         host.snapshotWorker,
                         snapshotFolder,
                         snapshotFolder.file(FETCHING),
@@ -230,6 +234,14 @@ public final class Store<M extends StateMachine> {
     /** Where the log starts, or will once it gives up on damaged entries that another copy has trimmed. */
     public long repairableFrom() {
         return log == null || scrubber == null ? 0 : Math.max(log.start(), scrubber.peerStart());
+    }
+
+    /** Takes a snapshot soon, unless the newest is one that the test accepts. */
+    public void ensureSnapshot(Predicate<SnapshotHeader> useful) {
+        if (snapshots != null && !taker.isBusy()) {
+            List<Snapshots.Kept> kept = snapshots.kept();
+            schedule.setWanted(kept.isEmpty() || !useful.test(kept.getLast().header()));
+        }
     }
 
     /** A read of the log failed. */

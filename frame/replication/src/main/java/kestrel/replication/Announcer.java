@@ -59,7 +59,7 @@ final class Announcer {
         to.send();
     }
 
-    private void announceVenue() {
+    void announceVenue() {
         Venue venue = leaders.venue();
         if (venue != null && venue.version() != venueVersion) {
             venueVersion = venue.version();

@@ -26,7 +26,7 @@ final class Decider implements LeaderContext {
     private final ReplicatedMachine machine;
     private final HeapCensus heapCensus;
     private final Consumer<Reason> denials;
-    private final int partitions;
+
     private final BatchWriter batch;
     private final Encoder replies = new Encoder();
     private final ReportCursor results;
@@ -38,11 +38,11 @@ final class Decider implements LeaderContext {
     private boolean watermarkRequested = true;
 
     /** {@code first} only says how things stand. */
-    Decider(AppliedState state, HeapCensus heapCensus, Consumer<Reason> denials, int partitions, Round first) {
+    Decider(AppliedState state, HeapCensus heapCensus, Consumer<Reason> denials, Round first) {
         machine = state.machine;
         this.heapCensus = heapCensus;
         this.denials = denials;
-        this.partitions = partitions;
+
         round = first;
         var listing = Objects.requireNonNull(machine.venue()).listing();
         batch = new BatchWriter(listing.lanes());
@@ -119,11 +119,6 @@ final class Decider implements LeaderContext {
     @Override
     public void onDenied(Reason reason) {
         denials.accept(reason);
-    }
-
-    @Override
-    public boolean knowsPartition(int partition) {
-        return partition < partitions;
     }
 
     @Override

@@ -3,14 +3,13 @@ package kestrel.replication;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Upkeep;
-import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.replication.consensus.Group;
@@ -20,7 +19,6 @@ import kestrel.state.FeedbackReducer;
 final class Feedback {
     private static final int ENTRY_COST_BYTES = 12;
 
-    private final AppliedState state;
     private final FeedbackReducer reducer;
     private final FeedbackCursors logged;
     private final String consumer;
@@ -33,6 +31,9 @@ final class Feedback {
     /** The shards whose progress the round at hand must report. */
     private final BitSet moved = new BitSet();
 
+    private Wiring wiring;
+    private Listing listing;
+    private boolean whole;
     private int nextSource;
     private long owedBytes;
     /** Of the last batch that logs any. */
@@ -46,12 +47,15 @@ final class Feedback {
     private long sampleStamp;
 
     Feedback(Group group, Wiring wiring, AppliedState state, long lastStamp) {
-        this.state = state;
+
         reducer = state.machine.newReducer();
         logged = state.feedback;
         partition = group.partition;
-        consumer = ServiceNames.funds(partition);
-        List<Wiring.Input> inputs = wiring.feedback(partition);
+        consumer = wiring.feedbackConsumer(partition);
+        whole = reducer.needsWholeEntries();
+        this.wiring = wiring;
+        listing = wiring.venue().ownership();
+        List<Wiring.Input> inputs = wiring.feedback(partition, whole);
         streams = new Upstream[inputs.size()];
         watermarks = new long[inputs.size()];
         loggedStamp = lastStamp;
@@ -64,16 +68,24 @@ final class Feedback {
                         .open(inputs.get(i).stream(), inputs.get(i).copies(), logged.cursor(i)));
     }
 
-    void rewire(Wiring wiring) {
-        List<Wiring.Input> inputs = wiring.feedback(partition);
+    void rewire(Wiring changed) {
+        wiring = changed;
+        listing = changed.venue().ownership();
+        whole = reducer.needsWholeEntries();
+        List<Wiring.Input> inputs = wiring.feedback(partition, whole);
         for (int source = 0; source < streams.length; source++) {
             streams[source].useCopies(inputs.get(source).copies());
+            streams[source].want(inputs.get(source).stream());
         }
     }
 
     /** How many bytes of requests may follow what was taken last. */
     long owedBytes() {
         return owedBytes;
+    }
+
+    boolean isPastSplit() {
+        return reducer.isPastSplit();
     }
 
     boolean hasUnlogged() {
@@ -91,7 +103,7 @@ final class Feedback {
         long ageMicros = Stamp.micros(commitStamp - oldest);
         long bytes = Backlog.feedbackBytes(ageMicros, atLeisure);
         long bytesLeft = bytes;
-        reducer.follow(Objects.requireNonNull(state.venue()).listing());
+        reducer.follow(listing);
         boolean more = false;
         int first = nextSource;
         for (int i = 0; i < streams.length; i++) {
@@ -174,6 +186,9 @@ final class Feedback {
             return;
         }
         tickAt = nowNanos + Upkeep.TICK_NANOS;
+        if (whole && !reducer.needsWholeEntries()) {
+            rewire(wiring);
+        }
         for (int source = 0; source < streams.length; source++) {
             streams[source].requireOneHistory();
             if (source < sample.size()) {

@@ -3,10 +3,8 @@ package kestrel.replication;
 import java.util.Objects;
 import java.util.function.Consumer;
 import kestrel.log.Block;
-import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.Restored;
-import kestrel.log.SnapshotHeader;
 import kestrel.platform.Partner;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.MalformedException;
@@ -48,11 +46,6 @@ public final class OfflineLog {
 
     public Venue venue() {
         return Objects.requireNonNull(state.machine.venue());
-    }
-
-    /** The header under which a state starts the log of a new partition. */
-    public static SnapshotHeader forkOf(long stamp, FeedbackCursors feedback) {
-        return new SnapshotHeader(Cursor.FORK, stamp, feedback.toList(), Membership.ALL.epoch(1));
     }
 
     public long stamp() {

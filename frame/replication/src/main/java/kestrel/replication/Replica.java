@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import kestrel.log.Archive;
 import kestrel.log.ArchiveTail;
@@ -27,6 +28,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
@@ -35,6 +37,7 @@ import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
+import kestrel.replication.watch.Isolation;
 import kestrel.replication.watch.Triage;
 import kestrel.replication.watch.TwinReplacement;
 import kestrel.state.Memory;
@@ -58,6 +61,10 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final Announcer announcer;
     private final LogShipper shipper;
     private final Triage triage;
+    private final SplitSteps splitSteps;
+
+    /** Null once the member takes part in its group. */
+    private @Nullable Newcomer newcomer;
 
     private @Nullable ReplicatedLog log;
     /** Null while it is being loaded. */
@@ -101,6 +108,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
         consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
         triage = new Triage(group, leaders, consensus, condition);
+        splitSteps = new SplitSteps(group, leaders);
+        newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
         host.add(store.service(), this);
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
             if (sequencer != null) {
@@ -173,12 +182,16 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
     @Override
     public boolean isReady() {
+        if (newcomer != null) {
+            return newcomer.isLive();
+        }
         return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }
 
     /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. */
     public boolean counts() {
-        return log != null && Membership.of(log.tail().epoch()).counts(group.self);
+        return newcomer != null
+                || (log != null && Membership.of(log.tail().epoch()).counts(group.self));
     }
 
     /** Whether the disks of the processes that this member hears from, itself included, leave no room for orders. */
@@ -189,7 +202,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** The part of a turn that requests wait for: committing, sealing and replicating. */
     public long replicate(long nowNanos) {
-        long deadline = consensus.step(nowNanos);
+        long deadline = newcomer != null && !join(newcomer) ? Agent.IDLE : consensus.step(nowNanos);
         Leader leader = consensus.leader();
         if (leader != null && log != null) {
             if (sequencer == null
@@ -197,9 +210,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                     && state.position() == log.log.end()
                     && !consensus.isHandingOver()
                     && clock.isSet()) {
-                sequencer = new Sequencer(group, leader, log, state, census, leaders, clock);
+                sequencer = newSequencer();
             }
             if (sequencer != null) {
+                // Gateways must have a venue before any reply that was decided under it.
+                publishVenue();
+                announcer.announceVenue();
                 sequencer.step(nowNanos);
             }
             deadline = Math.min(deadline, leader.replicate(nowNanos));
@@ -216,18 +232,25 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         publishVenue();
         clock.step(nowNanos);
         boolean flooded = sequencer != null && sequencer.isFlooded();
-        deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), flooded));
+        if (newcomer == null) {
+            deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), flooded));
+        }
         census.setMatchingStalled(triage.isMatchingStalled());
         long end = log == null ? 0 : log.log.end();
-        if (census.step(nowNanos) && sequencer != null) {
-            reconfigure(sequencer, nowNanos);
+        if (census.step(nowNanos)) {
+            tendSplit(nowNanos);
+            if (sequencer != null) {
+                reconfigure(sequencer, nowNanos);
+            }
         }
         if (log != null) {
             shipper.step(nowNanos, log.log, store.settled());
         }
         deadline = Math.min(deadline, store.step(nowNanos));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
-        return log != null && log.log.end() != end ? nowNanos : deadline;
+        return (log != null && log.log.end() != end) || (newcomer != null && newcomer.isAtFork(log, state))
+                ? nowNanos
+                : deadline;
     }
 
     @Override
@@ -247,7 +270,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     @Override
     public boolean isLive() {
-        return consensus.isCurrent();
+        return newcomer != null ? newcomer.isReady() : consensus.isCurrent();
     }
 
     @Override
@@ -282,11 +305,16 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     public void onOpened(Log opened, Restored<ReplicatedMachine> restored) {
         log = new ReplicatedLog(opened, restored.header(), this::onTruncated);
         onLoaded(restored);
-        consensus.open(log);
+        if (newcomer == null) {
+            consensus.open(log);
+        }
     }
 
     @Override
     public void onClosing() {
+        if (newcomer != null) {
+            newcomer.close();
+        }
         consensus.close();
         log = null;
         state = null;
@@ -338,11 +366,14 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     @Override
     public @Nullable List<String> consumers() {
+        if (newcomer != null) {
+            return List.of();
+        }
         Venue venue = leaders.venue();
         if (venue != null && (consumersOf == null || consumersOf.version() != venue.version())) {
             consumersOf = venue;
             shipper.onBackups(venue.placement().backupEnds(group.partition));
-            consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers();
+            consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers(group.partition);
         }
         return consumers;
     }
@@ -397,26 +428,103 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         }
     }
 
-    private void reconfigure(Sequencer leading, long nowNanos) {
-        Venue next;
-        if (group.partition == 0) {
-            next = TwinReplacement.plan(group.host.mesh().spec(), leading.venue(), census, nowNanos);
-        } else {
-            next = leaders.venue();
+    /** Returns whether the member now takes part in its group. */
+    private boolean join(Newcomer joining) {
+        Newcomer.Outcome outcome = joining.step(log, state);
+        if (outcome == Newcomer.Outcome.WAITS) {
+            return false;
         }
-        if (next == null || next.version() <= leading.venue().version()) {
+        newcomer = null;
+        if (log != null) {
+            consensus.open(log);
+        }
+        if (outcome == Newcomer.Outcome.FOUNDS) {
+            consensus.found();
+        }
+        return true;
+    }
+
+    private void tendSplit(long nowNanos) {
+        Venue venue = leaders.venue();
+        Split split = venue == null ? null : venue.placement().pendingSplit();
+        if (split == null) {
             return;
         }
-        if (group.partition == 0) {
-            boolean moving =
-                    leading.venue().placement().twins().stream().anyMatch(holders -> holders.size() > Placement.TWINS);
+        if (split.stage() == Split.Stage.COPYING) {
+            if (split.from() == group.partition && isReady()) {
+                store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
+            }
+            splitSteps.report(split, newcomer != null && newcomer.isReady());
+        } else {
+            boolean divided = sequencer != null
+                    && isLive()
+                    && sequencer.venue().ownership().partitions() > split.partition()
+                    && sequencer.venue().version() == venueVersion
+                    && visible() >= venuePosition;
+            splitSteps.report(
+                    split,
+                    divided && splitSteps.isPastHeadStart(split, Stamp.micros(watermark()) - clock.micros(), nowNanos));
+        }
+    }
+
+    private void reconfigure(Sequencer leading, long nowNanos) {
+        Venue current = leading.venue();
+        Venue next = group.partition == 0 ? decideVenue(current, nowNanos) : leaders.venue();
+        if (next == null || next.version() <= current.version()) {
+            return;
+        }
+        if (next.ownership().partitions() == current.ownership().partitions()) {
+            leading.passStamp(leaders.venueStamp());
+            leading.configure(next);
+        } else if (leading.isPastSplit()) {
+            divide(next);
+        }
+    }
+
+    private @Nullable Venue decideVenue(Venue current, long nowNanos) {
+        Venue next = splitSteps.plan(current, census.isShortOfDisk(), nowNanos);
+        if (next != null) {
+            return next;
+        }
+        next = TwinReplacement.plan(group.host.mesh().spec(), current, census, nowNanos);
+        if (next != null) {
+            boolean moving = current.placement().twins().stream().anyMatch(holders -> holders.size() > Placement.TWINS);
             group.reached(moving ? RarePath.TWIN_MOVED : RarePath.TWIN_REPLACED);
             group.note("ends a move, or replaces twins that have stayed away or sick: "
-                    + TwinReplacement.describe(
-                            new Wiring(group.host.mesh().spec(), leading.venue()), next.placement()));
+                    + TwinReplacement.describe(new Wiring(group.host.mesh().spec(), current), next.placement()));
+            return next;
         }
-        leading.passStamp(leaders.venueStamp());
-        leading.configure(next);
+        next = Isolation.plan(group.host.mesh().spec(), current, census);
+        if (next != null) {
+            group.reached(RarePath.SHARD_ISOLATED);
+            group.note("makes room for an isolated shard: "
+                    + TwinReplacement.describe(new Wiring(group.host.mesh().spec(), current), next.placement()));
+        }
+        return next;
+    }
+
+    /**
+     * Logs a venue with one more partition, in a batch and a leadership of its own. As after an election, clients resend what was
+     * waiting, so nothing that was begun for an account is finished after it has moved.
+     */
+    private void divide(Venue next) {
+        stopSequencing();
+        Sequencer once = newSequencer();
+        once.passStamp(leaders.venueStamp());
+        once.configure(next);
+        once.close();
+        announcer.update(group.term(), false, census.isShortOfDisk());
+    }
+
+    private Sequencer newSequencer() {
+        return new Sequencer(
+                group,
+                Objects.requireNonNull(consensus.leader()),
+                Objects.requireNonNull(log),
+                Objects.requireNonNull(state),
+                census,
+                leaders,
+                clock);
     }
 
     /** A member that is still replaying would hold the lead for seconds without answering anyone. */
@@ -424,6 +532,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         // A machine that has been replaced would be a second candidate under one name.
         return !leaving
                 && !group.host.mesh().isSuperseded()
+                // Without its own first entry, a new partition has only a part of the log that it was split from.
+                && log != null
+                && Stamp.partition(log.lastStamp()) == group.partition
                 && state != null
                 && visible() - state.position() < SERVES_WITHIN_BYTES;
     }

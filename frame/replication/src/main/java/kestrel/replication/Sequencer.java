@@ -19,6 +19,7 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
+import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
 
 /**
@@ -105,15 +106,19 @@ final class Sequencer {
         wiring = new Wiring(group.host.mesh().spec(), decidedVenue);
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
         backlogBytes = group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES);
-        demandTenures = new long[wiring.spec().partitions()];
+        demandTenures = new long[wiring.partitions()];
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
-        decider = new Decider(
-                state, census.heapCensus(), group.host::countDenial, demandTenures.length, describe(new Round()));
+        decider = new Decider(state, census.heapCensus(), group.host::countDenial, describe(new Round()));
     }
 
     boolean isFlooded() {
         return flood.refusesOrders();
+    }
+
+    /** See {@link FeedbackReducer#isPastSplit}. */
+    boolean isPastSplit() {
+        return feedback.isPastSplit();
     }
 
     Venue venue() {
@@ -335,6 +340,10 @@ final class Sequencer {
     }
 
     private void sendDemand() {
+        // A partition that has just forked has no work yet, and its stamps would pull the others' ahead of the clock.
+        if (group.partition >= decidedVenue.listing().partitions()) {
+            return;
+        }
         for (int partition = 0; partition < demandTenures.length; partition++) {
             Link other = partition == group.partition ? null : leaders.leader(partition);
             if (other != null && (demandUnsent || demandTenures[partition] != leaders.tenure(partition))) {

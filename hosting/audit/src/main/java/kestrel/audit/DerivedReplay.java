@@ -29,7 +29,14 @@ final class DerivedReplay {
                 .toList();
         List<String> upstream = streams.stream().map(StreamSpec::service).toList();
         List<Input> inputs = new ArrayList<>();
-        try (Replay<M> replay = new Replay<>(cut, reach, findings, wiring.service(index), upstream, factory)) {
+        try (Replay<M> replay = new Replay<>(
+                cut,
+                reach,
+                findings,
+                wiring.service(index),
+                upstream,
+                (header, input) -> wiring.inputCursor(index, header, input),
+                factory)) {
             for (int source = 0; source < streams.size(); source++) {
                 List<Survey.Copy> copies = new ArrayList<>(cut.copies(upstream.get(source)));
                 // Spreads the lanes' reads over the funds members.
@@ -40,7 +47,7 @@ final class DerivedReplay {
                         .read(
                                 copies,
                                 lane == StreamSpec.TRADES ? StreamSpec.WHOLE : lane,
-                                replay.state.header().input(source),
+                                wiring.inputCursor(index, replay.state.header(), source),
                                 cut.stamp());
                 inputs.add(
                         new Input(source, Math.floorMod(source - wiring.firstInput(index), streams.size()), entries));

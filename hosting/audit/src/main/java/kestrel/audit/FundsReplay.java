@@ -2,7 +2,9 @@ package kestrel.audit;
 
 import java.util.List;
 import kestrel.funds.FundsMachine;
+import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Venue;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 
@@ -19,6 +21,7 @@ record FundsReplay(int partition, FundsMachine machine, FeedbackCursors feedback
                 findings,
                 ServiceNames.funds(partition),
                 List.of(),
+                SnapshotHeader::input,
                 memory -> new FundsMachine(memory, partition))) {
             FeedbackCursors feedback = new FeedbackCursors(replay.state.header().inputs());
             BatchReader batch = new BatchReader();
@@ -26,6 +29,11 @@ record FundsReplay(int partition, FundsMachine machine, FeedbackCursors feedback
                 long stamp = replay.stored.stamp();
                 replay.before(stamp);
                 replay.state.machine().apply(stamp, batch.read(replay.stored.payload(), feedback));
+            }
+            Venue reached = replay.state.machine().venue();
+            if (reached != null
+                    && reached.ownership().partitions() > cut.survey().listing().partitions()) {
+                throw new Overtaken("a funds partition has been added");
             }
             return new FundsReplay(partition, replay.finish(), feedback);
         }

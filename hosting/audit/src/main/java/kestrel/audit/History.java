@@ -57,11 +57,13 @@ public final class History implements AutoCloseable {
     public Moment now() {
         Patience patience = new Patience(Patience.RECOVERY);
         while (true) {
-            long stamp = Long.MAX_VALUE;
-            for (int partition = 0; partition < spec.partitions(); partition++) {
-                stamp = Math.min(stamp, committedStamp(partition));
-            }
             Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
+            long stamp = Long.MAX_VALUE;
+            for (int partition = 0;
+                    venue.isPresent() && partition < venue.get().listing().partitions();
+                    partition++) {
+                stamp = Math.min(stamp, committedStamp(spec.with(venue.get().placement()), partition));
+            }
             if (stamp > 0 && venue.isPresent()) {
                 return new Moment(new Wiring(spec, venue.get()), stamp);
             }
@@ -85,8 +87,8 @@ public final class History implements AutoCloseable {
     }
 
     /** Zero if no member says that it leads. It does not wait for the others. */
-    private long committedStamp(int partition) {
-        List<String> members = spec.members(partition);
+    private long committedStamp(ClusterSpec known, int partition) {
+        List<String> members = known.members(partition);
         CompletableFuture<Long> stamp = new CompletableFuture<>();
         int[] unanswered = {members.size()};
         loop.post(() -> members.forEach(member -> inspector.status(member, status -> {

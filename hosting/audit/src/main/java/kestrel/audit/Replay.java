@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
@@ -48,6 +49,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     final StoredLog stored;
 
     private final Cut cut;
+    private final BiFunction<SnapshotHeader, Integer, Cursor> inputCursors;
     private final Findings findings;
     private final Function<Memory, M> factory;
     /** Oldest first. */
@@ -62,7 +64,9 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
             Findings findings,
             String service,
             List<String> upstream,
+            BiFunction<SnapshotHeader, Integer, Cursor> inputCursors,
             Function<Memory, M> factory) {
+        this.inputCursors = inputCursors;
         this.cut = cut;
         this.findings = findings;
         this.factory = factory;
@@ -135,7 +139,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     private boolean leadsOn(SnapshotHeader header, String service, List<String> upstream) {
         return isRetained(service, header.output())
                 && IntStream.range(0, upstream.size())
-                        .allMatch(input -> isRetained(upstream.get(input), header.input(input)));
+                        .allMatch(input -> isRetained(upstream.get(input), inputCursors.apply(header, input)));
     }
 
     private boolean isRetained(String service, Cursor cursor) {

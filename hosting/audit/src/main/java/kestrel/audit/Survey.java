@@ -72,8 +72,11 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
         return missing.stream().distinct().toList();
     }
 
-    /** The latest stamp that every funds partition has committed, or zero while one has no leader. */
+    /** The latest stamp that every funds partition has committed, or zero while one has no leader or is forking. */
     public long committedStamp() {
+        if (wiring.partitions() > listing().partitions()) {
+            return 0;
+        }
         long stamp = Long.MAX_VALUE;
         for (int partition = 0; partition < listing().partitions(); partition++) {
             List<Copy> members = copies(ServiceNames.funds(partition));

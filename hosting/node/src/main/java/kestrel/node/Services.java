@@ -34,6 +34,7 @@ import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
 import kestrel.replication.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -171,8 +172,10 @@ final class Services implements Agent {
         boolean diskShort = heldBytes > tuning.get(Setting.DISK_BUDGET_BYTES) / 4 * 3
                 || (low && heldBytes > (disk.capacityBytes() - freeBytes) / 2);
         condition.setDiskFull(low && !diskShort);
-        host.setStalled(leaders.led() + (replica != null && replica.leads() ? 1 : 0)
-                < host.mesh().spec().partitions());
+        Venue venue = leaders.venue();
+        host.setStalled(venue == null
+                || leaders.led() + (replica != null && replica.leads() ? 1 : 0)
+                        < venue.listing().partitions());
         Health now = twins == null
                 ? new Health(diskShort, List.of(), List.of(), false, condition.sickness())
                 : new Health(

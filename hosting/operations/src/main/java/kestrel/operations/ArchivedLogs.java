@@ -103,6 +103,9 @@ final class ArchivedLogs {
         if (!BatchReader.narrow(batch, transferLane)) {
             return false;
         }
+        if (SliceReader.forkedPartition(batch) != SliceReader.NO_FORK) {
+            return true;
+        }
         for (SliceReader slice = new SliceReader().wrap(batch); slice.hasNext(); ) {
             if (slice.next() == LaneRecord.OPERATION && slice.operated().operation() instanceof SplitPartition) {
                 return true;

@@ -34,6 +34,7 @@ import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.StreamSpec;
@@ -65,9 +66,7 @@ public final class Backup {
         this.path = path;
         wiring = site.survey().wiring();
         partitions = wiring.venue().listing().partitions();
-        if (partitions != wiring.spec().partitions()) {
-            throw new CommandException("a funds partition is being added; finish that first");
-        }
+        requireSamePartitions(wiring);
         DurableFiles.createEmpty(path, DurableFiles.PRIVATE_FOLDER);
         root = new Folder(new FolderDisk(path), "", site.folder.file().id());
     }
@@ -186,11 +185,23 @@ public final class Backup {
                         ? Cursor.START
                         : Objects.requireNonNull(
                                 reused.startCursor(reused.starts().last())));
-        FolderEdits.save(site.folder, site.processes(), path);
+        requireSamePartitions(site.survey().wiring());
+        FolderEdits.save(
+                site.folder,
+                site.processes().stream()
+                        .filter(process -> process.role() != Role.FUNDS || process.partition() < partitions)
+                        .toList(),
+                path);
         DurableFiles.syncTree(path);
         Manifest manifest = new Manifest(stamp, List.copyOf(parts));
         manifest.write(root);
         return manifest;
+    }
+
+    private void requireSamePartitions(Wiring now) {
+        if (now.partitions() != partitions) {
+            throw new CommandException("a funds partition is taking over its accounts; try again once it has");
+        }
     }
 
     private Stream<Survey.Copy> members(Survey survey) {
@@ -236,7 +247,7 @@ public final class Backup {
         SnapshotHeader own = header(service);
         List<Cursor> needed = new ArrayList<>(List.of(own.output()));
         IntStream.rangeClosed(0, wiring.shards())
-                .forEach(lane -> needed.add(header(wiring.service(lane)).input(partition)));
+                .forEach(lane -> needed.add(wiring.inputCursor(lane, header(wiring.service(lane)), partition)));
 
         Cursor from = earliest(needed);
         FeedbackCursors feedback = new FeedbackCursors(own.inputs());

@@ -27,8 +27,6 @@ import kestrel.protocol.operate.MoveTwin;
 
 /** Adds, replaces and removes the processes of a running cluster, and moves twins between them. */
 public final class Growth {
-    /** Settlement's share of a process, against one for a lane. */
-    private static final int SETTLEMENT_LOAD = 20;
 
     /** Where a process is to run. With a base port of zero, one is chosen. */
     public record Place(String host, String zone, int basePort) {}
@@ -109,7 +107,8 @@ public final class Growth {
             site.operate(move);
         } else if (candidates(survey, _ -> true).stream()
                 .noneMatch(process -> process.name().equals(to))) {
-            throw new CommandException(to + " is not a live matching, settlement or spare process");
+            throw new CommandException(
+                    to + " is not a live matching, settlement or spare process, or is kept for an isolated shard");
         } else {
             carryOut(List.of(move));
         }
@@ -172,6 +171,9 @@ public final class Growth {
             List<String> holders = twins.get(lane);
             String from = Collections.max(holders, Comparator.comparingInt(holder -> load(twins, holder)));
             ProcessSpec stayer = spec.process(holders.get(1 - holders.indexOf(from)));
+            if (survey.wiring().venue().placement().isolated().contains(lane)) {
+                continue;
+            }
             best(survey, twins, lane, from, matching)
                     .filter(move -> load(twins, move.to()) + 1 < load(twins, from)
                             && stayer.closeness(spec.process(move.to())) <= stayer.closeness(spec.process(from)))
@@ -202,14 +204,14 @@ public final class Growth {
     }
 
     private static int load(List<List<String>> twins, String process) {
-        return (int) twins.stream().filter(holders -> holders.contains(process)).count()
-                + (twins.getLast().contains(process) ? SETTLEMENT_LOAD : 0);
+        return new Placement(twins).load(process);
     }
 
     private static List<ProcessSpec> candidates(Survey survey, Predicate<ProcessSpec> wanted) {
         return survey.wiring().spec().processes().stream()
                 .filter(process -> process.enrolment().runsTwins()
                         && wanted.test(process)
+                        && !survey.wiring().venue().placement().isReserved(process.name())
                         && Site.status(survey, process.name())
                                 .filter(ProcessStatus::live)
                                 .isPresent())

@@ -41,6 +41,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
@@ -204,9 +205,10 @@ public final class Restore {
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
         Placement placement = last.placement()
                 .withEnrolled(List.of())
-                .withPaused(false)
                 .withoutBackups()
                 .withBackup(manifest.fundsEnds().stream().map(Cursor::position).toList());
+        Split unfinished = placement.pendingSplit();
+        placement = unfinished == null ? placement : placement.without(unfinished);
         if (!placement.twins().stream().allMatch(folder.names()::containsAll)) {
             // Twins went to a process that was added after the backup.
             placement = placement.withTwins(

@@ -297,7 +297,7 @@ public final class Salvage {
         return header.stamp() <= cut
                 && (!readsFunds
                         || IntStream.range(0, prefixes.size())
-                                .allMatch(partition -> isKept(partition, header.input(partition))));
+                                .allMatch(partition -> isKept(partition, wiring.inputCursor(0, header, partition))));
     }
 
     private boolean isKept(int partition, Cursor cursor) {

@@ -17,6 +17,7 @@ import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.Operation;
 
 /** A running cluster as an operator has it: its folder, its processes, and the operator's key. Every call blocks. */
@@ -47,6 +48,15 @@ public final class Site implements AutoCloseable {
 
     Venue operate(Operation operation) {
         return withClient(client -> client.operate(operation));
+    }
+
+    /** For an action that needs other changes first. */
+    static void requireFit(Operation operation, Venue venue) {
+        try {
+            var _ = operation.applyTo(venue);
+        } catch (Declined e) {
+            throw new CommandException(String.valueOf(e.getMessage()), e);
+        }
     }
 
     /** Each use connects afresh, since the gateways may have been restarted in between. */
@@ -82,9 +92,7 @@ public final class Site implements AutoCloseable {
 
     /** The cluster file's processes, as the funds log has changed them. */
     List<ProcessSpec> processes() {
-        return folder.spec()
-                .with(survey().wiring().venue().placement().enrolled())
-                .processes();
+        return folder.spec().with(survey().wiring().venue().placement()).processes();
     }
 
     /** Waits until there is no obstacle, and fails with the last one if the time runs out. */

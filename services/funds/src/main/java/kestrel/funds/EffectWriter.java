@@ -25,16 +25,22 @@ import org.jspecify.annotations.Nullable;
 /** Takes from shard logs and the ledger what concerns this partition's accounts, and writes it as {@link Effect}s. */
 final class EffectWriter implements FeedbackReducer {
     private final int partition;
+    private final Heirs heirs;
     private final Encoder out = new Encoder(4096);
     private final Decoder written = new Decoder();
     private final ResultReader results = new ResultReader();
     private final LedgerReader ledger = new LedgerReader();
     private final Netting netting = new Netting(out);
     private final PostingSink poster = this::onPosting;
+    private final PostingSink inheritedPoster = this::onInheritedPosting;
     private Listing listing;
 
     /** Whose entry is being read. */
     private int lane;
+
+    // Whether the latest request counted as one that this partition sent, and whether it did so from before a split.
+    private boolean counted;
+    private boolean inherited;
 
     // By seat, the orders of the entry's latest trade. An account is zero if that order has ended.
     private final long[] seatedAccounts = new long[Effect.SEATS];
@@ -45,7 +51,8 @@ final class EffectWriter implements FeedbackReducer {
     private final long[] settledStamps;
     private final int[] movements;
 
-    EffectWriter(int partition, Listing listing) {
+    EffectWriter(int partition, Listing listing, Heirs heirs) {
+        this.heirs = heirs;
         this.partition = partition;
         this.listing = listing;
         settledStamps = new long[listing.lanes()];
@@ -58,16 +65,27 @@ final class EffectWriter implements FeedbackReducer {
     }
 
     @Override
+    public boolean needsWholeEntries() {
+        return heirs.awaitRequests();
+    }
+
+    @Override
+    public boolean isPastSplit() {
+        return heirs.awaitNothing();
+    }
+
+    @Override
     public void results(int shard, long stamp, Decoder entry) {
         lane = shard;
         Request request = results.request;
         Arrays.fill(seatedAccounts, 0);
         int trades = 0;
+        counted = false;
         // A request counts as answered in the entry that has its last event.
-        int ownRequests = results.wrap(entry).isContinued() && owns(request.account) ? 1 : 0;
+        int ownRequests = results.wrap(entry).isContinued() ? count(request.account) : 0;
         while (results.hasNext()) {
             switch (results.next()) {
-                case REQUEST -> ownRequests += owns(request.account) && !request.isMadeByShard() ? 1 : 0;
+                case REQUEST -> ownRequests += request.isMadeByShard() ? 0 : count(request.account);
                 case TRADE -> {
                     trades++;
                     onTrade(request, results.trade, stamp);
@@ -77,7 +95,12 @@ final class EffectWriter implements FeedbackReducer {
                 default -> throw Invariant.broken("a shard's log holds only requests and their events");
             }
         }
-        ownRequests -= results.isCutShort() && owns(request.account) ? 1 : 0;
+        if (results.isCutShort() && counted) {
+            ownRequests--;
+            if (inherited) {
+                heirs.putBackRequest(shard);
+            }
+        }
         write(Kind.RESULTS_END, ownRequests, results.isCutShort() ? request.account : 0, stamp, trades);
         // This goes into the batch that logs the entry as taken, so no failover can lose it.
         if (results.leavesWork() && Stamp.partition(stamp) == partition) {
@@ -94,9 +117,10 @@ final class EffectWriter implements FeedbackReducer {
             LedgerRecord kind = ledger.next();
             if (kind == LedgerRecord.TRADE) {
                 movements[lane]++;
-                ledger.postings(poster);
-            } else if (kind == LedgerRecord.TRANSFER && owns(ledger.transfer.account)) {
-                movements[lane]++;
+                ledger.postings(takesInherited(true) ? inheritedPoster : poster);
+            } else if (kind == LedgerRecord.TRANSFER) {
+                long account = ledger.transfer.account;
+                movements[lane] += takesInherited(heirs.share(account)) || owns(account) ? 1 : 0;
             } else if (kind == LedgerRecord.OPERATION) {
                 onOperation(stamp);
             }
@@ -111,6 +135,28 @@ final class EffectWriter implements FeedbackReducer {
         return written;
     }
 
+    private int count(long account) {
+        inherited = heirs.awaitRequests() && heirs.takeRequest(lane, account);
+        counted = inherited || owns(account);
+        return counted ? 1 : 0;
+    }
+
+    /** Whether a movement in the ledger was made before a split, given that it concerns the partition that was divided. */
+    private boolean takesInherited(boolean concerned) {
+        boolean takes = concerned && heirs.awaitMovements(lane);
+        if (takes) {
+            heirs.takeMovement(lane);
+        }
+        return takes;
+    }
+
+    /** Both halves hold the amount as unsettled, whichever has the account now. */
+    private void onInheritedPosting(long account, int asset, long units) {
+        if (heirs.share(account)) {
+            netting.post(lane, account, asset, units);
+        }
+    }
+
     private void onPosting(long account, int asset, long units) {
         if (owns(account)) {
             netting.post(lane, account, asset, units);
@@ -121,7 +167,8 @@ final class EffectWriter implements FeedbackReducer {
     private void onOperation(long stamp) {
         endPostings();
         settlingLanes.set(lane);
-        movements[lane] += Stamp.partition(stamp) == partition ? 1 : 0;
+        int author = Stamp.partition(stamp);
+        movements[lane] += takesInherited(heirs.descendFrom(author)) || author == partition ? 1 : 0;
         int effect = write(Kind.OPERATION, 0, 0, stamp, 0);
         ledger.operated().write(out);
         Effect.endTail(out, effect);

@@ -17,6 +17,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
+import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
@@ -92,6 +93,7 @@ final class FundsLeader implements Leadership {
         earlyCancels = new EarlyCancels(sessions, state.restrictions);
         freezer = new Freezer(state, removals, waiters);
         freezer.follow(state.venue());
+        StrayOrders.sweep(state, recorder, waiters);
         operators = new OperatorActions(state, context, recorder, outbox, reversals, this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
@@ -183,12 +185,17 @@ final class FundsLeader implements Leadership {
             checkExtends(current.listing(), venue.listing());
         }
         List<Pair> known = current == null ? List.of() : current.listing().pairs();
+        boolean wasPaused = state.isPaused();
+        boolean wasDividing = state.isDividing();
         recorder.configure(venue);
         freezer.follow(venue);
-        if (current != null && venue.listing().partitions() > current.listing().partitions()) {
-            finder.clear();
+        if (state.isDividing() && !wasDividing) {
+            // The frame ends this leadership with the batch, so nothing that waits here outlasts the split.
+            for (int lane = 0; lane < state.listing().lanes(); lane++) {
+                new SliceWriter(context.slice(lane)).fork(state.listing().partitions() - 1);
+            }
         }
-        if (current != null && current.placement().paused() && !state.isPaused()) {
+        if (wasPaused && !state.isPaused()) {
             timers.restartAll();
         }
         if (state.partition == 0) {

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.OpenOrder;
@@ -38,6 +39,7 @@ public final class FundsMachine implements ReplicatedMachine {
     @Override
     public void apply(long stamp, Batch batch) {
         try {
+            state.followAuthor(Stamp.partition(stamp));
             replayer.apply(batch);
         } catch (MalformedException | IllegalStateException named) {
             throw named;
@@ -56,7 +58,7 @@ public final class FundsMachine implements ReplicatedMachine {
 
     @Override
     public FeedbackReducer newReducer() {
-        return new EffectWriter(state.partition, state.listing());
+        return new EffectWriter(state.partition, state.listing(), new Heirs(state));
     }
 
     @Override

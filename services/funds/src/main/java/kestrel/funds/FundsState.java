@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.CancelTimers;
 import kestrel.funds.tables.Decisions;
+import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
 import kestrel.funds.tables.Lanes;
 import kestrel.funds.tables.Orders;
@@ -26,6 +27,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
+import kestrel.protocol.Split;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Fill;
@@ -55,6 +57,7 @@ public final class FundsState {
     final Sessions sessions;
     public final TransferBatches batches;
     public final Lanes lanes;
+    final Inheritance inheritance;
     public final Decisions decisions;
     public final PendingReversal reversal;
     public final RetiredKeys retiredKeys;
@@ -74,6 +77,12 @@ public final class FundsState {
     private @Nullable Venue venue;
     private Pair[] pairs = {};
     private int[] nameCodes = {};
+    private @Nullable Listing listing;
+
+    /** Until its fork, a new partition repeats the log of the one that it is split from, and so acts for that one. */
+    private int actsFor;
+
+    private boolean dividing;
     private boolean paused;
     private long dilution;
 
@@ -99,17 +108,20 @@ public final class FundsState {
         keyNumbers = new KeyNumbers(memory.addedIn(Rulebook.V0_3));
         tapes = new Tapes(memory);
         expiries = new Deadlines(memory);
+        inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
+        actsFor = partition;
     }
 
     public @Nullable Venue venue() {
         return venue;
     }
 
+    /** See {@link Venue#ownership}. */
     public Listing listing() {
-        if (venue == null) {
+        if (listing == null) {
             throw Invariant.broken("the venue is configured before anything else happens");
         }
-        return venue.listing();
+        return listing;
     }
 
     public boolean isListed(int pair) {
@@ -125,6 +137,12 @@ public final class FundsState {
         return pairs[id];
     }
 
+    /** Whether this is one half of a split that clients have yet to hear of. What spans partitions would miss the other. */
+    public boolean isDividing() {
+        return dividing;
+    }
+
+    /** Whether this is a new partition that clients have yet to hear of. */
     public boolean isPaused() {
         return paused;
     }
@@ -135,19 +153,35 @@ public final class FundsState {
     }
 
     public boolean owns(long account) {
-        return listing().partitionOf(account) == partition;
+        return listing().partitionOf(account) == actsFor;
+    }
+
+    /** Whether it has been half of a split, and so may still have orders of the other half's accounts. */
+    boolean mayHoldStrays() {
+        return venue != null
+                && venue.placement().splits().stream()
+                        .anyMatch(split -> split.stage() != Split.Stage.COPYING
+                                && (split.from() == partition || split.partition() == partition));
+    }
+
+    /** Goes before each batch that is replayed. */
+    void followAuthor(int author) {
+        if (listing == null || partition >= listing.partitions()) {
+            actsFor = author;
+        }
     }
 
     /** The answer about an account that this partition does not own. */
     public Reason whyNotOwned() {
-        // The account may have just moved to a new partition, or be moving to this one, which is then still paused.
-        return paused || !listing().splits().isEmpty() ? Reason.SHARD_RECOVERING : Reason.UNKNOWN_ACCOUNT;
+        // The account may have just moved to a new partition.
+        return !listing().splits().isEmpty() ? Reason.SHARD_RECOVERING : Reason.UNKNOWN_ACCOUNT;
     }
 
     /** Whether a slot holds an order that its shard has put on the book, as opposed to one still in flight. */
     public boolean isResting(int order) {
         return orders.inUse(order)
-                && orders.ticket(order) <= lanes.answered(pairOf(order).shard());
+                && orders.ticket(order) <= lanes.answered(pairOf(order).shard())
+                && owns(orders.account(order));
     }
 
     Pair pairOf(int order) {
@@ -161,8 +195,14 @@ public final class FundsState {
         }
         venue = next;
         restrictions.set(next);
-        paused = next.placement().paused();
-        dilution = partition < next.listing().partitions() ? next.listing().dilution(partition) : Long.MAX_VALUE;
+        listing = next.ownership();
+        Split split = listing.partitions() > next.listing().partitions()
+                ? next.placement().pendingSplit()
+                : null;
+        paused = split != null && split.partition() == partition;
+        dividing = paused || (split != null && split.from() == partition);
+        actsFor = partition < listing.partitions() ? partition : actsFor;
+        dilution = partition < listing.partitions() ? listing.dilution(partition) : Long.MAX_VALUE;
         pairs = next.listing().pairs().toArray(Pair[]::new);
         nameCodes = Arrays.stream(pairs)
                 .mapToInt(pair -> UnlistedPair.code(pair.name()))
@@ -176,11 +216,10 @@ public final class FundsState {
         } else {
             retiredKeys.follow(venue, next);
         }
-        boolean grown =
-                venue != null && next.listing().partitions() > venue.listing().partitions();
+        boolean grown = listing != null && next.ownership().partitions() > listing.partitions();
         setVenue(next);
         if (grown) {
-            followSplit(next.listing().splits().getLast(), next.listing().partitions() - 1);
+            followSplit(next, listing().splits().getLast(), listing().partitions() - 1);
         }
         if (owns(Listing.FEE_ACCOUNT)) {
             next.listing().assets().forEach(asset -> balances.open(Listing.FEE_ACCOUNT, asset.id()));
@@ -365,19 +404,28 @@ public final class FundsState {
     }
 
     /**
-     * Both halves had the same state, with nothing in flight, and each now drops the other's orders. The other's balances
-     * stay, unused and unlisted, since a balance is named by its slot.
+     * Both halves have the same state. The other's balances stay, unused and unlisted, since a balance is named by its slot. Its
+     * orders go later, as {@link StrayOrders}.
      */
-    private void followSplit(int from, int added) {
-        if (partition != from && partition != added) {
+    private void followSplit(Venue next, int from, int added) {
+        if (actsFor != from && actsFor != added) {
             return;
         }
+        if (next.placement().split(added) != null) {
+            inheritance.begin(listing().lanes());
+        } else {
+            dropStraysAtOnce();
+        }
+        listing().assets().forEach(asset -> balances.halveNetDeposits(asset.id(), actsFor == from));
+    }
+
+    /** Releases up to 0.3.0 split a partition in a pause, with nothing in flight. */
+    private void dropStraysAtOnce() {
         for (int order = 1; order < orders.slotLimit(); order++) {
             if (orders.inUse(order) && !owns(orders.account(order))) {
                 end(order, 0);
             }
         }
-        listing().assets().forEach(asset -> balances.halveNetDeposits(asset.id(), partition == from));
     }
 
     private void postOwn(ReverseTrade undone) {

@@ -56,10 +56,10 @@ public final class Recorder {
         state.configure(venue);
     }
 
-    /** Goes before all else in its batch. No lane reads a partition that has yet to be given accounts. */
+    /** Goes before all else in its batch. */
     void beginRules(Listing listing) {
         body.code(Change.RULES_BEGUN).varint(Rulebook.LATEST.version());
-        for (int lane = 0; lane < listing.lanes() && state.partition < listing.partitions(); lane++) {
+        for (int lane = 0; lane < listing.lanes(); lane++) {
             slice(lane).beginRules();
         }
         state.rules.begin(Rulebook.LATEST);

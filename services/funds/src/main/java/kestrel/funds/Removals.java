@@ -115,7 +115,9 @@ public final class Removals {
 
     /** Returns false if the order cannot rest, or has had its removal. */
     public boolean removeOne(int order, Removal why) {
-        boolean due = state.orders.canRest(order) && !state.orders.isRemoving(order);
+        boolean due = state.orders.canRest(order)
+                && !state.orders.isRemoving(order)
+                && state.owns(state.orders.account(order));
         if (due) {
             recorder.accept(removalOf(order, why), order);
         }
@@ -178,7 +180,11 @@ public final class Removals {
 
     private void expireFirst() {
         int order = firstToExpire();
-        recorder.accept(removalOf(order, Removal.EXPIRY_TIMER), order);
+        if (state.owns(state.orders.account(order))) {
+            recorder.accept(removalOf(order, Removal.EXPIRY_TIMER), order);
+        } else {
+            StrayOrders.forget(state, recorder, order);
+        }
     }
 
     private int firstToExpire() {

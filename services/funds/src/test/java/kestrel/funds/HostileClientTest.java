@@ -29,7 +29,9 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.BringBack;
+import kestrel.protocol.operate.CallOffPartition;
 import kestrel.protocol.operate.Dismiss;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
@@ -41,6 +43,7 @@ import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.operate.SetIsolated;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import kestrel.protocol.operate.SplitPartition;
@@ -175,6 +178,9 @@ class HostileClientTest {
                     new Dismiss("a"),
                     new BringBack((int) number(3)),
                     new SplitPartition((int) number(2), (int) number(2)),
+                    new AddPartition((int) number(2), (int) number(2), List.of()),
+                    new CallOffPartition((int) number(2)),
+                    new SetIsolated((int) number(3), true),
                     new Remark("a remark")));
             List<Row> rows =
                     List.of(new Row(number(4), (int) number(4), number(999)), new Row(number(4), USD, -number(99)));

@@ -16,6 +16,7 @@ import kestrel.protocol.Protection;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.Split;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
@@ -32,7 +33,6 @@ import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
-import kestrel.protocol.operate.SetPaused;
 import kestrel.protocol.operate.SetProtection;
 import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
@@ -235,10 +235,9 @@ class OperatorTest extends Story {
     }
 
     @Test
-    void inThePauseOfASplitAnotherPartitionsAccountIsRefusedAndNotRejected() {
-        FakeVenue split = new FakeVenue(2, Limits.DEFAULT);
-        FakeClient stray = FakeClient.attached(split, 0, FakeVenue.OPERATOR, 5);
-        stray.ask(new Call.Operate(1, 1, new SetPaused(true)));
+    void whileAPartitionForksAnAccountThatMovesIsRefusedAndNotRejected() {
+        FakeVenue split = new FakeVenue(1, Limits.DEFAULT);
+        FakeClient stray = forking(split);
         Request cancel = cancel(2, BTC_USD, 1);
         stray.send(cancel);
         split.run();
@@ -247,10 +246,9 @@ class OperatorTest extends Story {
     }
 
     @Test
-    void inThePauseOfASplitListingsAndCallsAboutAnotherPartitionsAccountAreRefused() {
-        FakeVenue split = new FakeVenue(2, Limits.DEFAULT);
-        FakeClient stray = FakeClient.attached(split, 0, FakeVenue.OPERATOR, 5);
-        stray.ask(new Call.Operate(1, 1, new SetPaused(true)));
+    void whileAPartitionForksListingsAndCallsAboutAnAccountThatMovesAreRefused() {
+        FakeVenue split = new FakeVenue(1, Limits.DEFAULT);
+        FakeClient stray = forking(split);
 
         assertThat(List.<Call>of(
                         new Call.ReadBalances(1, ANN),
@@ -290,5 +288,16 @@ class OperatorTest extends Story {
 
     private Reply ask(Key key, Operation operation) {
         return new FakeClient(venue, 0, key, 1).ask(new Call.Operate(1, ++lastId, operation));
+    }
+
+    private static FakeClient forking(FakeVenue whole) {
+        FakeClient client = FakeClient.attached(whole, 0, FakeVenue.OPERATOR, 5);
+        Venue before = FakeVenue.venue(2, whole.listing);
+        Split split = new Split(1, 0, List.of(), 2).forking(List.of());
+        whole.groups
+                .getFirst()
+                .leadership
+                .configure(before.withPlacement(before.placement().with(split)));
+        return client;
     }
 }

@@ -6,6 +6,8 @@ import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -13,9 +15,9 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.ReversalVote;
 import kestrel.protocol.operate.ReverseTrade;
-import kestrel.protocol.operate.SetPaused;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +79,10 @@ class ReversalAcrossPartitionsTest {
         assertThat(operator.ask(new Call.ReadBalances(3, 0))).isEqualTo(new Reply.Failed(3, Reason.RESULTS_PENDING));
         send(buyer, new Request().limit(BUYER, 2, ETH_USD, Side.SELL, TimeInForce.GTC, 50, 1));
         assertThat(buyer.answer(2)).isEqualTo("results_pending");
-        assertThat(operator.ask(new Call.Operate(1, 20, new SetPaused(true))))
+        List<Enrolment> members = Stream.of("a", "b", "c")
+                .map(name -> new Enrolment(name, "funds", name, 1, 0, name))
+                .toList();
+        assertThat(operator.ask(new Call.Operate(1, 20, new AddPartition(0, venue.listing.partitions(), members))))
                 .extracting("whyDeclined")
                 .asString()
                 .contains("being reversed");

@@ -2,13 +2,16 @@ package kestrel.matching;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.SliceReader;
 import kestrel.state.DerivedMachine;
 
 /** Copies transfers and listings into a log of their own, so that settlement never has to pin the funds log. */
 public final class TransferLane implements DerivedMachine {
     @Override
     public void apply(int source, long stamp, Decoder in, Encoder out) {
-        out.raw(in);
+        if (SliceReader.forkedPartition(in) == SliceReader.NO_FORK) {
+            out.raw(in);
+        }
     }
 
     @Override

@@ -25,10 +25,10 @@ public final class Batch {
     /** From this many runs on, a rare path that none has reached means that the simulator has lost its grip. */
     public static final int RUNS_THAT_REACH_EVERY_PATH = 200;
 
-    /** A run of up to 19 machines holds about 130 MB, and the collector needs as much again to keep up. */
+    /** A machine of a run holds about 7 MB, and the collector needs as much again to keep up. */
     private static final long HEAP_BYTES_PER_MACHINE = 16 << 20;
 
-    private static final int MOST_MACHINES_BY_SEED = 19;
+    private static final int MOST_MACHINES_BY_SEED = 25;
 
     private final List<Result> failures = new ArrayList<>();
     private final Map<Result.Ending, Long> endings = new EnumMap<>(Result.Ending.class);
@@ -50,7 +50,7 @@ public final class Batch {
 
     /** {@code finished} hears of each run as it ends, on one thread at a time. */
     public static Batch run(long firstSeed, int runs, int machines, int threads, Consumer<Result> finished) {
-        return run(firstSeed, runs, seed -> Run.of(seed, machines, null), threads, false, finished);
+        return run(firstSeed, runs, seed -> Run.forSeed(seed, machines, null), threads, false, finished);
     }
 
     /** With {@code untilFailure} no run starts after one has failed. The lowest failing seed is still found. */

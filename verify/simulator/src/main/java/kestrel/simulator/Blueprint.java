@@ -97,7 +97,7 @@ record Blueprint(ClusterSpec spec, Venue venue) {
                 .callTimeout(Duration.ofSeconds(5));
     }
 
-    private static List<String> add(List<ProcessSpec> processes, String prefix, Role role, int count, int partition) {
+    static List<String> add(List<ProcessSpec> processes, String prefix, Role role, int count, int partition) {
         List<String> names =
                 IntStream.range(0, count).mapToObj(i -> prefix + "-" + i).toList();
         for (String name : names) {

@@ -13,7 +13,9 @@ import kestrel.node.Defect;
 import kestrel.node.Node;
 import kestrel.node.Quirks;
 import kestrel.pipeline.health.Inspector;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.simworld.Host;
@@ -33,6 +35,11 @@ final class Cluster {
     final LogAgreement logs = new LogAgreement();
     private final Map<String, Machine> byName = new HashMap<>();
     private final World world;
+    private final int tradesPerEntry;
+
+    /** The cluster file that has every machine. */
+    private ClusterSpec latest;
+
     private boolean beyondRepair;
 
     Cluster(World world, Blueprint blueprint) {
@@ -40,34 +47,33 @@ final class Cluster {
         this.blueprint = blueprint;
         archive = new SimDisk(world.newRandom());
         // In half of the runs, a few trades or expiries are more than one entry may hold, as a giant sweep's are.
-        int tradesPerEntry = switch (Math.floorMod(blueprint.spec().id(), 4)) {
+        tradesPerEntry = switch (Math.floorMod(blueprint.spec().id(), 4)) {
             case 0 -> 1;
             case 1 -> 4;
             default -> WorkBudget.TRADES_PER_ENTRY;
         };
-        for (ProcessSpec process : blueprint.spec().processes()) {
-            SimDisk disk = world.host(process.name()).disk();
-            Folder data = new Folder(disk, "", blueprint.spec().id());
-            Machine machine = new Machine(
-                    world,
-                    process,
-                    platform -> new Node(
-                            blueprint.spec(),
-                            process.name(),
-                            platform,
-                            disk,
-                            archive,
-                            new Quirks(Defect.find(data), tradesPerEntry)),
-                    this::isBeyondRepair);
+        latest = blueprint.spec();
+        for (ProcessSpec process : latest.processes()) {
+            Machine machine = addMachine(latest, process);
             if (machine.isFunds()) {
-                Node.init(blueprint.spec(), process.name(), disk, blueprint.venue(), GENESIS_MICROS);
+                Node.init(blueprint.spec(), process.name(), machine.host.disk(), blueprint.venue(), GENESIS_MICROS);
             }
-            machines.add(machine);
-            byName.put(process.name(), machine);
         }
         watcher = world.host("watcher");
         inspector = watcher.start(platform -> new Inspector(platform, blueprint.spec()));
         makeRound();
+    }
+
+    /** Three machines for the next funds partition, with empty disks. Only they have it in their cluster file. */
+    List<ProcessSpec> addMembers() {
+        int partition = latest.partitions();
+        List<ProcessSpec> processes = new ArrayList<>(latest.processes());
+        Blueprint.add(processes, "funds-" + partition, Role.FUNDS, ClusterSpec.MEMBERS, partition);
+        latest = new ClusterSpec(latest.id(), latest.secret(), processes, latest.tuning());
+        List<ProcessSpec> members =
+                latest.members(partition).stream().map(latest::process).toList();
+        members.forEach(member -> addMachine(latest, member));
+        return members;
     }
 
     /** By the latest placement that has committed. */
@@ -78,10 +84,11 @@ final class Cluster {
     /** Every copy of every service. */
     List<Copy> copies() {
         List<Copy> copies = new ArrayList<>();
-        machines.stream()
-                .filter(Machine::isFunds)
-                .forEach(member -> copies.add(new Copy(ServiceNames.funds(member.process.partition()), member)));
         Wiring wiring = wiring();
+        machines.stream()
+                .filter(machine -> machine.isFunds()
+                        && machine.process.partition() < wiring.spec().partitions())
+                .forEach(member -> copies.add(new Copy(ServiceNames.funds(member.process.partition()), member)));
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
             for (String twin : wiring.twins(index)) {
                 copies.add(new Copy(wiring.service(index), machine(twin)));
@@ -113,6 +120,21 @@ final class Cluster {
 
     String describe() {
         return machines.stream().map(Machine::describe).collect(Collectors.joining("\n  ", "\n  ", ""));
+    }
+
+    private Machine addMachine(ClusterSpec file, ProcessSpec process) {
+        SimDisk disk = world.host(process.name()).disk();
+        Folder data = new Folder(disk, "", file.id());
+        Machine machine = new Machine(
+                world,
+                process,
+                platform -> new Node(
+                        file, process.name(), platform, disk, archive, new Quirks(Defect.find(data), tradesPerEntry)),
+                this::isBeyondRepair);
+
+        machines.add(machine);
+        byName.put(process.name(), machine);
+        return machine;
     }
 
     private Machine machine(String name) {

@@ -38,6 +38,7 @@ public final class Run {
     private static final Duration PATIENCE_BEYOND_REPAIR = Duration.ofSeconds(5);
 
     private static final Duration SMALL_MACHINES_ROUND_TRIP = Duration.ofMillis(2);
+    private static final int GROWING_ONE_IN = 4;
     private static final Duration GLANCE = Duration.ofMillis(50);
 
     /** What a trace shows: faults and the nodes' notes, and if asked, every request and report. */
@@ -65,11 +66,16 @@ public final class Run {
     private final Ward ward;
     private final Operator operator;
     private final Clerk clerk;
+    private final @Nullable Grower grower;
     private final boolean usesControls;
     private @Nullable FixFirms fix;
     private boolean funded;
 
     private Run(long seed, int machines, Controls controls, @Nullable Trace trace) {
+        this(seed, machines, controls, false, trace);
+    }
+
+    private Run(long seed, int machines, Controls controls, boolean grows, @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -96,6 +102,7 @@ public final class Run {
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
         evidence = new Evidence(world, blueprint.listing(), trueClocks, trace != null && trace.withClients());
         treasurer = new Treasurer(world, scenario, blueprint, evidence);
+        grower = grows ? new Grower(seed, world, cluster, treasurer) : null;
         Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
                 .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, grace, controls, index))
@@ -110,6 +117,22 @@ public final class Run {
     /** With zero machines, the seed picks a small number. */
     public static Result of(long seed, int machines, @Nullable Trace trace) {
         return new Run(seed, machines, Controls.draw(seed), trace).play();
+    }
+
+    /** What the command runs for a seed: one story in four is of a small cluster that grows. */
+    public static Result forSeed(long seed, int machines, @Nullable Trace trace) {
+        return new Run(
+                        seed,
+                        machines,
+                        Controls.draw(seed),
+                        machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 0,
+                        trace)
+                .play();
+    }
+
+    /** The seed's story, in which funds partitions are added and shards are isolated. */
+    static Result withGrowth(long seed, @Nullable Trace trace) {
+        return new Run(seed, 0, Controls.draw(seed), true, trace).play();
     }
 
     /** The same cluster and storm, with no controls in the traffic. */
@@ -202,10 +225,16 @@ public final class Run {
         wrongClocks.start();
         ward.joinStorm();
         operator.start();
+        if (grower != null) {
+            grower.start();
+        }
         world.runFor(scenario.storm());
         storm.stop();
         operator.stop();
         clerk.stop();
+        if (grower != null) {
+            grower.calm();
+        }
         if (fix != null) {
             fix.stopLeaving();
         }
@@ -213,6 +242,9 @@ public final class Run {
 
     private void recover() {
         await("every process to be live", () -> funded && cluster.isLive());
+        if (grower != null) {
+            await("the new partitions", grower::isDone);
+        }
         redundancy.suspectAll();
         await("every copy to be repaired", () -> redundancy.weakCopies().isEmpty());
     }
@@ -221,7 +253,7 @@ public final class Run {
     private void loseMachines() {
         world.runFor(scenario.time(Setting.REPLACE_TWIN_MS).plusSeconds(2));
         recover();
-        for (int partition = 0; partition < scenario.partitions(); partition++) {
+        for (int partition = 0; partition < cluster.wiring().partitions(); partition++) {
             Dice.pick(random, cluster.holders(ServiceNames.funds(partition))).destroy();
         }
         List<Copy> twins = cluster.copies().stream()

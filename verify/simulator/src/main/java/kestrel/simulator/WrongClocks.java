@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.simworld.World;
 
@@ -67,7 +68,10 @@ final class WrongClocks {
             if (machine.isFunds()) {
                 machine.sources().forEach(log -> {
                     long aheadMicros = Stamp.micros(log.watermark()) - world.trueWallMicros();
-                    if (aheadMicros > ALLOWED_MICROS) {
+                    // Until clients hear of it, a new partition has stamps and nothing to date with them.
+                    boolean forking = machine.process.partition()
+                            >= cluster.wiring().venue().listing().partitions();
+                    if (aheadMicros > ALLOWED_MICROS + (forking ? Split.HEAD_START_MICROS : 0)) {
                         throw new Failure(
                                 machine.name() + " has a stamp " + aheadMicros + " µs ahead of the true time");
                     }

@@ -46,7 +46,7 @@ class RunbookTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rolling-restart", "grow", "replace-machine", "set-aside", "add-partition"})
+    @ValueSource(strings = {"rolling-restart", "grow", "replace-machine", "set-aside", "add-partition", "hot-pair"})
     void tradingKeepsItsPromisesThrough(String runbook) {
         assertThat(succeed("chaos " + runbook + SHAPE + TRAFFIC + " --pairs 6 --outage 0.5 --seed 1 --json"))
                 .contains("\"violations\":0");

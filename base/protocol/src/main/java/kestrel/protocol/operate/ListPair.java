@@ -1,6 +1,7 @@
 package kestrel.protocol.operate;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -10,7 +11,7 @@ import kestrel.protocol.Protection;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 
-/** Adds a pair, on the shard that has the fewest. The id and shard of {@code terms} are not used. */
+/** Adds a pair, on the shard that has the fewest, isolated ones last. The id and shard of {@code terms} are not used. */
 public record ListPair(Pair terms) implements Operation {
     static ListPair read(Decoder in) {
         return new ListPair(Pair.read(in));
@@ -45,7 +46,10 @@ public record ListPair(Pair terms) implements Operation {
         ListingRules.checkProtection(terms.protection());
         Declined.unless(terms.marketBandBps() <= Pair.MAX_MARKET_BAND_BPS, "the band is too wide");
         int id = listing.pairs().size();
-        return venue.withListing(SetHalted.joinHalt(listing.with(terms.placed(id, emptiestShard(listing))), id));
+        return venue.withListing(SetHalted.joinHalt(
+                listing.with(terms.placed(
+                        id, emptiestShard(listing, venue.placement().isolated()))),
+                id));
     }
 
     @Override
@@ -71,12 +75,12 @@ public record ListPair(Pair terms) implements Operation {
         }
     }
 
-    private static int emptiestShard(Listing listing) {
+    private static int emptiestShard(Listing listing, List<Integer> isolated) {
         int[] pairs = new int[listing.shards()];
         listing.pairs().forEach(pair -> pairs[pair.shard()]++);
         return IntStream.range(0, pairs.length)
                 .boxed()
-                .min(Comparator.comparingInt(shard -> pairs[shard]))
+                .min(Comparator.<Integer, Boolean>comparing(isolated::contains).thenComparingInt(shard -> pairs[shard]))
                 .orElseThrow();
     }
 }

@@ -35,7 +35,10 @@ public interface Operation {
         NOTE_BACKUP(NoteBackup::read),
         SET_PROTECTION(SetProtection::read),
         RETIRE_BATCH(RetireBatch::read),
-        REVERSAL_VOTE(ReversalVote::read);
+        REVERSAL_VOTE(ReversalVote::read),
+        ADD_PARTITION(AddPartition::read),
+        CALL_OFF_PARTITION(CallOffPartition::read),
+        SET_ISOLATED(SetIsolated::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

@@ -5,7 +5,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
-/** Begins or ends the pause in which a funds partition is added. Requests, cancels too, are refused meanwhile. */
+/** In older ledgers: began or ended the pause in which releases up to 0.3.0 added a funds partition. */
 public record SetPaused(boolean paused) implements Operation {
 
     static SetPaused read(Decoder in) {
@@ -24,7 +24,7 @@ public record SetPaused(boolean paused) implements Operation {
 
     @Override
     public Venue applyTo(Venue venue) {
-        return venue.withPlacement(venue.placement().withPaused(paused));
+        throw new Declined("partitions are now added without a pause");
     }
 
     @Override

@@ -20,6 +20,7 @@ import kestrel.platform.Platform;
 import kestrel.platform.Worker;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,7 @@ public final class Inspector implements Agent {
                 .anyMatch(process -> process.role() == Role.FUNDS
                         && spec().find(process.name()).isEmpty())) {
             Venue venue = venue();
-            mesh.refile(processes, venue == null ? List.of() : venue.placement().enrolled());
+            mesh.refile(processes, venue == null ? new Placement(List.of()) : venue.placement());
         }
     }
 

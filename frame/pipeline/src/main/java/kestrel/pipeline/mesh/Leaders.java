@@ -1,5 +1,6 @@
 package kestrel.pipeline.mesh;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -12,10 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** What the funds members say: who leads each partition, and the venue's committed configuration. */
 public final class Leaders {
     private final Map<Link, Member> members = new LinkedHashMap<>();
-    private final Partition[] partitions;
+    private Partition[] partitions = {};
     private final Mesh mesh;
     private @Nullable Venue venue;
     private long venueStamp;
+    private Runnable venueListener = () -> {};
     private boolean needsEveryPartition;
 
     private static final class Member {
@@ -40,15 +42,7 @@ public final class Leaders {
 
     public Leaders(Mesh mesh) {
         this.mesh = mesh;
-        partitions = new Partition[mesh.spec().partitions()];
-        for (int partition = 0; partition < partitions.length; partition++) {
-            partitions[partition] = new Partition();
-            for (String name : mesh.spec().members(partition)) {
-                if (!name.equals(mesh.self())) {
-                    members.put(mesh.link(name), new Member(partition));
-                }
-            }
-        }
+        watchNewPartitions();
         mesh.onLinkChange(this::onLinkChange);
         mesh.on(MessageType.LEADER, this::onLeader);
         mesh.on(MessageType.VENUE, (_, message) -> offer(message.i64(), Venue.read(message)));
@@ -56,7 +50,17 @@ public final class Leaders {
 
     /** The open link to the partition's leader, or null while none is known. */
     public @Nullable Link leader(int partition) {
-        return partitions[partition].leader;
+        return partition < partitions.length ? partitions[partition].leader : null;
+    }
+
+    /** How many it watches. One that is being added counts. */
+    public int partitions() {
+        return partitions.length;
+    }
+
+    /** The listener hears of each later venue before any message that followed it on its link. */
+    public void onVenue(Runnable listener) {
+        venueListener = listener;
     }
 
     /** How many partitions have another process as their leader. */
@@ -97,6 +101,8 @@ public final class Leaders {
     /** Takes a committed version that this process already had. */
     public void offer(long stamp, Venue committed) {
         if (venue == null || committed.version() > venue.version()) {
+            mesh.enrol(committed.placement());
+            watchNewPartitions();
             if (needsEveryPartition && committed.listing().partitions() > partitions.length) {
                 throw new ConfigurationException(
                         "the venue has " + committed.listing().partitions()
@@ -104,7 +110,7 @@ public final class Leaders {
             }
             venue = committed;
             venueStamp = stamp;
-            mesh.enrol(committed.placement().enrolled());
+            venueListener.run();
         }
     }
 
@@ -121,6 +127,23 @@ public final class Leaders {
     /** The links to every funds member. */
     public Set<Link> links() {
         return members.keySet();
+    }
+
+    private void watchNewPartitions() {
+        while (partitions.length < mesh.spec().partitions()) {
+            int added = partitions.length;
+            partitions = Arrays.copyOf(partitions, added + 1);
+            partitions[added] = new Partition();
+            for (String name : mesh.spec().members(added)) {
+                if (!name.equals(mesh.self())) {
+                    Link link = mesh.link(name);
+                    members.put(link, new Member(added));
+                    if (link.isOpen()) {
+                        onLinkChange(link);
+                    }
+                }
+            }
+        }
     }
 
     private void onLinkChange(Link link) {

@@ -16,7 +16,7 @@ import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Enrolment;
+import kestrel.protocol.Placement;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,6 @@ public final class Mesh implements Agent {
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
-        onCall(MessageType.ASK_PARTITIONS, (_, answer) -> answer.accept(new Encoder().varint(filed.partitions())));
     }
 
     public Platform platform() {
@@ -86,15 +85,15 @@ public final class Mesh implements Agent {
     }
 
     /** For a tool that outlives a change to its cluster file. */
-    public void refile(List<ProcessSpec> processes, List<Enrolment> enrolled) {
+    public void refile(List<ProcessSpec> processes, Placement placement) {
         filed = new ClusterSpec(filed.id(), filed.secret(), processes, filed.tuning(), filed.tls());
-        enrol(enrolled);
+        enrol(placement);
     }
 
     /** Takes the funds log's word on which processes there are, and where. */
-    void enrol(List<Enrolment> enrolled) {
+    void enrol(Placement placement) {
         ClusterSpec before = spec;
-        spec = filed.with(enrolled);
+        spec = filed.with(placement);
         superseded = !spec.find(self)
                 .map(ProcessSpec::address)
                 .equals(filed.find(self).map(ProcessSpec::address));

@@ -67,10 +67,11 @@ public enum MessageType {
     SEARCH,
     /** Asks a shard's twin for the stamp of the batch that it fails on, which is zero if there is none. */
     ASK_HALT,
-    /** Asks a process how many funds partitions its cluster file had when it started. */
-    ASK_PARTITIONS,
+
     /** Asks a funds member for its wall clock, and for the venue's time if it is sure of that. */
     ASK_TIME,
     /** Asks a process when it passed on a sample of batches, and has it go on noting that or stop. */
-    STAGE_MARKS
+    STAGE_MARKS,
+    /** Between all funds members, while a partition is being added: how far the sender has got. */
+    SPLIT_REPORT
 }

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import kestrel.platform.Tls;
 import kestrel.protocol.Enrolment;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Split;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +49,19 @@ public record ClusterSpec(
         return processes.stream().filter(process -> process.name().equals(name)).findFirst();
     }
 
-    /** With the processes that the funds log adds or moves. No process changes its role, and none joins a partition. */
-    public ClusterSpec with(List<Enrolment> enrolled) {
+    /** With the processes that the funds log adds or moves. No process changes its role or its partition. */
+    public ClusterSpec with(Placement placement) {
         Map<String, ProcessSpec> byName = new LinkedHashMap<>();
         processes.forEach(process -> byName.put(process.name(), process));
-        for (Enrolment enrolment : enrolled) {
+        for (Split split : placement.splits()) {
+            for (String member : split.members()) {
+                placement.enrolled().stream()
+                        .filter(enrolment -> enrolment.name().equals(member))
+                        .forEach(enrolment -> byName.putIfAbsent(
+                                member, ProcessSpec.of(enrolment).in(split.partition())));
+            }
+        }
+        for (Enrolment enrolment : placement.enrolled()) {
             ProcessSpec known = byName.get(enrolment.name());
             ProcessSpec process = ProcessSpec.of(enrolment);
             if (known == null && process.role() != Role.FUNDS) {
@@ -70,6 +80,14 @@ public record ClusterSpec(
                         .distinct()
                         .count()
                 > 1;
+    }
+
+    /** Whether another process that has work to do runs on the same host. */
+    public boolean sharesHost(ProcessSpec process, Placement placement) {
+        return processes.stream()
+                .anyMatch(other -> !other.equals(process)
+                        && other.address().host().equals(process.address().host())
+                        && (!other.enrolment().runsTwins() || placement.holdsTwin(other.name())));
     }
 
     public int partitions() {

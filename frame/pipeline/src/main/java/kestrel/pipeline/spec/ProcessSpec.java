@@ -74,6 +74,10 @@ public record ProcessSpec(
                 enrolment.zone());
     }
 
+    ProcessSpec in(int fundsPartition) {
+        return new ProcessSpec(name, role, address, fundsPartition, clientAddress, zone, endpoints);
+    }
+
     public Enrolment enrolment() {
         return new Enrolment(
                 name,

@@ -3,9 +3,12 @@ package kestrel.pipeline.spec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.log.Cursor;
+import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Suppliers;
 import kestrel.pipeline.stream.Upstreams;
+import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 
 /** Who consumes what. The whole chain is here: funds, then the lanes, then settlement, with feedback to funds. */
@@ -19,7 +22,7 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** The placement may name processes that the cluster file does not. */
     public Wiring {
-        spec = spec.with(venue.placement().enrolled());
+        spec = spec.with(venue.placement());
     }
 
     /** One stream, and the processes that hold it with the preferred one first. */
@@ -27,6 +30,11 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     public int shards() {
         return venue.listing().shards();
+    }
+
+    /** Those that write to the lanes. One that is being added counts a moment before clients hear of it. */
+    public int partitions() {
+        return venue.ownership().partitions();
     }
 
     public String service(int index) {
@@ -43,8 +51,8 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** The upstream logs of a derived service: the funds partitions for a lane, and the lanes for settlement. */
     public List<Input> inputs(int index, String process) {
-        int turn = spec.processes().indexOf(spec.process(process));
         if (isSettlement(index)) {
+            int turn = spec.processes().indexOf(spec.process(process));
             long pace = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
             List<List<String>> copies = laneCopies(turn);
             return IntStream.rangeClosed(0, shards())
@@ -54,12 +62,35 @@ public record Wiring(ClusterSpec spec, Venue venue) {
                     })
                     .toList();
         }
-        // With several partitions, one's progress releases another's orders.
-        long progress = spec.partitions() > 1 ? MARK_NANOS : spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
-        return IntStream.range(0, spec.partitions())
-                .mapToObj(partition -> new Input(
-                        new StreamSpec(ServiceNames.funds(partition), index, 0, progress), members(partition, turn)))
+        return IntStream.range(0, venue.listing().partitions())
+                .mapToObj(partition -> fundsInput(index, process, partition))
                 .toList();
+    }
+
+    /** A lane's slices of one funds log. It has no copies if this venue is too old to know of the partition. */
+    public Input fundsInput(int lane, String process, int partition) {
+        // With several partitions, one's progress releases another's orders.
+        boolean several = partitions() > 1 || venue.placement().pendingSplit() != null;
+        long progress = several ? MARK_NANOS : spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
+        return new Input(
+                new StreamSpec(ServiceNames.funds(partition), lane, 0, progress),
+                members(partition, spec.processes().indexOf(spec.process(process))));
+    }
+
+    /** How many inputs a service has from its start. A lane meets each later funds log at the entry where that forks. */
+    public int firstInputs(int index) {
+        long forked = venue.placement().splits().stream()
+                .filter(split -> split.stage() == Split.Stage.DONE)
+                .count();
+        return isSettlement(index) ? shards() + 1 : venue.listing().partitions() - (int) forked;
+    }
+
+    /** For tools: where a snapshot leaves one of its {@link #inputs}, which may be a funds log that forked after it. */
+    public Cursor inputCursor(int index, SnapshotHeader header, int input) {
+        Split split = isSettlement(index) ? null : venue.placement().split(input);
+        return split != null && header.input(input).position() < split.start().position()
+                ? new Cursor(split.start().position(), split.start().chain())
+                : header.input(input);
     }
 
     /**
@@ -91,16 +122,17 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         return isSettlement(index) ? venue.listing().transferLane() : 0;
     }
 
-    /** What a funds leader follows: each shard's log, and last the ledger. */
-    public List<Input> feedback(int partition) {
+    /** What a funds leader follows: each shard's log, cut down for it unless {@code whole}, and last the ledger. */
+    public List<Input> feedback(int partition, boolean whole) {
         List<List<String>> copies = laneCopies(partition);
         long perPace = spec.isSpread() ? 2 : FEW_SUPPLIERS;
         long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US) * Math.max(1, supplierCount(copies) / perPace);
         long slow = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
-        long progress = spec.partitions() > 1 ? pace : StreamSpec.TIP_NANOS;
+        long progress = partitions() > 1 ? pace : StreamSpec.TIP_NANOS;
         List<Input> inputs = new ArrayList<>();
         for (int shard = 0; shard < shards(); shard++) {
-            StreamSpec results = new StreamSpec(service(shard), StreamSpec.WHOLE, pace, progress, 1L << partition);
+            StreamSpec results = new StreamSpec(service(shard), StreamSpec.WHOLE, pace, progress)
+                    .only(whole ? StreamSpec.ALL_PARTITIONS : 1L << partition, partitions());
             inputs.add(new Input(results, copies.get(shard)));
         }
         int ledger = venue.placement().settlementIndex();
@@ -115,23 +147,35 @@ public record Wiring(ClusterSpec spec, Venue venue) {
             names.addAll(twinNames(venue.placement().settlementIndex()));
         }
         if (index != venue.listing().transferLane()) {
-            IntStream.range(0, spec.partitions()).mapToObj(ServiceNames::funds).forEach(names::add);
+            IntStream.range(0, partitions()).mapToObj(this::feedbackConsumer).forEach(names::add);
         }
         return names;
     }
 
-    /** Those who pin a funds log. */
-    public List<String> fundsConsumers() {
-        return IntStream.rangeClosed(0, shards())
-                .boxed()
-                .flatMap(lane -> twinNames(lane).stream())
-                .toList();
+    /**
+     * The name under which a funds partition pins. It changes with each split, since a twin that has not heard of the new
+     * partition must go on keeping all that the old one had yet to take.
+     */
+    public String feedbackConsumer(int partition) {
+        return ServiceNames.funds(partition) + "/" + partitions();
+    }
+
+    /** Those who pin a funds log: the lanes, and the members of a partition that is being split from it. */
+    public List<String> fundsConsumers(int partition) {
+        List<String> names = new ArrayList<>();
+        IntStream.rangeClosed(0, shards()).forEach(lane -> names.addAll(twinNames(lane)));
+        Split split = venue.placement().pendingSplit();
+        if (split != null && split.from() == partition) {
+            split.members()
+                    .forEach(member -> names.add(ServiceNames.twin(ServiceNames.funds(split.partition()), member)));
+        }
+        return names;
     }
 
     /** Consumers pass over the leader, and those who would prefer it split evenly between the followers. */
     private List<String> members(int partition, int turn) {
         List<String> members = spec.members(partition);
-        if (hasOneFeeder()) {
+        if (members.isEmpty() || hasOneFeeder()) {
             // One follower can feed them all, and the other then leaves the shared disk alone most of the time.
             return members;
         }

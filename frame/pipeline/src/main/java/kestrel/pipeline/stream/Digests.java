@@ -19,12 +19,15 @@ public final class Digests {
 
     private final ResultReader results = new ResultReader();
     private final ResultWriter writer = new ResultWriter();
+    private int partitions;
     private long[] stamps = {};
     private @Nullable Encoder[] digests = {};
 
     /** Points {@code entry} at its digest, which is a well-formed entry, often empty, and valid until the next call. */
     public void narrow(Listing listing, long stamp, Decoder entry) {
-        if (stamps.length == 0) {
+        // Accounts that have moved concern other partitions than they did.
+        if (listing.partitions() != partitions) {
+            partitions = listing.partitions();
             stamps = new long[CACHED];
             digests = new Encoder[CACHED];
         }

@@ -42,7 +42,7 @@ public interface Source {
     }
 
     /** Narrows an entry's payload to what concerns other funds partitions than its stamp's, if the log can. */
-    default void digest(long stamp, Decoder payload) {}
+    default void digest(int knownPartitions, long stamp, Decoder payload) {}
 
     /** Narrows the payload of a shard's entry to its trades, which may leave nothing. */
     default void narrowToTrades(long stamp, Decoder payload) {}

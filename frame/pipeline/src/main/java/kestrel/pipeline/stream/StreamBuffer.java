@@ -90,6 +90,14 @@ final class StreamBuffer {
         lookAhead();
     }
 
+    Cursor entryEnd() {
+        return new Cursor(nextPosition, nextChain);
+    }
+
+    void skipTo(long watermark) {
+        receivedWatermark = Math.max(receivedWatermark, watermark);
+    }
+
     boolean hasCursor() {
         return hasCursor;
     }

@@ -12,8 +12,11 @@ import kestrel.protocol.Stamp;
  * @param progressNanos the same for a send that only moves the cursor or the watermark
  * @param partitions a bit for each funds partition whose accounts matter. A shard cuts other partitions' entries down
  *     to their {@link Digests}
+ * @param knownPartitions how many the consumer knows of. A shard that knows of more or fewer would cut the wrong accounts, so
+ *     it cuts nothing
  */
-public record StreamSpec(String service, int lane, long paceNanos, long progressNanos, long partitions) {
+public record StreamSpec(
+        String service, int lane, long paceNanos, long progressNanos, long partitions, int knownPartitions) {
     public static final long ALL_PARTITIONS = -1;
     public static final int WHOLE = -1;
     /** Of a shard's log, only the trades, and only the entries that have any. */
@@ -26,7 +29,7 @@ public record StreamSpec(String service, int lane, long paceNanos, long progress
     }
 
     public StreamSpec(String service, int lane, long paceNanos, long progressNanos) {
-        this(service, lane, paceNanos, progressNanos, ALL_PARTITIONS);
+        this(service, lane, paceNanos, progressNanos, ALL_PARTITIONS, 0);
     }
 
     /** Every entry at once, and progress at leisure. */
@@ -34,12 +37,13 @@ public record StreamSpec(String service, int lane, long paceNanos, long progress
         return new StreamSpec(service, WHOLE, 0, TIP_NANOS);
     }
 
-    public StreamSpec only(long wantedPartitions) {
-        return new StreamSpec(service, lane, paceNanos, progressNanos, wantedPartitions);
+    public StreamSpec only(long wantedPartitions, int ofKnown) {
+        return new StreamSpec(service, lane, paceNanos, progressNanos, wantedPartitions, ofKnown);
     }
 
     StreamSpec slowedTo(long leastPaceNanos) {
-        return new StreamSpec(service, lane, Math.max(paceNanos, leastPaceNanos), progressNanos, partitions);
+        return new StreamSpec(
+                service, lane, Math.max(paceNanos, leastPaceNanos), progressNanos, partitions, knownPartitions);
     }
 
     boolean wantsAllOf(long stamp) {
@@ -47,10 +51,15 @@ public record StreamSpec(String service, int lane, long paceNanos, long progress
     }
 
     void write(Encoder out) {
-        out.text(service).signed(lane).varint(paceNanos).varint(progressNanos).signed(partitions);
+        out.text(service)
+                .signed(lane)
+                .varint(paceNanos)
+                .varint(progressNanos)
+                .signed(partitions)
+                .varint(knownPartitions);
     }
 
     static StreamSpec read(Decoder in) {
-        return new StreamSpec(in.text(), (int) in.signed(), in.varint(), in.varint(), in.signed());
+        return new StreamSpec(in.text(), (int) in.signed(), in.varint(), in.varint(), in.signed(), in.count());
     }
 }

@@ -260,7 +260,7 @@ final class Subscription {
         }
         if (!spec.wantsAllOf(stamp)) {
             // An empty digest is sent too, since a client's cursor may name its position.
-            source.digest(stamp, payload);
+            source.digest(spec.knownPartitions(), stamp, payload);
         }
         return spec.lane() == StreamSpec.WHOLE || source.narrow(payload, spec.lane());
     }

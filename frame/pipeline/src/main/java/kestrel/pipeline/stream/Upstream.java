@@ -85,6 +85,25 @@ public final class Upstream {
         stir();
     }
 
+    /** The end of the next entry. */
+    public Cursor entryEnd() {
+        return buffer.entryEnd();
+    }
+
+    /** The furthest that a copy which answers is known to reach. */
+    public long tip() {
+        long tip = 0;
+        for (int i = 0; i < copies.size(); i++) {
+            tip = copies.get(i).isServing() ? Math.max(tip, copies.get(i).tipPosition) : tip;
+        }
+        return tip;
+    }
+
+    /** For a log that is known to have no entry up to this stamp, whether or not any copy says so. */
+    public void skipTo(long watermark) {
+        buffer.skipTo(watermark);
+    }
+
     /** False until a stream that starts at the end has learnt where that is. */
     public boolean hasCursor() {
         return buffer.hasCursor();
@@ -188,11 +207,17 @@ public final class Upstream {
         stir();
     }
 
-    /** Changes {@link StreamSpec#partitions} from the next entry on. What has arrived and is not taken comes again. */
-    public void wantPartitions(long partitions) {
-        spec = spec.only(partitions);
-        buffer = new StreamBuffer(hasCursor() ? cursor() : null);
-        activate(active);
+    /** Changes what is wanted of the same log from the next entry on. What has arrived and is not taken comes again. */
+    public void want(StreamSpec changed) {
+        if (!changed.equals(spec)) {
+            spec = changed;
+            buffer = new StreamBuffer(hasCursor() ? cursor() : null);
+            activate(active);
+        }
+    }
+
+    public StreamSpec spec() {
+        return spec;
     }
 
     /** Has entries sent at most this often, on top of the stream's own pace. Zero lifts that. */

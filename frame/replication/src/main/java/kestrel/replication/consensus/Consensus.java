@@ -113,6 +113,12 @@ public final class Consensus {
         log = opened;
     }
 
+    /** For a member that has run since before its group could vote or commit, and so has nothing to recover. */
+    public void found() {
+        recovery = null;
+        observe(Objects.requireNonNull(log).tail().term());
+    }
+
     public void close() {
         stepDown("its log is being replaced");
         follower = null;

@@ -92,6 +92,11 @@ public final class ReplicatedLog {
         mark(stamp, payload, log.end(), log.endChain());
     }
 
+    /** For a log that holds only what another group has committed. */
+    public void commitAll() {
+        commitTo(log.end());
+    }
+
     void commitTo(long position) {
         while (count > 1 && at(1).end <= position) {
             first = (first + 1) & (marks.length - 1);

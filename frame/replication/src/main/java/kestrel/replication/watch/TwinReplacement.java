@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * the moves that operators begin.
  */
 public final class TwinReplacement {
-    /** Settlement's share of a process, against one for a lane. */
-    private static final int SETTLEMENT_LOAD = 20;
 
     private TwinReplacement() {}
 
@@ -52,14 +50,15 @@ public final class TwinReplacement {
                 // The new twin copies a whole one. Without one, the absent twin's disk is needed.
                 if (census.absentNanos(holders.get(copy), nowNanos) > patience
                         && hasWholeTwin(census, service, holders)) {
-                    twins.set(service, moved(spec, census, twins, service, copy, _ -> true));
+                    twins.set(
+                            service, moved(spec, census, venue.placement().withTwins(twins), service, copy, _ -> true));
                 } else if (census.sickNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
                         && isSound(census, service, holders.get(1 - copy))) {
                     // A twin that still works is not given up for one that would fail together with the other.
                     ProcessSpec other = spec.process(holders.get(1 - copy));
                     int closeness = other.closeness(spec.process(holders.get(copy)));
                     Predicate<ProcessSpec> isGain = to -> !census.isSick(to.name()) && other.closeness(to) <= closeness;
-                    twins.set(service, moved(spec, census, twins, service, copy, isGain));
+                    twins.set(service, moved(spec, census, venue.placement().withTwins(twins), service, copy, isGain));
                 }
             }
         }
@@ -106,10 +105,11 @@ public final class TwinReplacement {
     private static List<String> moved(
             ClusterSpec spec,
             Census census,
-            List<List<String>> twins,
+            Placement placement,
             int service,
             int copy,
             Predicate<ProcessSpec> wanted) {
+        List<List<String>> twins = placement.twins();
         List<String> holders = twins.get(service);
         List<String> relays = Relays.of(spec);
         ProcessSpec survivor = spec.process(holders.get(1 - copy));
@@ -124,14 +124,9 @@ public final class TwinReplacement {
                 .min(Comparator.comparingInt(survivor::closeness)
                         .thenComparing(process -> census.isSick(process.name()))
                         .thenComparing(process -> relays.contains(process.name()))
-                        .thenComparingInt(process -> load(twins, process.name())))
+                        .thenComparing(process -> placement.isReserved(process.name()))
+                        .thenComparingInt(process -> placement.load(process.name())))
                 .ifPresent(process -> changed.set(copy, process.name()));
         return List.copyOf(changed);
-    }
-
-    private static int load(List<List<String>> twins, String process) {
-        int load = (int)
-                twins.stream().filter(holders -> holders.contains(process)).count();
-        return twins.getLast().contains(process) ? load + SETTLEMENT_LOAD : load;
     }
 }

@@ -63,14 +63,14 @@ public final class BalanceReads {
                 caller, call.callId(), barriers.current().waitForAll(), new SettlementWait(call.callId(), stampFloor));
     }
 
-    /** In a pause the partitions may differ on who has an account, so their pages together could miss it or repeat it. */
+    /** A client that has not heard of a new partition would miss its accounts. */
     private void startPage(Caller caller, long callId, int cursor, Supplier<Reply> page) {
         queues.startLong(
                 caller,
                 callId,
                 waitForPage(caller, cursor),
                 () -> true,
-                () -> state.isPaused() ? new Reply.Failed(callId, Reason.SHARD_RECOVERING) : page.get());
+                () -> state.isDividing() ? new Reply.Failed(callId, Reason.SHARD_RECOVERING) : page.get());
     }
 
     /** Later pages see a later state than the first did, so they need no barrier of their own. */

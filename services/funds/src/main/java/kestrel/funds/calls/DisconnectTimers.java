@@ -123,7 +123,10 @@ public final class DisconnectTimers {
         for (int left = WORK_PER_TURN; left > 0 && deadlines.isDue(clock.now()); left--) {
             int timer = (int) deadlines.firstKeyA();
             long account = timers.account(timer);
-            if (removals.isReady(account, Request.ALL_PAIRS)) {
+            if (!state.owns(account)) {
+                // It runs on in the partition that has the account now.
+                stop(timer);
+            } else if (removals.isReady(account, Request.ALL_PAIRS)) {
                 queues.refuseWaitingOrders(account);
                 int sent = removals.removeAll(account, Request.ALL_PAIRS, Removal.DISCONNECT);
                 left -= sent;

@@ -76,7 +76,7 @@ public final class KeyOrders {
 
             @Override
             public boolean advance() {
-                if (state.isPaused()) {
+                if (state.isDividing()) {
                     outbox.fail(caller, call.callId(), Reason.SHARD_RECOVERING);
                     return true;
                 }

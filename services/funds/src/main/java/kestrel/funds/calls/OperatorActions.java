@@ -17,6 +17,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
@@ -26,8 +27,6 @@ import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetAside;
-import kestrel.protocol.operate.SetPaused;
-import kestrel.protocol.operate.SplitPartition;
 import kestrel.state.LeaderContext;
 
 /** Decides operators' actions, even under pressure, since that is when they are needed. A "no" is logged too, so that a late copy cannot succeed. */
@@ -130,14 +129,8 @@ public final class OperatorActions {
             Optional<String> shortfall = context.heapShortfall(twins, service, to);
             Declined.unless(shortfall.isEmpty(), shortfall.orElse(""));
         }
-        if (operation instanceof SplitPartition(int _, int added)) {
-            Declined.unless(context.knowsPartition(added), "the cluster file has no members for partition " + added);
-        }
-        if (operation instanceof SetPaused(boolean paused)) {
+        if (operation instanceof AddPartition) {
             Declined.unless(state.reversal.get() == null, "a trade is being reversed; try again once that is over");
-            Declined.unless(
-                    paused || !context.knowsPartition(venue.listing().partitions()),
-                    "a new partition holds a copy of the accounts; finish adding it");
         }
         if (operation instanceof SetAside(int shard, long fromStamp)) {
             Declined.unless(

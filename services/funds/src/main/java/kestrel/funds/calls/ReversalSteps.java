@@ -49,7 +49,7 @@ public final class ReversalSteps {
      */
     long reverse(String keyId, long operationId, ReverseTrade reversal) {
         Venue venue = reversal.applyTo(venue());
-        Declined.unless(!state.isPaused(), "the venue is paused to add a funds partition");
+        Declined.unless(venue.placement().pendingSplit() == null, "a funds partition is being added");
         Declined.unless(!state.decisions.isReversed(reversal), "the trade has already been reversed");
         if (state.reversal.get() != null) {
             return Decisions.UNDECIDED;
@@ -73,7 +73,9 @@ public final class ReversalSteps {
     public void onLedger(int from, Operated operated) {
         ReverseTrade pending = state.reversal.get();
         if (operated.operation() instanceof ReversalVote vote) {
-            if (vote.agrees() && partitionAfter(from, vote.reversal()) == state.partition) {
+            if (vote.agrees()
+                    && !isFromBeforeSplit(operated)
+                    && partitionAfter(from, vote.reversal()) == state.partition) {
                 takeTurn(operated.keyId(), vote);
             } else if (!vote.agrees() && pending != null && from != state.partition) {
                 drop(operated.keyId(), vote);
@@ -84,6 +86,11 @@ public final class ReversalSteps {
                 && pending.trade().equals(done.trade())) {
             recorder.endReversal(true);
         }
+    }
+
+    /** Such a reversal has ended, and its accounts may since have moved. */
+    private boolean isFromBeforeSplit(Operated vote) {
+        return venue().placement().splits().stream().anyMatch(split -> split.version() > vote.venueVersion());
     }
 
     private void takeTurn(String keyId, ReversalVote asked) {

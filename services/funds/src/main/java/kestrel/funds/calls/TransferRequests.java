@@ -223,7 +223,8 @@ public final class TransferRequests {
         }
 
         private @Nullable Reason check(Row row) {
-            if (state.isPaused()) {
+            // Its sender does not yet know where else to send the row of an account that has moved.
+            if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
                 return Reason.SHARD_RECOVERING;
             }
             Reason fault = fault(row);

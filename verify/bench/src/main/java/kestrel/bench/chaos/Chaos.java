@@ -94,6 +94,9 @@ public final class Chaos {
         for (Runbook runbook : Runbook.values()) {
             all.put(word(runbook), runbook);
         }
+        for (Expansion expansion : Expansion.values()) {
+            all.put(word(expansion), expansion);
+        }
         for (Fault fault : Fault.values()) {
             all.put(word(fault), new InTurn(fault, fault.victims()));
             for (Victim victim : fault.victims()) {

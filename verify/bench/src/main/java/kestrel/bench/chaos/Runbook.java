@@ -10,7 +10,6 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.node.Defect;
 import kestrel.operations.Asides;
 import kestrel.operations.Growth;
-import kestrel.operations.Partitions;
 import kestrel.operations.Readiness;
 import kestrel.operations.Restarts;
 import kestrel.operations.Site;
@@ -25,15 +24,13 @@ enum Runbook implements Scenario {
     ROLLING_RESTART,
     GROW,
     REPLACE_MACHINE,
-    SET_ASIDE,
-    ADD_PARTITION;
+    SET_ASIDE;
 
-    private static final Growth.Place HERE = new Growth.Place("127.0.0.1", "127.0.0.1", 0);
+    static final Growth.Place HERE = new Growth.Place("127.0.0.1", "127.0.0.1", 0);
 
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
         Map<Setting, Long> tuning = new HashMap<>(Scenario.churning(settings));
-        // Clients are cut off for the whole of a partition's restart.
         tuning.remove(Setting.RESUME_GRACE_MS);
         return tuning;
     }
@@ -41,20 +38,14 @@ enum Runbook implements Scenario {
     @Override
     public void play(Stage stage, Scale scale) {
         stage.run.pass(scale.outage());
-        if (this == ADD_PARTITION) {
-            stage.injected("added funds partition "
-                    + new Partitions(stage.target.cluster(), Load.PATIENCE).add(-1, List.of(HERE, HERE, HERE)));
-        } else {
-            try (Site site = new Site(stage.target.cluster(), Load.PATIENCE)) {
-                if (this == SET_ASIDE) {
-                    setAside(stage, site, scale);
-                } else {
-                    withoutRefusals(stage, site);
-                }
+        try (Site site = new Site(stage.target.cluster(), Load.PATIENCE)) {
+            if (this == SET_ASIDE) {
+                setAside(stage, site, scale);
+            } else {
+                withoutRefusals(stage, site);
             }
-            stage.awaitHealthy();
         }
-        stage.awaitResults();
+        stage.awaitHealthy();
         stage.run.pass(scale.outage());
     }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -140,6 +141,21 @@ public final class Load implements Generators {
     /** From then on, messages come at this multiple of the plan's rate. */
     public void changePace(long nanos, double pace) {
         forEach(sender -> sender.timetable().changePace(nanos, pace));
+    }
+
+    /** Has the senders note what these accounts' requests go through from now on. The supplier fetches that. */
+    public Supplier<Hardship> follow(LongPredicate accounts) {
+        List<Hardship> parts = new ArrayList<>();
+        forEach(sender -> {
+            parts.add(new Hardship(accounts));
+            sender.follow(parts.getLast());
+        });
+        return () -> {
+            Hardship all = new Hardship(accounts);
+            Iterator<Hardship> each = parts.iterator();
+            forEach(_ -> all.add(each.next()));
+            return all;
+        };
     }
 
     /** Has the senders keep a sample of their requests' times from now on. The supplier fetches it. */

@@ -1,6 +1,8 @@
 package kestrel.bench.load;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -45,6 +47,7 @@ final class Sender implements Agent {
     private final long pauseNanos;
     private final Retries retries = new Retries();
     private final Message message = new Message();
+    private final List<Hardship> hardships = new ArrayList<>(0);
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
     private final long[] cancelled = new long[CANCEL_MEMORY / Long.SIZE];
 
@@ -83,6 +86,10 @@ final class Sender implements Agent {
     /** Until this is called, events only move the origin. */
     void recordInto(Witness newWitness) {
         witness = newWitness;
+    }
+
+    void follow(Hardship some) {
+        hardships.add(some);
     }
 
     void recordJourneysInto(Journeys sample) {
@@ -279,6 +286,9 @@ final class Sender implements Agent {
             case ACCEPTED -> meter.accepted(flight, nowNanos);
             case REFUSED -> {
                 meter.refused(flight, nowNanos);
+                for (int i = 0; i < hardships.size(); i++) {
+                    hardships.get(i).refused(report.account, nowNanos);
+                }
                 retries.add(Objects.requireNonNull(report.request), flight, nowNanos);
             }
             // The checker counts an unknown fate as a violation.
@@ -291,6 +301,9 @@ final class Sender implements Agent {
                 if (report.firstResult) {
                     results++;
                     meter.result(flight, report.pair, nowNanos);
+                    for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
+                        hardships.get(i).result(report.account, nowNanos - Flight.intendedNanos(flight));
+                    }
                     if (journeys != null && Flight.is(flight, Flight.MEASURED)) {
                         journeys.onResult(report, Flight.intendedNanos(flight), nowNanos);
                     }

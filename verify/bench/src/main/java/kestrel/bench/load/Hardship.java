@@ -1,0 +1,51 @@
+package kestrel.bench.load;
+
+import java.util.function.LongPredicate;
+
+/** What the requests of some accounts went through: their refusals, and their longest wait for a result. */
+public final class Hardship {
+    private final LongPredicate accounts;
+    private long refusals;
+    private long firstRefusalNanos = Long.MAX_VALUE;
+    private long lastRefusalNanos = Long.MIN_VALUE;
+    private long longestWaitNanos;
+
+    Hardship(LongPredicate accounts) {
+        this.accounts = accounts;
+    }
+
+    public long refusals() {
+        return refusals;
+    }
+
+    /** From the first refusal to the last. */
+    public long refusedForNanos() {
+        return refusals == 0 ? 0 : lastRefusalNanos - firstRefusalNanos;
+    }
+
+    /** From when a request was due, through any retries. */
+    public long longestWaitNanos() {
+        return longestWaitNanos;
+    }
+
+    void refused(long account, long nowNanos) {
+        if (accounts.test(account)) {
+            refusals++;
+            firstRefusalNanos = Math.min(firstRefusalNanos, nowNanos);
+            lastRefusalNanos = nowNanos;
+        }
+    }
+
+    void result(long account, long waitedNanos) {
+        if (waitedNanos > longestWaitNanos && accounts.test(account)) {
+            longestWaitNanos = waitedNanos;
+        }
+    }
+
+    void add(Hardship other) {
+        refusals += other.refusals;
+        firstRefusalNanos = Math.min(firstRefusalNanos, other.firstRefusalNanos);
+        lastRefusalNanos = Math.max(lastRefusalNanos, other.lastRefusalNanos);
+        longestWaitNanos = Math.max(longestWaitNanos, other.longestWaitNanos);
+    }
+}

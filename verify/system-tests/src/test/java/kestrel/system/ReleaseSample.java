@@ -3,6 +3,10 @@ package kestrel.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -20,15 +24,16 @@ import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Credential;
+import kestrel.cluster.LocalProcesses;
 import kestrel.protocol.client.Accounts;
 import kestrel.system.doors.FixPeer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Writes a sample of every stored format, for {@link ReleasedFoldersTest} to open in later releases. Run it once for each:
- *
- * <pre>mvn test -pl cli -am -Dtest=ReleaseSample -Drelease=VERSION</pre>
+ * Writes a sample of every stored format, for {@link ReleasedFoldersTest} to open in later releases.
+ * {@code keep-release-sample} runs it inside a release's own source, so it may use only what that release had.
  */
 class ReleaseSample {
     static final Path FOLDER = Path.of("src/test/resources/releases");
@@ -40,6 +45,15 @@ class ReleaseSample {
 
     static final String BID = "best-bid";
 
+    /** A pair that last traded at 100, with a collar of 5% and an offer at 200. */
+    static final String COLLARED = "COLLARED";
+
+    /** Holds the custodian's key. Samples from before 0.3.0 have none, and no collar. */
+    static final String BANK = "bank";
+
+    /** More than one entry of a shard's log holds. */
+    private static final int SWEPT_ORDERS = 4500;
+
     private static final List<String> LISTINGS = List.of(
             "trades",
             "balances",
@@ -49,6 +63,7 @@ class ReleaseSample {
             "asset list",
             "pair list",
             "account frozen",
+            "venue show",
             "statement --account=3");
 
     /** Small limits, so that the folder has snapshots, trimmed logs and an archive. */
@@ -67,9 +82,27 @@ class ReleaseSample {
         return folder.clientOptions(folder.trader(), 0).accounts(Accounts.range(BIDDER, BIDDER));
     }
 
-    @Test
-    void write() throws IOException {
-        Path zip = FOLDER.resolve(Objects.requireNonNull(System.getProperty("release"), "-Drelease") + ".zip");
+    /** Sends the one custody deposit, and returns the answer's body. */
+    static String wire(ClusterFolder folder) throws IOException, InterruptedException {
+        Credential key = Credential.readPrivate(folder.keyFile(BANK));
+        var address =
+                Objects.requireNonNull(folder.member("gateway-0").endpoints().http());
+        HttpRequest request = HttpRequest.newBuilder(URI.create(folder.url(address) + "/v1/deposits"))
+                .header("Authorization", "Bearer " + key.id() + ":" + key.secret())
+                .POST(HttpRequest.BodyPublishers.ofString("""
+                        {"reference": "wire-1", "account": 3, "asset": "USD", "amount": "250.5"}"""))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void write(boolean killed, @TempDir Path aside) throws IOException, InterruptedException {
+        String release = Objects.requireNonNull(System.getProperty("release"), "-Drelease");
+        Path zip = FOLDER.resolve(release + (killed ? "-killed" : "") + ".zip");
+        Path cluster = work.resolve("cluster");
         assertThat(zip).doesNotExist();
         Path pairs = Files.writeString(work.resolve("pairs.csv"), """
                 pair,base,quote,tick_size,lot_size,maker_fee_bps,taker_fee_bps
@@ -80,24 +113,72 @@ class ReleaseSample {
             run("up " + SHAPE + " --pairs=" + pairs);
             fund();
             // Once for the snapshots, and once for the ends of the logs.
+            ClusterFolder folder = ClusterFolder.open(cluster);
             useEveryRecord(1);
+            useCustodyAndCollars(folder);
             trade();
             useEveryRecord(2);
-            leaveSessions(ClusterFolder.open(work.resolve("cluster")));
+            LocalProcesses processes = new LocalProcesses(folder);
+            if (killed) {
+                processes.kill(List.of("settlement-0", "settlement-1", "funds-2"));
+            }
+            sweep();
+            // Last, since these shards keep no log for clients that resume.
+            leaveSessions(folder);
+            if (killed) {
+                processes.kill(folder.names());
+                copy(cluster, aside.resolve("cluster"));
+                // What is expected is what the release itself recovers.
+                run("up");
+            }
             for (String listing : LISTINGS) {
                 Files.writeString(work.resolve(listing + EXPECTED), run(listing));
             }
             run("backup --to=" + work.resolve("backup"));
+            if (!killed) {
+                // This folder has logged the backup too.
+                Files.writeString(work.resolve("operations" + EXPECTED), run("operations"));
+            }
         } finally {
             run("down");
         }
-        ClusterFolder.deleteTree(work.resolve("cluster/run"));
-        try (FileSystem into = FileSystems.newFileSystem(zip, Map.of("create", true));
-                Stream<Path> files = Files.walk(work)) {
+        if (killed) {
+            ClusterFolder.deleteTree(cluster);
+            copy(aside.resolve("cluster"), cluster);
+        }
+        ClusterFolder.deleteTree(cluster.resolve("run"));
+        try (FileSystem into = FileSystems.newFileSystem(zip, Map.of("create", true))) {
+            copy(work, into.getPath("/"));
+        }
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        Files.createDirectories(to);
+        try (Stream<Path> files = Files.walk(from)) {
             for (Path file : files.skip(1).toList()) {
-                Files.copy(file, into.getPath(work.relativize(file).toString()));
+                Files.copy(file, to.resolve(from.relativize(file).toString()));
             }
         }
+    }
+
+    private void useCustodyAndCollars(ClusterFolder folder) throws IOException, InterruptedException {
+        run("key issue " + BANK + " --access=transfer --accounts=all");
+        assertThat(wire(folder)).contains("\"repeated\":false");
+        run("pair add " + COLLARED + " --base=ETH --quote=USD --tick-size=1 --lot-size=1");
+        send("""
+                0,28,new,901,#,sell,limit,gtc,200,1,,,,,,,
+                0,28,new,902,#,sell,limit,gtc,100,1,,,,,,,
+                0,29,new,903,#,buy,limit,gtc,100,1,,,,,,,
+                """.replace("#", COLLARED));
+        run("pair protect " + COLLARED + " --collar-bps=500 --min-value=10 --max-quantity=50");
+        run("pair add DEEP --base=BTC --quote=USD --tick-size=1 --lot-size=0.01");
+    }
+
+    private void sweep() throws IOException {
+        send(IntStream.rangeClosed(1, SWEPT_ORDERS)
+                        .mapToObj("0,28,new,1%04d,DEEP,sell,limit,gtc,100,0.01,,,,,,,\n"::formatted)
+                        .collect(Collectors.joining())
+                + "0,29,new,904,DEEP,buy,limit,ioc,100,50,,,,,,,\n");
     }
 
     private void fund() throws IOException {
@@ -127,6 +208,9 @@ class ReleaseSample {
         run("pair fees ETH-USD --maker-fee-bps=%d --taker-fee-bps=5".formatted(round + 1));
         run("key issue firm%d --access=trade --accounts=1-5".formatted(round));
         run("key revoke firm" + round);
+        run("key cancel-orders firm" + round);
+        run("venue halt");
+        run("venue open");
         send("""
                 0,22,new,#01,SPOT#,sell,limit,gtc,100,5,,,,,true,label#,3600000
                 0,22,replace,#02,SPOT#,,,,101,6,#01,,,,,,

@@ -38,6 +38,8 @@ class ReleasedFoldersTest {
     /** The first sample has no backup, sessions or controls. */
     private static final String FOLDER_ONLY = "0.1.0.zip";
 
+    private static final String BEYOND_COLLAR = "999998," + ReleaseSample.COLLARED + ",buy,limit,ioc,200,1";
+
     @TempDir
     Path work = Path.of("");
 
@@ -49,7 +51,7 @@ class ReleasedFoldersTest {
 
     @ParameterizedTest
     @MethodSource("releases")
-    void opensWhole(Path release) throws IOException {
+    void opensWhole(Path release) throws IOException, InterruptedException {
         unpack(release);
         Path cluster = work.resolve("cluster");
         takeFreePorts(cluster);
@@ -75,6 +77,14 @@ class ReleasedFoldersTest {
                 assertThat(succeed("deposit --batch=first --file=" + work.resolve(ReleaseSample.DEPOSITS), cluster))
                         .contains("an earlier run had decided 90");
                 resumeSessions(ClusterFolder.open(cluster));
+            }
+            if (Files.exists(ClusterFolder.open(cluster).keyFile(ReleaseSample.BANK))) {
+                assertThat(ReleaseSample.wire(ClusterFolder.open(cluster))).contains("\"repeated\":true");
+                Files.writeString(
+                        order, Files.readString(order).replace("999999,BTC-USD,sell,limit,ioc,1,0.01", BEYOND_COLLAR));
+                succeed("send --file=" + order, cluster);
+                assertThat(succeed("history --account=2 --order=999998", cluster))
+                        .contains("price_collar");
             }
             succeed("audit", cluster);
         } finally {

@@ -89,10 +89,8 @@ public record LaneLogs(int shards, Encoder funding, Encoder traffic) {
                     .forEach(name -> LoneFile.readSegment(
                             LoneFile.folder(FolderDisk.readOnly(log), name),
                             name,
-                            (entry, _) -> into.add(new Stored(
-                                    lane,
-                                    entry.stamp(),
-                                    new Encoder(0).raw(entry.payload())))));
+                            (entry, _) ->
+                                    into.add(new Stored(lane, entry.stamp(), new Encoder(0).raw(entry.payload())))));
         }
     }
 }

@@ -20,7 +20,8 @@ public final class SettlementTimes {
         TradeExtract extract = new TradeExtract();
         for (int round = 0; round < ROUNDS; round++) {
             long sinceNanos = System.nanoTime();
-            LaneLogs trades = whole.narrowed(entry -> entry.wrap(extract.of(entry).bytes()));
+            LaneLogs trades =
+                    whole.narrowed(entry -> entry.wrap(extract.of(entry).bytes()));
             System.out.printf("finding the trades in stored entries: %d ms%n", millisSince(sinceNanos));
             time("whole entries", whole);
             time("trades alone", trades);

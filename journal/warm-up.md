@@ -41,13 +41,19 @@ deoptimised. What was still compiled was code that runs once a turn, and the pol
 
 ## Who waits
 
-"Live only when warm" and "restarts must not get slower" conflict, so a process serves, and says that it is live, as soon as it has caught up.
-Only `up` waits, and only when all of the host's processes are new or were stopped cleanly. After a crash real traffic warms everything but
+"Live only when warm" and "restarts must not get slower" conflict, so a process serves as soon as it has caught up. Only when all of the host's
+processes are new or were stopped cleanly does `up` wait, and `status` withhold `live`, until they are warm. After a crash real traffic warms everything but
 the leader's code, so only followers warm up then, after they are live. Forty matching processes do not: they start with the light cache
 so as not to compile at all.
 
 A follower that had warmed up alone took the lead under traffic with 15 small methods newly optimised in the next 1.5 s, one deoptimised and five classes
 loaded, all for lambdas of the copy service. That is one run, at a load average near 190; its cold counterpart was lost to a failure of the measuring script.
+
+## The doors
+
+A gateway's stand-in opens its doors too, and three in ten of the drill's accounts trade through FIX, WebSocket and HTTP with `bench`'s clients. A door
+that is behind misses messages, so the slow helper does not starve the other roles of traffic. A gateway that starts after a crash is not warmed: its
+clients come back within seconds, and a stand-in would share their heap and its collections.
 
 ## The trap limits stay
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import kestrel.cli.gateway.GatewayDoors;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.warm.CleanStops;
 import kestrel.cli.warm.WarmUp;
@@ -79,7 +80,7 @@ public final class NodeCommand implements Runnable {
             tuner.favour(loop, role == Role.MATCHING);
         }
         if (role == Role.GATEWAY) {
-            node.onVenue(GatewayDoors.open(folder, name, loop, node, tuner)::onVenue);
+            GatewayDoors.open(folder, name, loop, node, door -> tuner.favour(door, true));
         }
         WarmUp.beside(folder, name, loop, node);
         CompletableFuture<Boolean> left = new CompletableFuture<>();

@@ -100,7 +100,7 @@ public final class StatusCommand implements Runnable {
                         Words.of(state.health()),
                         state.pid().isPresent() ? String.valueOf(state.pid().getAsLong()) : "-",
                         state.spec().address(),
-                        state.isLeader() ? "leader" : shards)
+                        ((state.isLeader() ? "leader" : shards) + (state.isWarming() ? " (warming up)" : "")).strip())
                 .stripTrailing();
     }
 
@@ -116,6 +116,7 @@ public final class StatusCommand implements Runnable {
                     .put("state", Words.of(state.health()))
                     .put("data_dir", folder.dataDir(state.name()).toString())
                     .put("leader", state.isLeader())
+                    .put("warming", state.isWarming())
                     .put("address", state.spec().address().toString());
             Sickness sickness = state.sickness();
             process.put("sick", sickness == null ? null : Words.of(sickness));

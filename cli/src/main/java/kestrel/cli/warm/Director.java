@@ -87,7 +87,7 @@ public final class Director {
         }
         CompletableFuture<Drill> made = new CompletableFuture<>();
         LoopThread loop = LoopThread.start("drill", EventLoop.Options.defaults().withNotes(_ -> {}), platform -> {
-            made.complete(new Drill(platform, folder, listing, script.rate()));
+            made.complete(new Drill(platform, folder, listing, script));
             return made.join();
         });
         loops.add(loop);

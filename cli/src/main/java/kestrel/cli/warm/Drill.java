@@ -11,10 +11,11 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
-import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
+import kestrel.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /** The clients and the operator of a throwaway cluster. It sends no faster than it is answered. */
 final class Drill implements Agent {
@@ -27,20 +28,26 @@ final class Drill implements Agent {
     private final MixedDay day;
     private final Message message = new Message();
     private final CompletableFuture<?> funded;
+    private final long lastOwnAccount;
+    private @Nullable DoorDrill doors;
     private long startNanos;
     private long results;
 
-    Drill(Platform platform, ClusterFolder folder, Listing listing, long rate) {
-        day = new MixedDay(listing, rate);
+    Drill(EventLoop platform, ClusterFolder folder, Listing listing, Script script) {
+        day = new MixedDay(listing, script.rate());
         group = new ClientGroup(platform);
         inspector = new Inspector(platform, folder.spec());
+        lastOwnAccount = script.hasDoors() ? DoorDrill.FIRST_ACCOUNT - 1 : Long.MAX_VALUE;
         int count = 2 * folder.gateways().size();
         for (int i = 0; i < count; i++) {
-            var options = folder.clientOptions(folder.operator(), i).accounts(Accounts.modulo(count, i));
+            var options = folder.clientOptions(folder.operator(), i)
+                    .accounts(new Accounts(List.of(new Accounts.Slice(1, lastOwnAccount, count, i))));
             clients.add(group.add(options, this::onReport));
         }
         Client first = clients.getFirst();
-        funded = first.whenReady().thenCompose(_ -> first.transfer(day.deposits(), _ -> {}));
+        funded = first.whenReady()
+                .thenCompose(_ -> first.transfer(day.deposits(), _ -> {}))
+                .thenRun(() -> doors = script.hasDoors() ? new DoorDrill(platform, folder, listing, first) : null);
     }
 
     long results() {
@@ -59,6 +66,9 @@ final class Drill implements Agent {
     @Override
     public long step(long nowNanos) {
         long dueNanos = funded.isDone() ? send(nowNanos) : nowNanos + MAX_BEHIND_NANOS;
+        if (doors != null) {
+            doors.endTurn();
+        }
         return Math.min(dueNanos, Math.min(group.step(nowNanos), inspector.step(nowNanos)));
     }
 
@@ -66,6 +76,10 @@ final class Drill implements Agent {
         startNanos = Math.max(startNanos, nowNanos - MAX_BEHIND_NANOS - day.dueNanos());
         while (startNanos + day.dueNanos() <= nowNanos) {
             day.next(message);
+            if (doors != null && message.request.account > lastOwnAccount) {
+                doors.send(message);
+                continue;
+            }
             Client client = clients.get((int) (message.request.account % clients.size()));
             if (!client.isReady() || client.outstanding() >= MAX_OUTSTANDING) {
                 return nowNanos + MAX_BEHIND_NANOS;

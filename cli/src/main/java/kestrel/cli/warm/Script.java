@@ -69,6 +69,11 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
         return plan;
     }
 
+    /** The director has no doors of its own. */
+    boolean hasDoors() {
+        return count(Role.GATEWAY) > 0;
+    }
+
     private int count(Role role) {
         return (int)
                 cast.stream().filter(name -> name.startsWith(Words.of(role))).count();

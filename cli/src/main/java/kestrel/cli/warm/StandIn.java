@@ -2,9 +2,16 @@ package kestrel.cli.warm;
 
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import kestrel.bench.Wait;
+import kestrel.cli.gateway.GatewayDoors;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessLock;
+import kestrel.doors.Doors;
+import kestrel.node.Node;
+import kestrel.pipeline.spec.Role;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 
@@ -16,19 +23,33 @@ final class StandIn {
     private StandIn() {}
 
     static LoopThread start(ClusterFolder folder, String name) {
-        return LoopThread.start(
-                "stand-in", EventLoop.Options.defaults().withNotes(_ -> {}), loop -> folder.newStandIn(name, loop));
+        return start(folder, name, (_, _) -> {});
     }
 
     /** Returns when the director has finished or died. */
     static void play(Part part) {
         part.director().ifPresent(director -> {
             ClusterFolder folder = Throwaway.open(part.throwaway(), director);
+            List<Doors> doors = new CopyOnWriteArrayList<>();
             // The lock tells the director whose compilers to watch, and when the files are free.
             try (ProcessLock _ = folder.lock(part.name());
-                    LoopThread _ = start(folder, part.name())) {
+                    LoopThread _ = start(folder, part.name(), (loop, node) -> {
+                        if (folder.member(part.name()).role() == Role.GATEWAY) {
+                            doors.add(GatewayDoors.open(folder, part.name(), loop, node, _ -> {}));
+                        }
+                    })) {
                 Wait.until(LONGEST, () -> !director.isAlive() || !Files.exists(Director.sign(part.throwaway())));
+            } finally {
+                doors.forEach(Doors::close);
             }
+        });
+    }
+
+    private static LoopThread start(ClusterFolder folder, String name, BiConsumer<EventLoop, Node> onStart) {
+        return LoopThread.start("stand-in", EventLoop.Options.defaults().withNotes(_ -> {}), loop -> {
+            Node node = folder.newStandIn(name, loop);
+            onStart.accept(loop, node);
+            return node;
         });
     }
 }

@@ -11,10 +11,12 @@ import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.JvmOptions;
+import kestrel.cluster.ProcessState;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ThisMachine;
 import kestrel.node.Node;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Words;
@@ -23,7 +25,7 @@ import kestrel.runtime.EventLoop;
 /**
  * When processes warm up. They serve from the start in any case, and a failed warm-up costs only speed.
  *
- * <p>At a planned start, all of a host's processes warm up together, and {@code up} waits for that. At any other start,
+ * <p>At a planned start, all of a host's processes warm up together, and count as live only after that. At any other start,
  * real traffic warms what a process runs, but not what a follower will need when it takes the lead. So a follower
  * warms up by itself, once it is live.
  */
@@ -80,7 +82,7 @@ public final class WarmUp {
             for (int i = 0; i < cast.size(); i++) {
                 throwaway.part(cast.get(i)).offerTo(folder, processes.get(i).name());
             }
-            cluster.up(timeout);
+            cluster.up(timeout, ProcessState::isServing);
             List<Compilers> compilers = processes.stream()
                     .flatMapToLong(process -> cluster.processes().pid(process.name()).stream())
                     .mapToObj(Compilers::of)
@@ -91,15 +93,17 @@ public final class WarmUp {
                 progress.update("the processes, which already serve, to warm up");
             }
         }
+        cluster.start(processes.stream().map(ProcessSpec::name).toList(), timeout);
     }
 
     /** Warms up a process that has just started, on other threads than its loop's. */
     public static void beside(ClusterFolder folder, String name, EventLoop loop, Node node) {
         Optional<Part> offered = Part.take(folder, name);
         if (offered.isPresent()) {
-            inBackground(() -> play(offered.get(), loop));
+            node.setWarming(Warming.BEFORE_LIVE);
+            inBackground(node, () -> play(offered.get(), loop));
         } else if (isWanted() && folder.member(name).role() == Role.FUNDS) {
-            inBackground(() -> asFollower(folder, loop, node));
+            inBackground(node, () -> asFollower(folder, loop, node));
         }
     }
 
@@ -151,6 +155,7 @@ public final class WarmUp {
             status = asked.join();
         } while (!status.live());
         if (!status.leader()) {
+            node.setWarming(Warming.WHILE_LIVE);
             String name = "funds-0";
             try (Throwaway throwaway =
                     new Throwaway(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(name)), true)) {
@@ -172,12 +177,14 @@ public final class WarmUp {
         return new Script(real.file().tls(), partitions, rate, limit, cast);
     }
 
-    private static void inBackground(Runnable task) {
+    private static void inBackground(Node node, Runnable task) {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
                 task.run();
             } catch (RuntimeException e) {
                 failed(e);
+            } finally {
+                node.setWarming(Warming.NO);
             }
         });
     }

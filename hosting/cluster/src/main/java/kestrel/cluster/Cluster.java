@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.pipeline.health.Inspector;
@@ -56,6 +57,11 @@ public final class Cluster implements AutoCloseable {
 
     /** Starts this machine's processes that are not running, and returns once all of them are live. */
     public void up(Duration timeout) {
+        up(timeout, Cluster::isLive);
+    }
+
+    /** As {@link #up(Duration)}, with another end to the wait. */
+    public void up(Duration timeout, Predicate<ProcessState> isReady) {
         List<String> names =
                 ThisMachine.members(folder).stream().map(ProcessSpec::name).toList();
         if (names.isEmpty()) {
@@ -63,11 +69,19 @@ public final class Cluster implements AutoCloseable {
         }
         VolatileStorage.check(folder, names.stream().map(folder::member).toList())
                 .ifPresent(Progress::say);
-        start(names, timeout);
+        start(names, timeout, isReady);
     }
 
     /** Starts those that are not running, and returns once all of them are live. Fails at once if one of them ends. */
     public void start(Collection<String> names, Duration timeout) {
+        start(names, timeout, Cluster::isLive);
+    }
+
+    private static boolean isLive(ProcessState state) {
+        return state.health() == ProcessState.Health.LIVE;
+    }
+
+    private void start(Collection<String> names, Duration timeout, Predicate<ProcessState> isReady) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         names.forEach(processes::forgetExit);
         Progress progress = new Progress("waiting for", 0);
@@ -82,7 +96,7 @@ public final class Cluster implements AutoCloseable {
             List<ProcessState> states = status(names, POLL_PATIENCE);
             requireWayOut(states);
             List<String> behind = states.stream()
-                    .filter(state -> state.health() != ProcessState.Health.LIVE)
+                    .filter(isReady.negate())
                     .map(ProcessState::name)
                     .toList();
             if (behind.isEmpty()) {

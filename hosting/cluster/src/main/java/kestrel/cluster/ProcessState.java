@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Sickness;
+import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.spec.ProcessSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public record ProcessState(
         @Nullable ProcessStatus status) {
     public enum Health {
         LIVE,
-        /** Running, but starting, catching up or not answering. */
+        /** Running, but starting, catching up, warming up at a planned start, or not answering. */
         RECOVERING,
         DOWN
     }
@@ -35,7 +36,16 @@ public record ProcessState(
         if (status == null) {
             return pid.isPresent() ? Health.RECOVERING : Health.DOWN;
         }
-        return status.live() ? Health.LIVE : Health.RECOVERING;
+        return status.live() && status.warming() != Warming.BEFORE_LIVE ? Health.LIVE : Health.RECOVERING;
+    }
+
+    /** Whether it has caught up, although it may not be warm yet. */
+    public boolean isServing() {
+        return status != null && status.live();
+    }
+
+    public boolean isWarming() {
+        return status != null && status.warming() != Warming.NO;
     }
 
     /** Null while it is well, or does not answer. */

@@ -13,6 +13,7 @@ import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -47,6 +48,7 @@ public final class Node implements Agent {
     private @Nullable Runnable onLeft;
     private long leaveByNanos;
     private boolean left;
+    private volatile Warming warming = Warming.NO;
 
     /**
      * Starts to listen and to recover.
@@ -86,7 +88,7 @@ public final class Node implements Agent {
         });
         mesh.onCall(MessageType.STATUS, (_, answer) -> {
             Encoder out = new Encoder();
-            status.get().write(out);
+            status().write(out);
             answer.accept(out);
         });
     }
@@ -143,7 +145,12 @@ public final class Node implements Agent {
     }
 
     public ProcessStatus status() {
-        return status.get();
+        return status.get().with(warming);
+    }
+
+    /** Changes only what the process says of itself. Safe from any thread. */
+    public void setWarming(Warming now) {
+        warming = now;
     }
 
     @Override

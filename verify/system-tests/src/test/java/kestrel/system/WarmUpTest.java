@@ -14,6 +14,7 @@ import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
+import kestrel.cluster.ProcessState;
 import kestrel.cluster.ScratchCluster;
 import kestrel.pipeline.spec.ProcessSpec;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,10 @@ class WarmUpTest {
 
             WarmUp.together(cluster, chosen, Duration.ofMinutes(3));
 
+            assertThat(cluster.status())
+                    .filteredOn(state -> chosen.contains(state.spec()))
+                    .hasSize(2)
+                    .allMatch(state -> state.health() == ProcessState.Health.LIVE && !state.isWarming());
             Target target = new Target(cluster);
             for (ProcessSpec process : chosen) {
                 assertThat(Wait.until(

@@ -18,8 +18,23 @@ public record ProcessStatus(
         long diskBytes,
         long snapshotStallNanos,
         List<ServiceStatus> services,
-        @Nullable Sickness sickness) {
+        @Nullable Sickness sickness,
+        Warming warming) {
     private static final String SHARD_PREFIX = ServiceNames.shard(0).replace("0", "");
+
+    public ProcessStatus(
+            boolean live,
+            boolean leader,
+            long diskBytes,
+            long snapshotStallNanos,
+            List<ServiceStatus> services,
+            @Nullable Sickness sickness) {
+        this(live, leader, diskBytes, snapshotStallNanos, services, sickness, Warming.NO);
+    }
+
+    public ProcessStatus with(Warming now) {
+        return new ProcessStatus(live, leader, diskBytes, snapshotStallNanos, services, sickness, now);
+    }
 
     /** The matching shards that it runs. */
     public List<Integer> shards() {
@@ -38,10 +53,17 @@ public record ProcessStatus(
     public void write(Encoder out) {
         out.flag(live).flag(leader).varint(diskBytes).varint(snapshotStallNanos).list(services, ServiceStatus::write);
         Sickness.write(sickness, out);
+        out.code(warming);
     }
 
     static ProcessStatus read(Decoder in) {
         return new ProcessStatus(
-                in.flag(), in.flag(), in.varint(), in.varint(), in.list(ServiceStatus::read), Sickness.read(in));
+                in.flag(),
+                in.flag(),
+                in.varint(),
+                in.varint(),
+                in.list(ServiceStatus::read),
+                Sickness.read(in),
+                in.code(Warming.values()));
     }
 }

@@ -1,4 +1,4 @@
-package kestrel.cli.host;
+package kestrel.cli.gateway;
 
 import java.util.Optional;
 import java.util.function.Supplier;

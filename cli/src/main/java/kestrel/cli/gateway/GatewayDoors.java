@@ -1,5 +1,6 @@
-package kestrel.cli.host;
+package kestrel.cli.gateway;
 
+import java.util.function.Consumer;
 import kestrel.cluster.ClusterFolder;
 import kestrel.console.WebConsole;
 import kestrel.doors.Doors;
@@ -7,15 +8,19 @@ import kestrel.fix.FixDoor;
 import kestrel.node.Node;
 import kestrel.pipeline.spec.Endpoints;
 import kestrel.runtime.EventLoop;
-import kestrel.runtime.HostTuner;
 import kestrel.web.WebDoor;
 
 /** The doors that a gateway has beside the binary protocol. */
-final class GatewayDoors {
+public final class GatewayDoors {
     private GatewayDoors() {}
 
-    /** A failure of a door's thread stops the gateway's loop, so that no gateway looks live with a dead door. */
-    static Doors open(ClusterFolder folder, String name, EventLoop gateway, Node node, HostTuner tuner) {
+    /**
+     * A failure of a door's thread stops the gateway's loop, so that no gateway looks live with a dead door.
+     *
+     * @param onThread runs on each of the doors' threads as it starts
+     */
+    public static Doors open(
+            ClusterFolder folder, String name, EventLoop gateway, Node node, Consumer<EventLoop> onThread) {
         Doors doors = new Doors(
                 new GatewaySite(folder, name),
                 answer -> gateway.post(() -> node.confirmVenue(answer)),
@@ -23,7 +28,7 @@ final class GatewayDoors {
                 failure -> gateway.post(() -> {
                     throw new IllegalStateException("a door has failed: " + failure, failure);
                 }),
-                loop -> tuner.favour(loop, true));
+                onThread);
         Endpoints endpoints = folder.member(name).endpoints();
         doors.listen(
                 "http",
@@ -31,6 +36,7 @@ final class GatewayDoors {
                 Doors.THREADS,
                 () -> new WebDoor(doors, new GatewayLedger(folder.spec()), WebConsole.routes(doors)));
         doors.listen("fix", endpoints.fix(), Doors.THREADS, () -> new FixDoor());
+        node.onVenue(doors::onVenue);
         return doors;
     }
 }

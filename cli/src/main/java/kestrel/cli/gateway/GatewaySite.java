@@ -1,4 +1,4 @@
-package kestrel.cli.host;
+package kestrel.cli.gateway;
 
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;

@@ -138,6 +138,10 @@ public final class LongArray {
         return width;
     }
 
+    int chunkRows() {
+        return rowMask + 1;
+    }
+
     int chunkPages() {
         return chunkPages;
     }

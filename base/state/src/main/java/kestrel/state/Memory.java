@@ -3,6 +3,8 @@ package kestrel.state;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -134,7 +136,18 @@ public final class Memory {
     /** Follows the last page. It builds the tables' indexes, which a snapshot leaves out. */
     public void finishLoad(Decoder counters) {
         loadCounters(counters);
-        tables().forEach(RecordTable::buildIndex);
+        List<RecordTable> tables = tables().toList();
+        List<Runnable> shares = new ArrayList<>();
+        AtomicIntegerArray indexed = new AtomicIntegerArray(tables.size());
+        for (int i = 0; i < tables.size(); i++) {
+            int table = i;
+            IntStream.range(0, tables.get(table).beginIndex())
+                    .forEach(share -> shares.add(() -> indexed.addAndGet(table, tables.get(table).indexShare(share))));
+        }
+        new LoadingCrew(bytes()).share(shares.size(), share -> shares.get(share).run());
+        for (int table = 0; table < tables.size(); table++) {
+            tables.get(table).requireIndexed(indexed.get(table));
+        }
     }
 
     public void loadPage(int array, int page, long[] words) {

@@ -1,6 +1,5 @@
 package kestrel.state;
 
-import java.util.stream.IntStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -33,7 +32,6 @@ public final class RecordTable {
     private static final int SPLITS_FETCHED = FIRST_BUCKETS;
     private static final int RECORDS_PER_BUCKET = 2;
     private static final int SHARE_SLOTS = 1 << 14;
-    private static final long SHARED_FROM_BYTES = 16 << 20;
 
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
@@ -234,31 +232,34 @@ public final class RecordTable {
         return ((long) slotLimit * records.width() + (long) bucketCount * Buckets.WORDS) * Long.BYTES;
     }
 
-    /** Enters the loaded records into the empty index. Several threads share a large table. */
-    void buildIndex() {
+    /** Makes an empty index for the loaded records, and returns in how many shares they are to be entered. */
+    int beginIndex() {
         if (slotLimit < 1 || bucketCount < FIRST_BUCKETS || bucketCount > Math.max(FIRST_BUCKETS, slotLimit)) {
             throw new MalformedException("a table of " + slotLimit + " slots has " + bucketCount + " buckets");
         }
         highBit = Integer.highestOneBit(bucketCount);
         records.cover(slotLimit);
         buckets.allocate(bucketCount);
-        IntStream shares = IntStream.range(0, Math.ceilDiv(slotLimit, SHARE_SLOTS));
-        if (records.bytes() > SHARED_FROM_BYTES) {
-            shares = shares.parallel();
-        }
-        int indexed = shares.map(share -> indexShare(share * SHARE_SLOTS)).sum();
+        return Math.ceilDiv(slotLimit, SHARE_SLOTS);
+    }
+
+    /** Follows the last share. */
+    void requireIndexed(int indexed) {
         if (indexed != size) {
             throw new MalformedException("a table of " + size + " records holds " + indexed);
         }
     }
 
-    private int indexShare(int first) {
+    /** Returns how many records it entered. Other threads may enter other shares at the same time. */
+    int indexShare(int share) {
+        int first = share * SHARE_SLOTS;
         int limit = first + Math.min(SHARE_SLOTS, slotLimit - first);
         int[] slots = new int[Lookahead.GROUP];
         long[] homes = new long[Lookahead.GROUP];
         int indexed = 0;
-        for (int slot = first; slot < limit; slot += Lookahead.GROUP) {
-            indexed += indexGroup(Math.max(slot, 1), Math.min(Lookahead.GROUP, limit - slot) + slot, slots, homes);
+        int group = Math.min(Lookahead.GROUP, records.chunkRows());
+        for (int slot = first; slot < limit; slot += group) {
+            indexed += indexGroup(Math.max(slot, 1), Math.min(group, limit - slot) + slot, slots, homes);
         }
         return indexed;
     }
@@ -266,11 +267,14 @@ public final class RecordTable {
     /** The buckets are fetched first, so that their cache misses overlap. */
     private int indexGroup(int first, int limit, int[] slots, long[] homes) {
         int count = 0;
-        for (int slot = first; slot < limit; slot++) {
-            if (inUse(slot)) {
+        // A group lies within one chunk. Calls are few, since this code mostly runs before it has been optimised.
+        long[] words = records.readCovered(limit - 1);
+        int width = records.width();
+        int firstAt = records.offset(first);
+        for (int slot = first, at = firstAt; slot < limit; slot++, at += width) {
+            if (words[at + LINK] < 0) {
                 slots[count] = slot;
-                homes[count] = homeOf(keyA(slot), keyB(slot));
-                count++;
+                homes[count++] = homeOf(words[at + KEY_A], words[at + KEY_B]);
             }
         }
         long loaded = touchBuckets(homes, count);
@@ -281,7 +285,7 @@ public final class RecordTable {
         for (int i = 0; i < count; i++) {
             int bucket = (int) homes[i];
             int entry = buckets.claim(bucket, homes[i]);
-            records.set(slots[i], LINK, link(bucket, entry, buckets.fillClaimed(bucket, entry, slots[i])));
+            words[firstAt + (slots[i] - first) * width + LINK] = link(bucket, entry, buckets.fillClaimed(bucket, entry, slots[i]));
         }
         return count;
     }

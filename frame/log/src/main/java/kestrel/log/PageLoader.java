@@ -2,17 +2,15 @@ package kestrel.log;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import java.util.stream.IntStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.state.LoadingCrew;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a snapshot's pages. For a large state several threads take turns at the file, and unpack side by side. */
 final class PageLoader {
-    private static final int MOST_THREADS = 16;
-    private static final long BYTES_PER_THREAD = 16 << 20;
     /** Threads that meet in one chunk of an array may each allocate it, so a turn covers many chunks. */
     private static final int GROUPS_PER_TURN = 32;
 
@@ -30,13 +28,7 @@ final class PageLoader {
 
     /** Returns or throws only once every thread has let go of the file. */
     void load(long expectedBytes) {
-        int most = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
-        int threads = Math.clamp(expectedBytes / BYTES_PER_THREAD, 1, most);
-        if (threads == 1) {
-            takeTurns();
-        } else {
-            IntStream.range(0, threads).parallel().forEach(_ -> takeTurns());
-        }
+        new LoadingCrew(expectedBytes).runOnEach(this::takeTurns);
         if (failure != null) {
             throw failure;
         }

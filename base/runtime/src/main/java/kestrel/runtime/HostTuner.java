@@ -67,6 +67,7 @@ public final class HostTuner {
         try {
             Linux linux = new Linux();
             HeapWarmer heap = warmsHeap ? new HeapWarmer(linux) : null;
+            Chores chores = new Chores();
             CoreKeeper cores = keepsCores ? coreKeeper(linux) : null;
             while (true) {
                 for (Tenant tenant = newcomers.poll(); tenant != null; tenant = newcomers.poll()) {
@@ -75,6 +76,7 @@ public final class HostTuner {
                         cores.watch(tenant);
                     }
                 }
+                chores.step(linux);
                 if (heap != null) {
                     heap.step();
                 }

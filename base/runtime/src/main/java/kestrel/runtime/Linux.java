@@ -28,6 +28,8 @@ final class Linux {
     private static final long ATTRIBUTES_BYTES = 48;
     private static final long POLICY_OFFSET = 4;
     private static final long RUNTIME_OFFSET = 24;
+    private static final int USUAL_POLICY = 0;
+    private static final int BATCH_POLICY = 3;
 
     private final MethodHandle madvise =
             find("madvise", ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
@@ -79,11 +81,22 @@ final class Linux {
 
     /** A thread with a shorter slice gets no more time, but takes a core sooner when it wakes. Linux 6.12 began to heed it. */
     void shortenSlice(int threadId, long nanos) {
+        schedule(threadId, USUAL_POLICY, nanos);
+    }
+
+    /** The thread gets as much time as before, but no longer takes a core from the thread that wakes it. */
+    void wakeGently(int threadId) {
+        schedule(threadId, BATCH_POLICY, 0);
+    }
+
+    /** A policy that the operator has chosen stays. */
+    private void schedule(int threadId, int policy, long sliceNanos) {
         long setAttributes = SET_ATTRIBUTES_CALL.getOrDefault(System.getProperty("os.arch"), 0);
         if (setAttributes != 0
                 && succeeds(syscall, setAttributes + 1, (long) threadId, buffer, ATTRIBUTES_BYTES, 0L)
-                && buffer.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == 0) {
-            buffer.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, nanos);
+                && buffer.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == USUAL_POLICY) {
+            buffer.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy);
+            buffer.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
             succeeds(syscall, setAttributes, (long) threadId, buffer, 0L, 0L);
         }
     }

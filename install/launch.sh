@@ -23,21 +23,22 @@ find_jdk() {
 }
 
 # record_cache LIB CACHE. The JDK's ahead-of-time cache only speeds up starts, so a failure to record it is no error.
-# CACHE.light is for processes that start in crowds. It has never seen the optimising compiler, and so puts that off.
+# CACHE.light is for matching processes that start in crowds.
 record_cache() {
   [[ -z ${KESTREL_NO_CACHE:-} ]] || return 0
-  rehearse "$1" "$2.light" -XX:TieredStopAtLevel=3 &
-  rehearse "$1" "$2"
+  rehearse "$1" "$2.light" light &
+  rehearse "$1" "$2" usual
   wait $!
 }
 
-# rehearse LIB CACHE JVM_OPTION...
+# rehearse LIB CACHE KIND. The usual cache is recorded by the rehearsal's own JVM, and the light one by a JVM that it starts.
 rehearse() {
   local lib=$1 cache=$2 scratch
-  shift 2
   scratch=$(mktemp -d "$cache.XXXXXX") || return 0
-  if "$JAVA_HOME/bin/java" -XX:+UseSerialGC -Xmx1g -XX:AOTCacheOutput="$scratch/cache" "$@" "${java_options[@]}" \
-    -cp "$lib/*" kestrel.cli.Rehearsal "$scratch/rehearsal" >"$cache.log" 2>&1 </dev/null; then
+  local option=-XX:AOTCacheOutput=$scratch/cache arguments=("$scratch/rehearsal")
+  if [[ $3 == light ]]; then option=-XX:TieredStopAtLevel=1 arguments+=("$scratch/cache"); fi
+  if "$JAVA_HOME/bin/java" -XX:+UseSerialGC -Xmx1g "$option" "${java_options[@]}" \
+    -cp "$lib/*" kestrel.cli.Rehearsal "${arguments[@]}" >"$cache.log" 2>&1 </dev/null; then
     mv "$scratch/cache" "$cache" 2>>"$cache.log" || true
   fi
   rm -rf "$scratch"

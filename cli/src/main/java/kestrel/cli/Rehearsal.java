@@ -1,17 +1,30 @@
 package kestrel.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import kestrel.bench.Wait;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cli.trial.DemoFiles;
+import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.JavaCommand;
+import kestrel.cluster.JvmOptions;
 import kestrel.cluster.Layout;
+import kestrel.cluster.ProcessState;
+import kestrel.log.Folder;
+import kestrel.log.Snapshots;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Listing;
 import kestrel.runtime.EventLoop;
+import kestrel.runtime.FolderDisk;
 import kestrel.runtime.LoopThread;
 
 /**
@@ -19,40 +32,99 @@ import kestrel.runtime.LoopThread;
  * so after each build, for the JDK to record an ahead-of-time cache from, which shortens every later start.
  */
 public final class Rehearsal {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final String RECORDED = "matching-1";
     private static final int SHARDS = 2;
     private static final int REQUESTS = 20_000;
     private static final long SEGMENT_BYTES = 256 * 1024;
     private static final long SNAPSHOT_INTERVAL_MILLIS = 200;
     private static final long FAILURE_TIMEOUT_MILLIS = 1000;
 
-    private Rehearsal() {}
+    private final Listing listing = ListingFiles.small(SHARDS);
+    private final Path path;
+    private final ClusterFolder folder;
+    private long sent;
 
-    public static void main(String[] args) {
+    private Rehearsal(Path path) {
+        this.path = path;
+        folder = ClusterFolder.create(path, plan(), listing);
+    }
+
+    /** Takes the folder. Given a file too, it records the light cache there, from a JVM of its own. */
+    public static void main(String[] args) throws IOException, InterruptedException {
         Locale.setDefault(Locale.ROOT);
-        Path path = Path.of(args[0]);
-        Listing listing = ListingFiles.small(SHARDS);
-        ClusterFolder folder = ClusterFolder.create(path, plan(), listing);
-        Path deposits = DemoFiles.writeDeposits(path.resolve("deposits.csv"), listing);
-        Path orders = DemoFiles.writeOrders(path.resolve("orders.csv"), listing, 0, REQUESTS, 2 * REQUESTS);
-        Path reports = path.resolve("reports.csv");
+        Rehearsal rehearsal = new Rehearsal(Path.of(args[0]));
+        System.exit((args.length == 1 ? rehearsal.playAll() : rehearsal.recordLight(Path.of(args[1]))) ? 0 : 1);
+    }
 
-        List<LoopThread> nodes = start(folder);
-        boolean passed = run("deposit", path, "--file=" + deposits, "--batch=first")
-                && run("send", path, "--file=" + orders, "--reports=" + reports, "--json", "--timeout=10");
+    private boolean playAll() {
+        List<LoopThread> nodes = start();
+        boolean passed = deposit() && send(2 * REQUESTS);
         nodes.forEach(LoopThread::close);
         // Again, for the code that recovers.
-        nodes = start(folder);
-        passed &= run("balances", path) && run("orders", path) && run("status", path, "--json");
-        passed &= run("statement", path, "--account=1", "--from=2020-01-01");
+        nodes = start();
+        passed &= run("balances") && run("orders") && run("status", "--json");
+        passed &= run("statement", "--account=1", "--from=2020-01-01");
         // For its classes, whether or not there is such an order.
-        run("history", path, "--account=1", "--order=1");
+        run("history", "--account=1", "--order=1");
         nodes.forEach(LoopThread::close);
-        passed &= run("down", path) && run("node", path, "--help") && run("up", path, "--help");
-        System.exit(passed ? 0 : 1);
+        return passed && run("down") && run("node", "--help") && run("up", "--help");
+    }
+
+    /**
+     * Has one matching process replay and trade in a JVM that does nothing else. A JVM loads every class in its cache, and
+     * compiles every method that was hot there as soon as it is called, so all else would be a cost to each of a crowd.
+     */
+    private boolean recordLight(Path cache) throws IOException, InterruptedException {
+        List<LoopThread> nodes = start();
+        boolean passed = deposit() && send(2 * REQUESTS);
+        nodes.get(folder.names().indexOf(RECORDED)).close();
+        dropNewestSnapshots();
+        List<String> command = JavaCommand.of(JvmOptions.toRecordLight(cache), Optional.empty(), Main.class.getName());
+        command.addAll(List.of("node", "--dir", path.toString(), RECORDED));
+        Process recorded = new ProcessBuilder(command).inheritIO().start();
+        Runtime.getRuntime().addShutdownHook(new Thread(recorded::destroyForcibly));
+        try (Cluster cluster = new Cluster(folder)) {
+            passed &= send(REQUESTS) && Wait.until(PATIENCE, () -> isLive(cluster)) && send(REQUESTS / 2);
+        }
+        nodes.forEach(LoopThread::close);
+        recorded.destroy();
+        return recorded.waitFor(PATIENCE) && passed;
+    }
+
+    /** So that it has some of its logs to regenerate. */
+    private void dropNewestSnapshots() {
+        for (int shard = 0; shard < SHARDS; shard++) {
+            String service = Store.snapshotPath(ServiceNames.shard(shard));
+            Folder files = new Folder(
+                    new FolderDisk(folder.dataDir(RECORDED)),
+                    service,
+                    folder.spec().id());
+            Snapshots snapshots = new Snapshots(files, _ -> {});
+            snapshots.kept().stream().skip(1).forEach(newest -> files.disk().delete(snapshots.path(newest.number())));
+        }
+    }
+
+    private static boolean isLive(Cluster cluster) {
+        return cluster.status(List.of(RECORDED), PATIENCE).getFirst().health() == ProcessState.Health.LIVE;
+    }
+
+    private boolean deposit() {
+        return run(
+                "deposit", "--file=" + DemoFiles.writeDeposits(path.resolve("deposits.csv"), listing), "--batch=first");
+    }
+
+    private boolean send(int perSecond) {
+        Path orders =
+                DemoFiles.writeOrders(path.resolve("orders-" + sent + ".csv"), listing, sent, REQUESTS, perSecond);
+        Path reports = path.resolve("reports-" + sent + ".csv");
+        sent += REQUESTS;
+        return run("send", "--file=" + orders, "--reports=" + reports, "--json", "--timeout=10");
     }
 
     private static ClusterPlan plan() {
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
+        plan.test = true;
         plan.matching = 2;
         plan.gateways = 1;
         plan.spares = 0;
@@ -66,13 +138,13 @@ public final class Rehearsal {
         return plan;
     }
 
-    private static List<LoopThread> start(ClusterFolder folder) {
+    private List<LoopThread> start() {
         return folder.names().stream()
                 .map(name -> LoopThread.start(name, EventLoop.Options.defaults(), loop -> folder.newNode(name, loop)))
                 .toList();
     }
 
-    private static boolean run(String command, Path path, String... options) {
+    private boolean run(String command, String... options) {
         List<String> line = new ArrayList<>(List.of(command, "--dir=" + path));
         line.addAll(List.of(options));
         return Main.run(line.toArray(String[]::new)) == 0;

@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
  */
 final class Chores {
     /** Linux keeps the first 15 characters of a name. */
-    private static final Pattern NAMES = Pattern.compile("snapshots|log-upkeep|log-reader|host-tuner|C[12] CompilerThre");
+    private static final Pattern NAMES =
+            Pattern.compile("snapshots|log-upkeep|log-reader|host-tuner|C[12] CompilerThre");
 
     private Set<Integer> known = Set.of();
 
@@ -28,7 +29,8 @@ final class Chores {
 
     private static String nameOf(int threadId) {
         try {
-            return Files.readString(Path.of("/proc/self/task/" + threadId + "/comm")).strip();
+            return Files.readString(Path.of("/proc/self/task/" + threadId + "/comm"))
+                    .strip();
         } catch (IOException _) {
             return "";
         }

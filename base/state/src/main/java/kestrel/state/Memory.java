@@ -142,7 +142,8 @@ public final class Memory {
         for (int i = 0; i < tables.size(); i++) {
             int table = i;
             IntStream.range(0, tables.get(table).beginIndex())
-                    .forEach(share -> shares.add(() -> indexed.addAndGet(table, tables.get(table).indexShare(share))));
+                    .forEach(share -> shares.add(
+                            () -> indexed.addAndGet(table, tables.get(table).indexShare(share))));
         }
         new LoadingCrew(bytes()).share(shares.size(), share -> shares.get(share).run());
         for (int table = 0; table < tables.size(); table++) {

@@ -285,7 +285,8 @@ public final class RecordTable {
         for (int i = 0; i < count; i++) {
             int bucket = (int) homes[i];
             int entry = buckets.claim(bucket, homes[i]);
-            words[firstAt + (slots[i] - first) * width + LINK] = link(bucket, entry, buckets.fillClaimed(bucket, entry, slots[i]));
+            words[firstAt + (slots[i] - first) * width + LINK] =
+                    link(bucket, entry, buckets.fillClaimed(bucket, entry, slots[i]));
         }
         return count;
     }

@@ -3,6 +3,7 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -25,8 +26,26 @@ public final class JvmOptions {
             # optimising compiler works only for busy shards, and not all at once.
             %s
             -XX:+UnlockDiagnosticVMOptions
-            -XX:Tier2ProfileDelayFactor=5000
+            -XX:Tier2ProfileDelayFactor=500
+            # Code that the cache does not know to be hot mostly runs only at a start, and is not worth compiling.
+            -XX:Tier3InvocationThreshold=2000
+            -XX:Tier3MinInvocationThreshold=1000
+            -XX:Tier3CompileThreshold=20000
+            # Netty would otherwise generate code to allocate its buffers, and load the flight recorder.
+            --sun-misc-unsafe-memory-access=allow
+            -Dio.netty.jfr.enabled=false
             """.formatted(LIGHT_CACHE);
+
+    /** The JDK's code that generates classes. */
+    private static final List<String> HOT_WITHOUT_A_CACHE = List.of(
+            "jdk.internal.classfile.",
+            "java.lang.classfile.",
+            "jdk.internal.constant.",
+            "java.lang.constant.",
+            "java.lang.invoke.MethodType",
+            "java.lang.invoke.LambdaForm$Name",
+            "java.lang.invoke.MemberName",
+            "sun.invoke.");
 
     private JvmOptions() {}
 
@@ -38,6 +57,16 @@ public final class JvmOptions {
     public static boolean isOneOfMany(Role role, List<ProcessSpec> members) {
         long alike = members.stream().filter(member -> member.role() == role).count();
         return role == Role.MATCHING && alike > FEW_PROCESSES;
+    }
+
+    /** For the JVM that records the light cache, and writes it to this file when it ends. */
+    public static List<String> toRecordLight(Path cache) {
+        List<String> options = new ArrayList<>(List.of("-XX:AOTCacheOutput=" + cache, "-XX:+UseSerialGC", "-Xmx1g"));
+        ONE_OF_MANY.lines().filter(line -> line.startsWith("-")).forEach(options::add);
+        // A cache that has never seen the optimising compiler puts it off.
+        options.addAll(List.of("-XX:TieredStopAtLevel=3", "-XX:CompileCommand=quiet"));
+        HOT_WITHOUT_A_CACHE.forEach(classes -> options.add("-XX:CompileCommand=exclude," + classes + "*::*"));
+        return options;
     }
 
     /** The start-up cache that a process's options ask for, given the usual one. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Function;
+import kestrel.log.Cursor;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Decoder;
@@ -41,14 +42,12 @@ final class DerivedReplay {
                 List<Survey.Copy> copies = new ArrayList<>(cut.copies(upstream.get(source)));
                 // Spreads the lanes' reads over the funds members.
                 Collections.rotate(copies, index);
-                // Settlement is replayed from whole entries, so a trade that a shard failed to send it would show.
+                Cursor from = wiring.inputCursor(index, replay.state.header(), source);
                 int lane = streams.get(source).lane();
-                Entries entries = cut.evidence()
-                        .read(
-                                copies,
-                                lane == StreamSpec.TRADES ? StreamSpec.WHOLE : lane,
-                                wiring.inputCursor(index, replay.state.header(), source),
-                                cut.stamp());
+                // Settlement is replayed from whole entries, so a trade that a shard failed to send it would show.
+                Entries entries = lane == StreamSpec.TRADES
+                        ? new SequencedEntries(cut.evidence().read(copies, StreamSpec.WHOLE, from, cut.stamp()), from)
+                        : cut.evidence().read(copies, lane, from, cut.stamp());
                 inputs.add(
                         new Input(source, Math.floorMod(source - wiring.firstInput(index), streams.size()), entries));
             }

@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.List;
 import java.util.Objects;
 import kestrel.log.Cursor;
+import kestrel.log.Log;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.Upkeep;
@@ -113,6 +114,7 @@ final class Newcomer {
         if (log == null || log.log.end() == 0 || Stamp.partition(log.lastStamp()) != split.from()) {
             return startAfresh(split, 0);
         }
+        forgetBeforeSnapshot(log.log);
         log.commitAll();
         if (state == null) {
             return Outcome.WAITS;
@@ -161,6 +163,14 @@ final class Newcomer {
         return Stamp.partition(header.stamp()) == split.from()
                 && split.equals(
                         Objects.requireNonNull(leaders.venue()).placement().pendingSplit());
+    }
+
+    /** A log that starts afresh begins with a hole for other copies to fill, and these three have only the same hole. */
+    private static void forgetBeforeSnapshot(Log log) {
+        Long afterHole = log.start() == 0 ? log.segments().starts().higher(0L) : null;
+        if (afterHole != null) {
+            log.skipTo(new Cursor(afterHole, 0), () -> {});
+        }
     }
 
     private Upstream open(Split split, ReplicatedLog log) {

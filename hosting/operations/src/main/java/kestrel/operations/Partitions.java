@@ -10,6 +10,7 @@ import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
+import kestrel.cluster.ProcessState;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ThisMachine;
 import kestrel.log.Folder;
@@ -33,6 +34,8 @@ import kestrel.runtime.FolderDisk;
 public final class Partitions {
     /** Names the partition until a run has reported it, so that a repeated command does not add another. */
     private static final String UNFINISHED_FILE = "adding-partition";
+
+    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(1);
 
     private final Site site;
 
@@ -127,7 +130,7 @@ public final class Partitions {
                 members(action.added()).stream().map(ProcessSpec::name).toList();
         site.await(
                 "the new members",
-                () -> site.cluster.status(names, Duration.ofSeconds(1)).stream()
+                () -> site.cluster.status(names, STATUS_PATIENCE).stream()
                         .filter(state -> state.status() == null)
                         .findFirst()
                         .map(state -> state.name() + " does not answer"));
@@ -146,11 +149,19 @@ public final class Partitions {
                         + " or a disk ran short; see the notes of partition 0's leader, and run this again");
             }
             return switch (split.stage()) {
-                case COPYING -> Optional.of("its members are copying partition " + split.from());
+                case COPYING -> Optional.of(behind(split) + " catching up with partition " + split.from());
                 case FORKING -> Optional.of("it is taking over its accounts");
                 case DONE -> Optional.<String>empty();
             };
         });
+    }
+
+    private String behind(Split split) {
+        return site.cluster.status(split.members(), STATUS_PATIENCE).stream()
+                .filter(state -> state.health() != ProcessState.Health.LIVE)
+                .findFirst()
+                .map(state -> state.name() + " is")
+                .orElse("its members are");
     }
 
     private static int largest(Listing listing) {

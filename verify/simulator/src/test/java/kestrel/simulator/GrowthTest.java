@@ -1,0 +1,228 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import kestrel.client.Client;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Allowance;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Request;
+import kestrel.protocol.Split;
+import kestrel.protocol.Venue;
+import kestrel.protocol.operate.AddPartition;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetIsolated;
+import kestrel.simworld.Host;
+import kestrel.simworld.World;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What growth costs clients, in simulated time and with the usual settings. Storms are left to the seeds. */
+class GrowthTest {
+    private static final int ACCOUNTS = 4;
+    private static final int SHARDS = 6;
+    private static final long MILLI = 1_000_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void onlyTheAccountsThatMoveAreRefusedOrKeptWaiting(int partitions) {
+        Market market = new Market(partitions);
+        market.addPartition(partitions - 1);
+        market.within(2, () -> market.venue().listing().partitions() > partitions);
+        market.pass(1);
+
+        for (long account = 1; account <= ACCOUNTS; account++) {
+            boolean moved = market.venue().listing().partitionOf(account) == partitions;
+            assertThat(market.longestGapNanos.get(account)).isLessThan((moved ? 800 : 40) * MILLI);
+            assertThat(market.refusals.containsKey(account)).isEqualTo(moved);
+        }
+        market.requireService();
+    }
+
+    @Test
+    void aMemberThatIsLostAtTheForkHoldsUpNobody() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        market.within(2, () -> market.isAt(Split.Stage.FORKING));
+        members.getFirst().destroy();
+        market.within(2, () -> market.isAt(Split.Stage.DONE));
+
+        assertThat(market.longestGapNanos.get(2L)).isLessThan(40 * MILLI);
+        market.requireService();
+    }
+
+    @Test
+    void allNewMembersMayLosePowerAtTheFork() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        market.within(2, () -> market.isAt(Split.Stage.FORKING));
+        members.forEach(member -> member.stop(true, Duration.ofSeconds(3)));
+        market.within(6, () -> market.isAt(Split.Stage.DONE));
+
+        market.requireService();
+    }
+
+    @Test
+    void aMemberThatStaysAwayCallsThePartitionOffWithNoRefusal() {
+        Market market = new Market(1);
+        market.addPartition(0).getLast().destroy();
+        market.within(1, () -> market.isAt(Split.Stage.COPYING));
+        market.within(5, () -> market.venue().placement().splits().isEmpty());
+
+        assertThat(market.venue().placement().enrolled()).isEmpty();
+        assertThat(market.refusals).isEmpty();
+    }
+
+    @Test
+    void anIsolatedShardIsLeftAloneWithNoRefusalAndAgainAfterItLosesAProcess() {
+        Market market = new Market(1);
+        assertThat(market.isAlone(3)).isFalse();
+        market.operate(new SetIsolated(3, true));
+        market.within(5, () -> market.isAlone(3));
+
+        String lost = market.venue().placement().twins().get(3).getFirst();
+        market.cluster.holders(market.cluster.wiring().service(3)).getFirst().destroy();
+        market.within(10, () -> !market.venue().placement().holdsTwin(lost) && market.isAlone(3));
+        assertThat(market.refusals).isEmpty();
+    }
+
+    @Tag("slow")
+    @Test
+    void growingClustersKeepTheirPromisesInStorms() {
+        Batch batch = Batch.run(2_000_000, 24, seed -> Run.withGrowth(seed, null), 2, false, _ -> {});
+
+        assertThat(batch.failures()).isEmpty();
+        assertThat(batch.summary()).contains("partition_added", "shard_isolated");
+    }
+
+    /** A cluster, and a client that sends a cancel for each account every few milliseconds. */
+    private static final class Market {
+        final World world = new World(1);
+        final Cluster cluster;
+        final Map<Long, Integer> refusals = new TreeMap<>();
+
+        /** By account, the longest time between two results. */
+        final Map<Long, Long> longestGapNanos = new TreeMap<>();
+
+        private final Map<Long, Long> resultAt = new HashMap<>();
+        private final Host host = world.host("client");
+        private final Client client;
+        private long nextId = 1;
+
+        Market(int partitions) {
+            Duration unused = Duration.ofMillis(1);
+            Tuning tuning =
+                    Tuning.DEFAULT.with(Setting.REPLACE_TWIN_MS, 3000).with(Setting.FUNDS_SEGMENT_BYTES, 1 << 20);
+            Blueprint blueprint = Blueprint.draw(
+                    new Scenario(
+                            partitions,
+                            4,
+                            SHARDS,
+                            SHARDS,
+                            1,
+                            ACCOUNTS,
+                            unused,
+                            unused,
+                            unused,
+                            List.of(),
+                            false,
+                            false,
+                            tuning),
+                    Allowance.UNLIMITED,
+                    world.newRandom());
+            cluster = new Cluster(world, blueprint);
+            client = host.start(platform -> new Client(platform, blueprint.clientOptions(0), this::onReport));
+            within(20, () -> cluster.isLive() && client.isReady());
+            pass(1);
+            send();
+            pass(1);
+        }
+
+        List<Machine> addPartition(int from) {
+            List<ProcessSpec> members = cluster.addMembers();
+            operate(new AddPartition(
+                    from,
+                    members.getFirst().partition(),
+                    members.stream().map(ProcessSpec::enrolment).toList()));
+            return cluster.machines.stream()
+                    .filter(machine -> members.contains(machine.process))
+                    .toList();
+        }
+
+        void operate(Operation operation) {
+            CompletableFuture<Venue> done = client.operate(operation);
+            within(1, done::isDone);
+            done.join();
+        }
+
+        Venue venue() {
+            return cluster.wiring().venue();
+        }
+
+        boolean isAt(Split.Stage stage) {
+            return venue().placement().splits().stream().anyMatch(split -> split.stage() == stage);
+        }
+
+        boolean isAlone(int shard) {
+            Placement placement = venue().placement();
+            List<String> holders = placement.twins().get(shard);
+            return holders.size() == Placement.TWINS
+                    && holders.stream().allMatch(holder -> placement.load(holder) == 1);
+        }
+
+        /** Every account has results again, and no refusal. */
+        void requireService() {
+            pass(1);
+            refusals.clear();
+            resultAt.clear();
+            pass(1);
+            assertThat(refusals).isEmpty();
+            assertThat(resultAt).hasSize(ACCOUNTS);
+            assertThat(world.rarePaths()).containsKey(RarePath.PARTITION_ADDED);
+        }
+
+        void pass(int seconds) {
+            world.runFor(Duration.ofSeconds(seconds));
+        }
+
+        void within(int seconds, BooleanSupplier reached) {
+            for (int left = seconds * 1000; !reached.getAsBoolean(); left--) {
+                assertThat(left).as(cluster::describe).isPositive();
+                world.runFor(Duration.ofMillis(1));
+            }
+        }
+
+        private void send() {
+            host.post(() -> {
+                for (long account = 1; account <= ACCOUNTS; account++) {
+                    long id = nextId++;
+                    client.offer(new Request().cancel(account, id, (int) (id % SHARDS), Long.MAX_VALUE), 0);
+                }
+            });
+            world.after(5 * MILLI, this::send);
+        }
+
+        private void onReport(Report report) {
+            if (report.event == Event.REFUSED) {
+                refusals.merge(report.account, 1, Integer::sum);
+            } else if (report.event == Event.DONE) {
+                Long before = resultAt.put(report.account, world.nanos());
+                longestGapNanos.merge(report.account, before == null ? 0 : world.nanos() - before, Math::max);
+            }
+        }
+    }
+}

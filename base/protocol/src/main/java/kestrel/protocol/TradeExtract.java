@@ -33,7 +33,7 @@ public final class TradeExtract {
     public TradeExtract of(Decoder entry) {
         clear();
         for (stored.wrap(entry); stored.hasNext(); ) {
-            if (stored.next() == LaneRecord.TRADE) {
+            if (!stored.nextPlain() && stored.next() == LaneRecord.TRADE) {
                 add(stored.request, stored.pairSeq, stored.trade);
             }
         }

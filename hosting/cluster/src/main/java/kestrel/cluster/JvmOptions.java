@@ -47,6 +47,10 @@ public final class JvmOptions {
             "java.lang.invoke.MemberName",
             "sun.invoke.");
 
+    /** A rehearsal is short, so it takes fewer calls for these to count as hot. */
+    private static final List<String> RUN_EVERY_TURN =
+            List.of("kestrel.", "io.netty.", "java.util.concurrent.", "java.util.stream.");
+
     private JvmOptions() {}
 
     static String of(Role role, List<ProcessSpec> members) {
@@ -66,6 +70,8 @@ public final class JvmOptions {
         // A cache that has never seen the optimising compiler puts it off.
         options.addAll(List.of("-XX:TieredStopAtLevel=3", "-XX:CompileCommand=quiet"));
         HOT_WITHOUT_A_CACHE.forEach(classes -> options.add("-XX:CompileCommand=exclude," + classes + "*::*"));
+        RUN_EVERY_TURN.forEach(
+                classes -> options.add("-XX:CompileCommand=CompileThresholdScaling," + classes + "*::*,0.1"));
         return options;
     }
 

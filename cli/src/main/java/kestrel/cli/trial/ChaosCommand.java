@@ -47,6 +47,12 @@ public final class ChaosCommand implements Runnable {
     @Option(names = "--surge", paramLabel = "N", description = "How many times the rate overload offers. Default: 15.")
     int surge = 15;
 
+    @Option(
+            names = "--link-mbit",
+            paramLabel = "N",
+            description = "Every process's link carries this many Mbit/s each way. Default: no limit.")
+    long linkMbit;
+
     @Mixin
     RunOptions options = new RunOptions();
 
@@ -65,13 +71,17 @@ public final class ChaosCommand implements Runnable {
         if (surge < 1 || surge > 1000) {
             throw new CommandException("--surge must be from 1 to 1000");
         }
+        if (linkMbit < 0 || linkMbit > 1_000_000) {
+            throw new CommandException("--link-mbit must be from 0 to 1000000");
+        }
         Chaos chaos = Chaos.named(scenario);
         Scale scale = new Scale(
                 Arguments.seconds("--seconds", seconds),
                 Arguments.seconds("--outage", outageSeconds),
                 restingOrders,
                 lagRequests,
-                surge);
+                surge,
+                linkMbit);
         Settings settings = options.settings();
         if (options.shape.partitions == 1) {
             options.shape.partitions = chaos.partitions();

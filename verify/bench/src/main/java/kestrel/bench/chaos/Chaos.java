@@ -12,6 +12,7 @@ import kestrel.bench.Target;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
+import kestrel.cluster.ailment.Ailment;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Words;
@@ -55,6 +56,9 @@ public final class Chaos {
         settings.readAfterFills = true;
         settings.cancelEverything = true;
         Map<Setting, Long> tuning = new HashMap<>(scenario.arrange(settings, scale));
+        if (scale.linkMbit() > 0 && tuning.put(Setting.AILMENTS, 1L) != null) {
+            throw new CommandException("--link-mbit cannot go with " + name + ", which sets the links itself");
+        }
         tuning.putAll(plan.tuning.overrides());
         plan.tuning = new Tuning(tuning);
     }
@@ -66,6 +70,10 @@ public final class Chaos {
             Stage stage = new Stage(run, target, settings.seed);
             try {
                 stage.awaitHealthy();
+                if (scale.linkMbit() > 0) {
+                    Ailment narrow = Ailment.link(0, scale.linkMbit() * 125_000);
+                    stage.processes().forEach(process -> narrow.inflict(target.folder(), process));
+                }
                 scenario.play(stage, scale);
                 PeakMemory.report(stage);
             } catch (CommandException e) {

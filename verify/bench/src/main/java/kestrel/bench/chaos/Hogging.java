@@ -41,6 +41,68 @@ enum Hogging implements Scenario {
             }
         }
     },
+    /** Half of a deep book goes to a few large orders that would rest, and half to many small ones, all sent at once. */
+    CROSSING_ORDERS(Allowance.UNLIMITED) {
+        @Override
+        void act(Hog hog, Scale scale) {
+            long half = hog.rest(scale.restingOrders(), _ -> hog.bid(0, PRICE)) / 2;
+            for (long lots : List.of(Math.min(half, MAX_TRADES), Math.min(half, 100))) {
+                Request sell = hog.sell(1, TimeInForce.GTC, PRICE, lots);
+                for (long left = half / lots; left > 0; ) {
+                    left = hog.burst("sells of " + lots + " lots", left, _ -> sell, "filled", "results_pending")
+                            .getOrDefault("results_pending", 0L);
+                }
+            }
+        }
+    },
+
+    /** Several sessions send as fast as they are answered.  */
+    FLOOD(Allowance.UNLIMITED) {
+        @Override
+        void act(Hog hog, Scale scale) {
+            Credential key = hog.issue("flood");
+            // Each event must be recorded once.
+            hog.guest.close();
+            List<Guest> guests = IntStream.range(0, FLOODING_SESSIONS)
+                    .mapToObj(i -> hog.stage.run.newGuest(
+                            hog.options(key).accounts(Accounts.range(hog.account(i), hog.account(i)))))
+                    .toList();
+            hog.stage.injected("one key floods the venue from " + guests.size() + " sessions");
+            long startNanos = System.nanoTime();
+            long each = Math.ceilDiv(2 * scale.restingOrders(), FLOODING_SESSIONS);
+            List<CompletableFuture<Map<String, Long>>> floods = IntStream.range(0, guests.size())
+                    .mapToObj(i -> {
+                        Request sell = hog.sell(i, TimeInForce.IOC, PRICE, 1);
+                        return guests.get(i).send(each, 0, _ -> sell);
+                    })
+                    .toList();
+            long matched = floods.stream()
+                    .mapToLong(flood -> hog.await("the flood's results", flood).getOrDefault("expired", 0L))
+                    .sum();
+            hog.stage.run.figure("flood_results_per_second", (long) (matched * 1e9 / (System.nanoTime() - startNanos)));
+            hog.stage.run.figure("flood_refused", each * guests.size() - matched);
+            guests.forEach(Guest::close);
+        }
+    },
+
+    /** Every event of a sweep is due to each of many connections. */
+    FAN_OUT(Allowance.UNLIMITED) {
+        @Override
+        void act(Hog hog, Scale scale) {
+            long bids = hog.rest(Math.min(scale.restingOrders(), MAX_TRADES), _ -> hog.bid(0, PRICE));
+            int count = (int) Math.min(ONLOOKERS, bids / 50 + 1);
+            try (Onlookers onlookers = new Onlookers(hog.options(hog.issue("onlooker")), count)) {
+                hog.await("the onlookers to log on", onlookers.whenReady());
+                hog.burst(
+                        "a sell for all, which " + count + " connections follow",
+                        1,
+                        _ -> hog.sell(1, TimeInForce.IOC, PRICE, bids),
+                        "filled");
+                hog.stage.run.pass(scale.outage().multipliedBy(2));
+            }
+        }
+    },
+
     MASS_EXPIRY(Allowance.UNLIMITED) {
         @Override
         void act(Hog hog, Scale scale) {
@@ -125,6 +187,8 @@ enum Hogging implements Scenario {
     private static final long PRICE = 100;
     private static final long MAX_TRADES = 100_000;
     private static final int CALLS = 3000;
+    private static final int FLOODING_SESSIONS = 8;
+    private static final int ONLOOKERS = 2000;
 
     @SuppressWarnings("ImmutableEnumChecker") // A record of two numbers.
     private final Allowance allowance;

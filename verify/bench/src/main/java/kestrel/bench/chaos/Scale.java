@@ -11,4 +11,4 @@ import java.time.Duration;
  * @param lagRequests how far {@code settlement-lag} lets settlement fall behind
  * @param surge how many times the rate {@code overload} offers
  */
-public record Scale(Duration time, Duration outage, long restingOrders, long lagRequests, int surge) {}
+public record Scale(Duration time, Duration outage, long restingOrders, long lagRequests, int surge, long linkMbit) {}

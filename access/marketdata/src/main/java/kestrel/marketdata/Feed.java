@@ -19,6 +19,9 @@ public final class Feed implements AutoCloseable {
         void stop(Feed feed);
     }
 
+    /** The last prices given of a book that takes several messages. Zero is a side that is complete. */
+    record Rest(long afterBid, long afterAsk) {}
+
     private enum State {
         AWAITING_DEPTH,
         FLOWING,
@@ -32,6 +35,9 @@ public final class Feed implements AutoCloseable {
     private final ArrayDeque<Item> queue = new ArrayDeque<>();
     private State state = State.AWAITING_DEPTH;
     private boolean asleep = true;
+    private @Nullable Rest rest;
+    /** Once this has been read, the next piece is asked for. */
+    private @Nullable Item lastPiece;
 
     Feed(int pair, Runnable wake, Source source) {
         this.pair = pair;
@@ -40,17 +46,21 @@ public final class Feed implements AutoCloseable {
     }
 
     /** The next item. After null, the subscriber is woken when there is another. */
+    @SuppressWarnings("ReferenceEquality") // That very item, and comparing a piece would take long.
     public @Nullable Item poll() {
+        Item item;
         synchronized (this) {
-            Item item = queue.poll();
+            item = queue.poll();
             asleep = item == null;
-            if (state != State.DROPPED) {
+            if (state == State.DROPPED) {
+                state = State.AWAITING_DEPTH;
+            } else if (item == null || item != lastPiece) {
                 return item;
             }
-            state = State.AWAITING_DEPTH;
+            lastPiece = null;
         }
         source.start(this);
-        return null;
+        return item;
     }
 
     @Override
@@ -67,6 +77,19 @@ public final class Feed implements AutoCloseable {
 
     synchronized boolean isClosed() {
         return state == State.CLOSED;
+    }
+
+    /** Null unless the feed is part of the way through a book. */
+    synchronized @Nullable Rest rest() {
+        return state == State.FLOWING ? rest : null;
+    }
+
+    void offerPiece(Item piece, @Nullable Rest after) {
+        synchronized (this) {
+            rest = after;
+            lastPiece = after == null ? null : piece;
+        }
+        offer(piece);
     }
 
     void offer(Item item) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** One pair as the public sees it, and its subscribers. Updates are put together only while it has some. */
 final class Market {
     static final int RECENT_TRADES = 256;
+    /** Of each side in one message, which the thread that sends it writes at once. */
+    static final int LEVELS_PER_PIECE = 10_000;
 
     final Set<Feed> feeds = new LinkedHashSet<>();
     private final int pair;
@@ -35,7 +37,7 @@ final class Market {
     private boolean unpublished;
     private @Nullable Level bestBid;
     private @Nullable Level bestAsk;
-    private @Nullable Depth whole;
+    private @Nullable Depth top;
 
     Market(int pair, PriceLevels levels) {
         this.pair = pair;
@@ -82,7 +84,7 @@ final class Market {
         long previous = publishedSeq;
         unpublished = false;
         publishedSeq = seq;
-        whole = null;
+        top = null;
         if (feeds.isEmpty()) {
             return;
         }
@@ -102,18 +104,43 @@ final class Market {
         offer(update);
     }
 
-    /** Starts or restarts a feed. Subscribers that arrive together share one depth. */
+    /** Starts or restarts a feed, or gives it more of a deep book. Subscribers that arrive together share one depth. */
     void start(Feed feed, long timeMicros) {
-        if (whole == null) {
-            whole = depth(Integer.MAX_VALUE, timeMicros);
-        }
+        Feed.Rest rest = feeds.add(feed) ? null : feed.rest();
         refreshBest();
-        feeds.add(feed);
-        feed.offer(whole);
+        if (rest == null) {
+            top = top == null ? depth(LEVELS_PER_PIECE, timeMicros) : top;
+            feed.offerPiece(top, restAfter(top.bids(), top.asks()));
+            return;
+        }
+        // The levels are as they are now, and updates keep all that the feed has had so, whatever has come between.
+        List<Level> bids = ladderAfter(Side.BUY, rest.afterBid());
+        List<Level> asks = ladderAfter(Side.SELL, rest.afterAsk());
+        feed.offerPiece(
+                new Update(pair, seq, seq, timeMicros, bids, asks, List.of(), bestBid, bestAsk, false),
+                restAfter(bids, asks));
+    }
+
+    private static Feed.@Nullable Rest restAfter(List<Level> bids, List<Level> asks) {
+        boolean whole = Math.max(bids.size(), asks.size()) < LEVELS_PER_PIECE;
+        return whole ? null : new Feed.Rest(lastPriceIfCut(bids), lastPriceIfCut(asks));
+    }
+
+    private static long lastPriceIfCut(List<Level> side) {
+        return side.size() < LEVELS_PER_PIECE ? 0 : side.getLast().price();
+    }
+
+    private List<Level> ladderAfter(Side side, long price) {
+        return price == 0 ? List.of() : ladder(levels.after(pair, side, price), LEVELS_PER_PIECE);
     }
 
     Depth depth(int count, long timeMicros) {
-        return new Depth(pair, seq, timeMicros, ladder(Side.BUY, count), ladder(Side.SELL, count));
+        return new Depth(
+                pair,
+                seq,
+                timeMicros,
+                ladder(levels.best(pair, Side.BUY), count),
+                ladder(levels.best(pair, Side.SELL), count));
     }
 
     List<Print> recentTrades() {
@@ -138,11 +165,9 @@ final class Market {
         return level == RecordTable.NONE ? null : describe(level);
     }
 
-    private List<Level> ladder(Side side, int count) {
+    private List<Level> ladder(int first, int count) {
         List<Level> ladder = new ArrayList<>();
-        for (int level = levels.best(pair, side);
-                level != RecordTable.NONE && ladder.size() < count;
-                level = levels.after(level)) {
+        for (int level = first; level != RecordTable.NONE && ladder.size() < count; level = levels.after(level)) {
             ladder.add(describe(level));
         }
         return List.copyOf(ladder);

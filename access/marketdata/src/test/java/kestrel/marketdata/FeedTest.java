@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import kestrel.matching.PriceLevels;
 import kestrel.protocol.Side;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
+import kestrel.protocol.market.Update;
 import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
 
@@ -49,5 +52,40 @@ class FeedTest {
         market.start(slow, 7);
         assertThat(slow.poll())
                 .isEqualTo(new Depth(0, updates, 7, List.of(new Level(100, updates, updates)), List.of()));
+    }
+
+    @Test
+    void aDeepBookComesInPiecesThatAddUpToItWhileItChanges() {
+        int levels = 5 * Market.LEVELS_PER_PIECE / 2;
+        Map<Long, Long> expected = new TreeMap<>();
+        for (long price = 1; price <= levels; price++) {
+            market.change(Side.SELL, price, 1, 1);
+            expected.put(price, 1L);
+        }
+        Feed feed = new Feed(0, () -> {}, source);
+        market.start(feed, 0);
+        Map<Long, Long> book = new TreeMap<>();
+        long seq = 0;
+
+        for (Item item = feed.poll(); item != null; item = feed.poll()) {
+            List<Level> asks = item instanceof Depth depth ? depth.asks() : ((Update) item).asks();
+            assertThat(asks.size()).isLessThanOrEqualTo(Market.LEVELS_PER_PIECE);
+            assertThat(item instanceof Update update ? update.previousSeq() : 0).isEqualTo(seq);
+            seq = item.seq();
+            asks.forEach(
+                    level -> book.compute(level.price(), (_, _) -> level.quantity() == 0 ? null : level.quantity()));
+            if (!restarts.isEmpty()) {
+                // The level that the next piece follows goes, and so does one that it would have held.
+                market.onRequest(market.seq() + 1);
+                for (long price : List.of(asks.getLast().price(), asks.getLast().price() + 5)) {
+                    market.change(Side.SELL, price, -1, -1);
+                    expected.remove(price);
+                }
+                market.publish(0);
+                market.start(restarts.removeLast(), 0);
+            }
+        }
+
+        assertThat(book).isEqualTo(expected).hasSize(levels - 4);
     }
 }

@@ -104,12 +104,12 @@ final class Levels {
 
     /** The next worse level of the same ladder, if any. */
     int after(int level) {
-        if (right(level) != NONE) {
-            return leftmost(right(level));
-        }
-        long rank = rank(level);
+        return right(level) != NONE ? leftmost(right(level)) : after(ladderOf(level), rank(level));
+    }
+
+    int after(int ladder, long rank) {
         int found = NONE;
-        int node = root(ladderOf(level));
+        int node = root(ladder);
         while (node != NONE) {
             if (rank(node) > rank) {
                 found = node;

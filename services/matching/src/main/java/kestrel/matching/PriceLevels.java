@@ -38,6 +38,11 @@ public final class PriceLevels {
         return levels.after(level);
     }
 
+    /** The best level that is worse than a price, which need not have one. */
+    public int after(int pair, Side side, long price) {
+        return levels.after(Levels.ladder(pair, side), Levels.rank(side, price));
+    }
+
     public long price(int level) {
         return levels.price(level);
     }

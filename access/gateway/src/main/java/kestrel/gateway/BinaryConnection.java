@@ -140,6 +140,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     @Override
+    public void onTooManyCopies() {
+        close(Closure.TOO_MANY_CONNECTIONS, "too many of the key's connections follow the same busy accounts");
+    }
+
+    @Override
     public void onAheadOfLog(int shard) {
         close(
                 Closure.HISTORY_ENDED,
@@ -269,6 +274,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                     close(Closure.NOT_READY, "the gateway may not have had the latest keys");
                 }
             });
+        } else if (services.reports.isShut(key)) {
+            onTooManyCopies();
         } else if (connection != null && !door.shares.tryTake(key.id())) {
             close(Closure.TOO_MANY_CONNECTIONS, "the key has its share of the gateway's connections");
         } else if (connection != null) {

@@ -18,6 +18,9 @@ final class EntryRouter implements Router {
     private final SubscriptionIndex.Matches makers = new SubscriptionIndex.Matches();
     private final List<Subscription> served = new ArrayList<>();
 
+    long nowNanos;
+    private long crowdedEvents;
+
     EntryRouter(SubscriptionIndex index, Stopwatch stopwatch) {
         this.stopwatch = stopwatch;
         this.index = index;
@@ -31,7 +34,7 @@ final class EntryRouter implements Router {
         }
         if (result.wrap(entry).isContinued()) {
             index.find(result.request.account, feed, requesters);
-            for (int i = 0; i < requesters.count; i++) {
+            for (int i = 0, count = afforded(requesters); i < count; i++) {
                 reports(requesters.found[i], feed).forRequester(LaneRecord.REQUEST, result);
             }
         }
@@ -52,7 +55,7 @@ final class EntryRouter implements Router {
     private void route(Feed feed, PlainResult plain) {
         stopwatch.onResult(plain.account, plain.clientOrderId);
         index.find(plain.account, feed, requesters);
-        for (int i = 0; i < requesters.count; i++) {
+        for (int i = 0, count = afforded(requesters); i < count; i++) {
             reports(requesters.found[i], feed).forRequester(plain);
         }
     }
@@ -66,15 +69,41 @@ final class EntryRouter implements Router {
         }
         boolean endsMaker = kind == LaneRecord.DONE && result.subject == Subject.MAKER;
         if (!endsMaker) {
-            for (int i = 0; i < requesters.count; i++) {
+            for (int i = 0, count = afforded(requesters); i < count; i++) {
                 reports(requesters.found[i], feed).forRequester(kind, result);
             }
         }
         if (endsMaker || kind == LaneRecord.TRADE) {
-            for (int i = 0; i < makers.count; i++) {
+            for (int i = 0, count = afforded(makers); i < count; i++) {
                 reports(makers.found[i], feed).forMaker(kind, result);
             }
         }
+    }
+
+    /** Returns how many of them get the next event. */
+    private int afforded(SubscriptionIndex.Matches matches) {
+        if (matches.count > FanOut.FREE_COPIES) {
+            closeSurplus(matches);
+        }
+        return matches.count;
+    }
+
+    private void closeSurplus(SubscriptionIndex.Matches matches) {
+        crowdedEvents++;
+        int kept = 0;
+        for (int i = 0; i < matches.count; i++) {
+            Subscription each = matches.found[i];
+            if (!each.closed && each.fanOut.affords(crowdedEvents, each.inEntry == null, nowNanos)) {
+                matches.found[kept++] = each;
+            } else {
+                each.sink.onTooManyCopies();
+            }
+        }
+        if (matches.count - kept > FanOut.FREE_COPIES) {
+            // Every later event would search past them.
+            index.removeClosed();
+        }
+        matches.count = kept;
     }
 
     private ReportWriter reports(Subscription subscription, Feed feed) {

@@ -20,6 +20,9 @@ interface ReportSink {
 
     void onExpired(int shard);
 
+    /** The key has used up its {@link FanOut}, so the subscription must close. */
+    void onTooManyCopies();
+
     /** The cursor names entries that the log has never had. */
     void onAheadOfLog(int shard);
 

@@ -1,6 +1,7 @@
 package kestrel.gateway;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,8 @@ final class Reports implements Agent {
     private final ShardFeeds[] shards;
 
     private final int shardCount;
+    private final Map<String, FanOut> fanOuts = new HashMap<>();
+    private final EntryRouter router;
     private final Interest interest;
     private final Gaps gaps;
     final Horizon horizon;
@@ -43,7 +46,7 @@ final class Reports implements Agent {
 
     Reports(Backend backend, int shardCount, Stopwatch stopwatch) {
         interest = new Interest(backend);
-        EntryRouter router = new EntryRouter(index, stopwatch);
+        router = new EntryRouter(index, stopwatch);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
         horizon = new Horizon(place -> shards[place].liveStream());
@@ -71,8 +74,11 @@ final class Reports implements Agent {
         if (cursor.shards() != shardCount) {
             throw new MalformedException("a cursor needs " + shardCount + " shards");
         }
-        Subscription subscription =
-                new Subscription(wanted.within(key.firstAccount(), key.lastAccount()), cursor, sink);
+        Subscription subscription = new Subscription(
+                wanted.within(key.firstAccount(), key.lastAccount()),
+                cursor,
+                sink,
+                fanOuts.computeIfAbsent(key.id(), _ -> new FanOut()));
         all.add(subscription);
         index.add(subscription);
         interest.add(subscription.accounts);
@@ -87,6 +93,12 @@ final class Reports implements Agent {
             }
         }
         return subscription;
+    }
+
+    /** Whether the key has just had connections closed for its {@link FanOut}, and gets no new ones yet. */
+    boolean isShut(Key key) {
+        FanOut fanOut = fanOuts.get(key.id());
+        return fanOut != null && fanOut.isShut(router.nowNanos);
     }
 
     void close(Subscription subscription) {
@@ -114,6 +126,7 @@ final class Reports implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        router.nowNanos = nowNanos;
         long due = IDLE;
         for (ShardFeeds shard : shards) {
             due = Math.min(due, shard.step(nowNanos));

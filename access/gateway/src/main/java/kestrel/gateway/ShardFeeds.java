@@ -15,7 +15,8 @@ final class ShardFeeds {
     /** A subscription shares a feed that is at most this far behind it, unless it has no other way. */
     static final long SHARING_BYTES = 4 << 20;
 
-    private static final long LIVE_BYTES_PER_STEP = 512 << 10;
+    /** About one entry of a sweep, after which the other shards have their turn. */
+    private static final long LIVE_BYTES_PER_STEP = 64 << 10;
 
     /** On top of twice what the live feed last took, so that catching up gains ground without making turns long. */
     private static final long CATCH_UP_BYTES_PER_STEP = 8 << 10;

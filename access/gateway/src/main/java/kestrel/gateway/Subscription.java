@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscription {
     final Accounts accounts;
     final ReportSink sink;
+    final FanOut fanOut;
 
     /** For each shard and the transfer lane, the feed that is exactly at this subscription's place, or null while it waits for one. */
     final @Nullable Feed[] feeds;
@@ -28,7 +29,8 @@ final class Subscription {
 
     long lastLookup;
 
-    Subscription(Accounts accounts, ReportCursor cursor, ReportSink sink) {
+    Subscription(Accounts accounts, ReportCursor cursor, ReportSink sink, FanOut fanOut) {
+        this.fanOut = fanOut;
         this.accounts = accounts;
         this.cursor = cursor;
         this.sink = sink;

@@ -25,7 +25,8 @@ class SubscriptionIndexTest {
         SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
         List<Subscription> open = new ArrayList<>();
         for (int round = 0; round < 1000; round++) {
-            Subscription added = new Subscription(slice(random).plus(slice(random)), new ReportCursor(1), UNUSED);
+            Subscription added =
+                    new Subscription(slice(random).plus(slice(random)), new ReportCursor(1), UNUSED, new FanOut());
             added.feeds[0] = feed;
             index.add(added);
             open.add(added);

@@ -1,0 +1,46 @@
+package kestrel.gateway;
+
+/**
+ * One key's share of the work of writing an event many times over, for connections that follow the same account. The
+ * first few copies of each are free. A key that runs out loses its further connections, which resume from their cursors.
+ */
+final class FanOut {
+    static final int FREE_COPIES = 16;
+    /** In copies of an event, each of which takes about 30 ns. */
+    static final long MOST_CREDIT = 1_000_000;
+
+    private static final int FRAME_COST = 30;
+    /** About a quarter of the gateway's time. */
+    private static final long NANOS_PER_CREDIT = 125;
+    /** So that those who were closed do not come straight back. */
+    private static final long SHUT_NANOS = 1_000_000_000;
+
+    private long credit = MOST_CREDIT;
+    private long earnedNanos = Long.MIN_VALUE / 2;
+    private long shutUntilNanos = Long.MIN_VALUE;
+    private long event;
+    private int copies;
+
+    /** Whether the key may have one more copy of the event. Events are numbered. */
+    boolean affords(long eventNumber, boolean startsFrame, long nowNanos) {
+        copies = eventNumber == event ? copies + 1 : 1;
+        event = eventNumber;
+        if (copies <= FREE_COPIES) {
+            return true;
+        }
+        if (nowNanos - earnedNanos >= NANOS_PER_CREDIT) {
+            credit = Math.min(MOST_CREDIT, credit + (nowNanos - earnedNanos) / NANOS_PER_CREDIT);
+            earnedNanos = nowNanos;
+        }
+        if (credit <= 0) {
+            shutUntilNanos = nowNanos + SHUT_NANOS;
+            return false;
+        }
+        credit -= startsFrame ? FRAME_COST : 1;
+        return true;
+    }
+
+    boolean isShut(long nowNanos) {
+        return nowNanos < shutUntilNanos;
+    }
+}

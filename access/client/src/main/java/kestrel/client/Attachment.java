@@ -118,8 +118,7 @@ final class Attachment {
 
     /** Sends what is due, and returns whether that included an attach. While {@code gathering}, new requests are not due. */
     boolean flush(long nowNanos, boolean gathering, Dialer gateway, Encoder out) {
-        window.brake.time(window.nextNumber() - 1, window.answeredUpTo(), nowNanos);
-        window.brake.step(nowNanos);
+
         if (progressed || !(attaching || nextToSend > window.answeredUpTo() + 1)) {
             progressed = false;
             progressNanos = nowNanos;

@@ -166,8 +166,7 @@ public final class Client implements Agent {
             unsent.add(Unsent.copyOf(request, tag, Reason.BAD_AMOUNT));
         } else if (!allShardsStarted && couldMissEvents(request, listing)) {
             unsent.add(Unsent.copyOf(request, tag, Reason.SHARD_RECOVERING));
-        } else if (open.brake.isOn() && open.brake.refuses(request, open.nextNumber() - 1 - open.answeredUpTo())) {
-            unsent.add(Unsent.copyOf(request, tag, Reason.OVERLOADED));
+
         } else if (!open.add(request, tag)) {
             return false;
         }

@@ -81,9 +81,7 @@ final class Reporter {
             } else if (answers.reason == Reason.REPEATED) {
                 askFate(window, slot.request);
             } else {
-                if (answers.reason == Reason.OVERLOADED) {
-                    window.brake.press();
-                }
+
                 window.close(slot);
                 deny(slot.request, slot.tag, answers.reason);
             }

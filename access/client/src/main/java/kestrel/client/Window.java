@@ -48,8 +48,6 @@ final class Window {
 
     private static final State[] STATES = State.values();
 
-    final Brake brake = new Brake();
-
     private final int maxCapacity;
     private final Map<Long, Slot> aside = new TreeMap<>();
     private Slot[] ring = {new Slot(), new Slot()};

@@ -11,9 +11,12 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Carries callers' messages to funds and the replies back, for every door. It checks their form; funds checks their
@@ -29,14 +32,17 @@ final class Forwarder implements Backend.Listener {
         private final Caller caller;
         private final byte[] envelope;
         private final String keyId;
+        private final long keyTag;
         /** The partitions at which it may have reads waiting. */
         private final BitSet called = new BitSet(0);
 
         private boolean isPaused;
+        private boolean isHeld;
 
         private Route(Key key, Caller caller) {
             this.caller = caller;
             keyId = key.id();
+            keyTag = Envelope.keyTagOf(key);
             envelope = Envelope.write(id, key, out.clear()).toArray();
         }
 
@@ -66,7 +72,17 @@ final class Forwarder implements Backend.Listener {
                 paused.add(this);
                 caller.onBackPressure(true);
             }
+            if (!holds.isEmpty()) {
+                followHolds();
+            }
             return true;
+        }
+
+        private void followHolds() {
+            if (isHeld != holds.containsKey(keyTag)) {
+                isHeld = !isHeld;
+                caller.onBackPressure(isHeld || isPaused);
+            }
         }
 
         void close() {
@@ -88,6 +104,10 @@ final class Forwarder implements Backend.Listener {
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final Set<Route> paused = new LinkedHashSet<>();
+    /** Until when each key that funds has asked to hold is not read. */
+    private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
+
+    private final LongHashSet newHolds = new LongHashSet();
     private final RequestRun check = new RequestRun();
     private final Decoder view = new Decoder();
     private final Encoder out = new Encoder();
@@ -118,8 +138,31 @@ final class Forwarder implements Backend.Listener {
         return count;
     }
 
-    /** Lets paused callers go on once the links have drained, and returns whether any are still paused. */
-    boolean resumeCallers() {
+    /** Lets callers go on once their holds have run out and the links have drained. Returns whether any must still wait. */
+    boolean resumeCallers(long nowNanos) {
+        if (!holds.isEmpty() || !newHolds.isEmpty()) {
+            tendHolds(nowNanos);
+        }
+        return resumePaused() || !holds.isEmpty();
+    }
+
+    private void tendHolds(long nowNanos) {
+        int before = holds.size();
+        newHolds.forEachLong(keyTag -> holds.put(keyTag, nowNanos + KeyHold.LASTS_NANOS));
+        newHolds.clear();
+        boolean changed = holds.size() > before;
+        for (var each = holds.entrySet().iterator(); each.hasNext(); ) {
+            if (each.next().getValue() <= nowNanos) {
+                each.remove();
+                changed = true;
+            }
+        }
+        if (changed) {
+            List.copyOf(routes.values()).forEach(Route::followHolds);
+        }
+    }
+
+    private boolean resumePaused() {
         if (paused.isEmpty()) {
             return false;
         }
@@ -132,15 +175,18 @@ final class Forwarder implements Backend.Listener {
         paused.clear();
         for (Route route : resumed) {
             route.isPaused = false;
-            route.caller.onBackPressure(false);
+            route.caller.onBackPressure(route.isHeld);
         }
         return false;
     }
 
     @Override
     public void onReply(int partition, Decoder message) {
-        Route route = routes.get(message.varint());
-        if (route != null && AccountReply.FillsAllowed.isNext(message)) {
+        long connection = message.varint();
+        Route route = routes.get(connection);
+        if (connection == KeyHold.NO_CONNECTION) {
+            newHolds.add(KeyHold.readKeyTag(message));
+        } else if (route != null && AccountReply.FillsAllowed.isNext(message)) {
             fills.start(route.keyId, (AccountReply.FillsAllowed) Reply.read(message), reply -> {
                 Encoder answer = new Encoder();
                 reply.write(answer);

@@ -73,6 +73,6 @@ final class Services implements Agent {
         if (lease.isHeld()) {
             due = Math.min(due, reports.step(nowNanos));
         }
-        return forwarder.resumeCallers() ? Math.min(due, nowNanos + DRAIN_CHECK_NANOS) : due;
+        return forwarder.resumeCallers(nowNanos) ? Math.min(due, nowNanos + DRAIN_CHECK_NANOS) : due;
     }
 }

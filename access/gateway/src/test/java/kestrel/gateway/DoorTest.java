@@ -9,7 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
+import kestrel.client.Event;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.protocol.Decoder;
@@ -196,6 +199,40 @@ class DoorTest {
         user.finish();
         assertThat(rig.venue.accepted).hasSize(2);
         assertThat(user.client.reconnects()).isZero();
+    }
+
+    @Test
+    void aKeyThatFundsHoldsIsNotReadUntilTheHoldLapsesAndOthersAre() {
+        Rig.User held = rig.connect(Rig.optionsFor(0));
+        Rig.User other = rig.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(10);
+        held.send(buy(1, 1, 0));
+        other.send(buy(2, 1, 0));
+        rig.run(2000);
+        assertThat(rig.venue.accepted).hasSize(1);
+
+        rig.backends[0].heldKey = null;
+        rig.run(50);
+        assertThat(rig.venue.accepted).hasSize(2);
+        assertThat(held.client.reconnects()).isZero();
+    }
+
+    @Test
+    void aKeyWhoseConnectionsAllFollowABusyAccountLosesTheSurplusAndNoEvent() {
+        Rig roomy = new Rig();
+        List<Rig.User> onlookers = Stream.generate(() -> roomy.connect(Rig.optionsFor(0)))
+                .limit(200)
+                .toList();
+        Rig.User other = roomy.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));
+
+        other.send(LongStream.rangeClosed(1, 7000).mapToObj(id -> buy(1, id, 0)).toArray(Request[]::new));
+        other.finish();
+        roomy.await(() ->
+                onlookers.stream().allMatch(user -> user.of(Event.RESTING).size() == 7000));
+
+        assertThat(other.client.reconnects()).isZero();
+        assertThat(onlookers).filteredOn(user -> user.client.reconnects() == 0).hasSizeBetween(FanOut.FREE_COPIES, 199);
     }
 
     /** A connection to the first gateway that sends whatever it is told to. */

@@ -6,7 +6,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.KeyHold;
 import org.jspecify.annotations.Nullable;
 
 /** One gateway's view of a {@link FakeVenue}, which a test can cut or hold back. */
@@ -22,6 +25,10 @@ final class FakeBackend implements Backend {
     long unsentBytes;
     int catchUpStreams;
     int forwarded;
+
+    @Nullable
+    Key heldKey;
+
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
 
     private final FakeVenue venue;
@@ -99,6 +106,11 @@ final class FakeBackend implements Backend {
 
     @Override
     public long step(long nowNanos) {
+        if (listener != null && heldKey != null) {
+            Encoder hold = new Encoder();
+            KeyHold.write(Envelope.keyTagOf(heldKey), hold);
+            listener.onReply(0, new Decoder().wrap(hold));
+        }
         for (int partition = 0; listener != null && leaderChanged && partition < partitionsWithLeaders; partition++) {
             listener.onLeader(partition);
         }

@@ -55,13 +55,8 @@ public interface LeaderContext {
     @Nullable
     Reason pressure();
 
-    /** Whether so many bytes of replies have yet to reach the gateway that long ones should wait. */
+    /** Whether long replies should wait: many bytes have yet to reach the gateway, or requests are queuing. */
     default boolean isCongested(int origin) {
-        return false;
-    }
-
-    /** Whether orders and replaces must be refused, to leave the leader time for cancels. */
-    default boolean isFlooded() {
         return false;
     }
 }

@@ -11,7 +11,7 @@ final class Backlog {
     private static final int FAR_BYTES = 192 * 1024;
     private static final long FEEDBACK_PATIENCE_MICROS = 3000;
     /** Longer than the results of one giant request take. */
-    private static final long FEEDBACK_LOST_MICROS = 300_000;
+    private static final long FEEDBACK_LOST_MICROS = 200_000;
 
     private Backlog() {}
 
@@ -26,19 +26,29 @@ final class Backlog {
     }
 
     /**
-     * An entry of feedback cannot be divided, and a sweep's takes as long as thousands of requests. So as many bytes of
-     * requests may follow it, unless feedback has fallen so far behind that the requests must be what outruns it.
+     * An entry of feedback cannot be divided, and a sweep's takes as long as thousands of requests. So the next round
+     * takes requests in proportion.
      */
     static long owedToRequests(long feedbackBytes, long ageMicros) {
-        return ageMicros < FEEDBACK_LOST_MICROS ? feedbackBytes : 0;
+        return feedbackBytes * LARGE_BYTES / mostFeedbackBytes(ageMicros);
+    }
+
+    /** Whether a round should leave out long replies. One in a few never does, so that they end even under a flood. */
+    static boolean isHurried(long queuedBytes, long round) {
+        return queuedBytes > REQUEST_BYTES && round % 8 != 0;
     }
 
     /** How much feedback a round takes. The share grows with its age, or requests would outrun it under a flood. */
     static long feedbackBytes(long ageMicros, boolean atLeisure) {
         long waits = ageMicros / FEEDBACK_PATIENCE_MICROS;
-        long most = ageMicros < FEEDBACK_LOST_MICROS ? LARGE_BYTES + waits * SMALL_BYTES : FAR_BYTES;
-        long overdue = Math.min(most, REQUEST_BYTES * waits * waits);
+
+        long overdue = Math.min(mostFeedbackBytes(ageMicros), REQUEST_BYTES * waits * waits);
         return Math.max(overdue, atLeisure ? 2 * SMALL_BYTES : 0);
+    }
+
+    /** Twice a round's requests, which is more than most traffic causes, unless even that has not kept up. */
+    private static long mostFeedbackBytes(long ageMicros) {
+        return Math.clamp(2L * LARGE_BYTES * ageMicros / FEEDBACK_LOST_MICROS, 2L * LARGE_BYTES, FAR_BYTES);
     }
 
     /**

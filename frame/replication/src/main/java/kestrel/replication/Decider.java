@@ -142,13 +142,8 @@ final class Decider implements LeaderContext {
     }
 
     @Override
-    public boolean isFlooded() {
-        return round.flooded;
-    }
-
-    @Override
     public boolean isCongested(int origin) {
-        return round.congestedOrigins.get(origin) || replies.size() > Replies.CONGESTED_BYTES;
+        return round.hurried || round.congestedOrigins.get(origin) || replies.size() > Replies.CONGESTED_BYTES;
     }
 
     private void take(Round.Input input) {

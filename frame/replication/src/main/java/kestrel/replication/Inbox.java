@@ -1,30 +1,93 @@
 package kestrel.replication;
 
 import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.funds.KeyHold;
+import org.agrona.collections.LongHashSet;
 
-/** Gateways' messages that a leader has read and not yet decided, oldest first. */
+/**
+ * Gateways' messages that a leader has read and not yet decided. They go oldest first, until there is a backlog. Those that come
+ * behind one go through a {@link FairQueue}, and the gateways stop reading a key that has its share of that. So overload makes
+ * the heavy sender wait, and refuses nobody.
+ */
 final class Inbox {
     private static final int PAGE_BYTES = 64 * 1024;
+    /** More than a client's default window holds. */
+    static final long KEY_SHARE_BYTES = 2 << 20;
+
+    private static final long LEAST_SHARE_BYTES = 16 << 10;
+    /** The shares shrink as the queue approaches this. */
+    static final long MAX_BYTES = 32 << 20;
+
+    // A queue that stays this long for this time is a flood, and not a burst or the resends after a failover.
+    private static final long FLOOD_BYTES = 512 << 10;
+    private static final long FLOOD_NANOS = 500_000_000;
 
     private final ArrayDeque<Encoder> pages = new ArrayDeque<>();
     private final ArrayDeque<Encoder> spares = new ArrayDeque<>();
     private final Decoder reader = new Decoder();
     private final Decoder message = new Decoder();
+    private final FairQueue behind = new FairQueue();
+    private final LongHashSet takenOutOfTurn = new LongHashSet();
+    private final long backlogBytes;
+    private long lastSerial;
+    private long takenUpTo;
+    private long holdAtNanos = Long.MIN_VALUE;
+    private long longSinceNanos = Long.MAX_VALUE;
+    private boolean flooded;
     private int taken;
     private int origin;
     private long bytes;
 
+    Inbox(long backlogBytes) {
+        this.backlogBytes = backlogBytes;
+    }
+
     long bytes() {
-        return bytes;
+        return bytes + behind.bytes();
+    }
+
+    boolean hasBacklog() {
+        return bytes >= backlogBytes || behind.bytes() > 0;
+    }
+
+    boolean isFlooded() {
+        return flooded;
+    }
+
+    /** Messages are numbered from one, as they are added. */
+    long nextSerial() {
+        return lastSerial + 1;
+    }
+
+    /** Every message up to this number has been taken. */
+    long takenUpTo() {
+        return takenUpTo;
+    }
+
+    /** Call it every turn. It names the keys that the gateways must hold, as often as that has to be repeated. */
+    void tend(long nowNanos, LongConsumer holdKey) {
+        longSinceNanos = bytes() > FLOOD_BYTES ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
+        flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
+        if (behind.bytes() > KEY_SHARE_BYTES && nowNanos >= holdAtNanos) {
+            holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
+            behind.forEachKeyOver(
+                    Math.clamp((MAX_BYTES / 2 - behind.bytes()) / 4, LEAST_SHARE_BYTES, KEY_SHARE_BYTES), holdKey);
+        }
     }
 
     boolean isEmpty() {
-        return bytes == 0;
+        return bytes() == 0;
     }
 
     void add(int from, Decoder received) {
+        lastSerial++;
+        if (hasBacklog()) {
+            behind.add(from, lastSerial, received);
+            return;
+        }
         Encoder page = pages.peekLast();
         if (page == null || page.size() >= PAGE_BYTES) {
             page = spares.isEmpty() ? new Encoder() : spares.pop();
@@ -34,8 +97,12 @@ final class Inbox {
         bytes += page.varint(from).varint(received.remaining()).raw(received).size();
     }
 
-    /** Removes the oldest message, which is valid until the next call to this object. */
+    /** Removes the message whose turn it is, which is valid until the next call to this object. */
     Decoder take() {
+        if (bytes == 0) {
+            return takeFromBehind();
+        }
+        takenUpTo++;
         Encoder page = pages.getFirst();
         reader.wrap(page.array(), taken, page.size() - taken);
         origin = reader.count();
@@ -49,6 +116,16 @@ final class Inbox {
             spares.push(page.clear());
         }
         return message;
+    }
+
+    private Decoder takeFromBehind() {
+        FairQueue.Message next = behind.take();
+        origin = next.origin();
+        takenOutOfTurn.add(next.serial());
+        while (takenOutOfTurn.remove(takenUpTo + 1)) {
+            takenUpTo++;
+        }
+        return next.bytes();
     }
 
     /** Where the message taken last came from. */

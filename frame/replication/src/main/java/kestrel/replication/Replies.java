@@ -10,6 +10,7 @@ import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.funds.KeyHold;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's replies to gateways, each held until the batch in which it was made has committed. */
@@ -58,6 +59,16 @@ final class Replies {
     void findCongested(BitSet into) {
         into.clear();
         origins.forEach((link, origin) -> into.set(origin, heldBytes + link.unsentBytes() > CONGESTED_BYTES));
+    }
+
+    /** Needs no commit, as it says nothing of any request. */
+    void holdKey(long keyTag) {
+        for (Link link : links) {
+            if (link != null) {
+                KeyHold.write(keyTag, link.begin(MessageType.CLIENT_TRAFFIC));
+                link.send();
+            }
+        }
     }
 
     /** Takes a batch's replies, each an origin and then a message with its length. */

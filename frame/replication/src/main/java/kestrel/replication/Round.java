@@ -38,7 +38,9 @@ final class Round {
     long nowNanos;
     long micros;
     long stampFloor;
-    boolean flooded;
+    /** Whether long replies must leave this round to the requests. */
+    boolean hurried;
+
     Heaps heaps = Heaps.UNKNOWN;
 
     @Nullable

@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
@@ -31,7 +32,6 @@ final class Sequencer {
     /** In a burst, the followers start on a batch of this many bytes of requests while the next is being decided. */
     private static final int EARLY_BATCH_BYTES = 6 * 1024;
 
-    private static final long MAX_INBOX_BYTES = 16 << 20;
     /** Feedback alone waits this long for requests to share a batch with. */
     private static final long FEEDBACK_WAIT_NANOS = 2_000_000;
 
@@ -51,14 +51,14 @@ final class Sequencer {
     private final Leaders leaders;
     private final VenueClock clock;
     private final Replies replies = new Replies();
-    private final Inbox inbox = new Inbox();
-    private final Flood flood = new Flood();
+    private final Inbox inbox;
+    private final LongConsumer holdKey = replies::holdKey;
     private final Encoder entry = new Encoder(4096);
     private final Decoder payload = new Decoder();
     private final Decider decider;
     private final Feedback feedback;
     private final long gapNanos;
-    private final long backlogBytes;
+
     private final long[] demandTenures;
     private final ArrayDeque<Round> running = new ArrayDeque<>();
     private final ArrayDeque<Round> unused = new ArrayDeque<>();
@@ -67,8 +67,7 @@ final class Sequencer {
     private Wiring wiring;
     private Venue decidedVenue;
     private long workAt;
-    private long messagesQueued;
-    private long messagesTaken;
+    private long rounds;
 
     // The open batch, which is the one after the last seal that was sent off.
     private boolean awaited = true;
@@ -105,7 +104,7 @@ final class Sequencer {
         decidedVenue = Objects.requireNonNull(state.venue());
         wiring = new Wiring(group.host.mesh().spec(), decidedVenue);
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
-        backlogBytes = group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES);
+        inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
         demandTenures = new long[wiring.partitions()];
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
@@ -113,7 +112,7 @@ final class Sequencer {
     }
 
     boolean isFlooded() {
-        return flood.refusesOrders();
+        return inbox.isFlooded();
     }
 
     /** See {@link FeedbackReducer#isPastSplit}. */
@@ -127,13 +126,12 @@ final class Sequencer {
 
     void onMessage(Link from, Decoder message) {
         int origin = replies.origin(from);
-        messagesQueued++;
-        if (inbox.bytes() >= backlogBytes) {
-            filling.queued(origin, messagesQueued, messagesTaken, message);
+        if (inbox.hasBacklog()) {
+            filling.queued(origin, inbox.nextSerial(), inbox.takenUpTo(), message);
         }
         inbox.add(origin, message);
         // While this runs nothing is read, which holds the gateways back.
-        while (inbox.bytes() > MAX_INBOX_BYTES) {
+        while (inbox.bytes() > Inbox.MAX_BYTES) {
             finishAllRounds();
             takeRequests();
             sendOff(true, group.host.platform().nanos());
@@ -188,7 +186,7 @@ final class Sequencer {
 
     /** The rest of a turn. */
     long work(long nowNanos) {
-        flood.observe(inbox.bytes(), nowNanos);
+        inbox.tend(nowNanos, holdKey);
         long end = log.log.end();
         finishRounds();
         feedMachine(nowNanos);
@@ -235,7 +233,7 @@ final class Sequencer {
         long downTo = Math.max(0, inbox.bytes() - Backlog.requestBytes(inbox.bytes(), feedback.owedBytes()));
         while (inbox.bytes() > downTo) {
             Decoder message = inbox.take();
-            messagesTaken++;
+
             if (replies.isOpen(inbox.origin())) {
                 filling.message(inbox.origin(), message);
                 requestBytes += message.remaining();
@@ -284,7 +282,7 @@ final class Sequencer {
     private Round describe(Round round) {
         round.micros = clock.micros();
         round.stampFloor = Math.max(floor, lastStamp);
-        round.flooded = flood.refusesOrders();
+        round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
         census.copyLive(round.liveShards);
         replies.findCongested(round.congestedOrigins);

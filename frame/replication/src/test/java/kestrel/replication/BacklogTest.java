@@ -14,7 +14,7 @@ class BacklogTest {
 
         assertThat(Backlog.feedbackBytes(ageMicros, false)).isLessThan(SWEEP_ENTRY_BYTES);
         assertThat(Backlog.requestBytes(QUEUED_BYTES, Backlog.owedToRequests(SWEEP_ENTRY_BYTES, ageMicros)))
-                .isEqualTo(SWEEP_ENTRY_BYTES);
+                .isEqualTo(SWEEP_ENTRY_BYTES / 2);
     }
 
     @Test

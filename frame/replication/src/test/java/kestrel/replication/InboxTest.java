@@ -3,15 +3,27 @@ package kestrel.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.KeyHold;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
+    private record Sent(String key, long connection, long number) {}
+
+    private final Inbox shared = new Inbox(10_000);
+
     @Test
     void givesBackEveryMessageInOrderAcrossPages() {
-        Inbox inbox = new Inbox();
+        Inbox inbox = new Inbox(Long.MAX_VALUE);
         ArrayDeque<byte[]> expected = new ArrayDeque<>();
         Random random = new Random(1);
         for (int step = 0; step < 5000 || !expected.isEmpty(); step++) {
@@ -27,5 +39,108 @@ class InboxTest {
             }
             assertThat(inbox.isEmpty()).isEqualTo(expected.isEmpty());
         }
+    }
+
+    @Test
+    void behindABacklogALightKeyPassesAHeavyOneHoweverManyConnectionsThatHas() {
+        for (int i = 0; i < 5000; i++) {
+            add("heavy", i % 500, i);
+        }
+        add("light", 501, 0);
+
+        List<Sent> order = takeAll();
+
+        assertThat(order.indexOf(new Sent("light", 501, 0))).isBetween(10, 20);
+        assertThat(order).hasSize(5001);
+    }
+
+    @Test
+    void aLightConnectionPassesAHeavyOneOfItsKeyAndEachKeepsItsOrder() {
+        for (int i = 0; i < 1000; i++) {
+            add("firm", i < 990 ? 1 : 2, i);
+        }
+
+        List<Sent> order = takeAll();
+
+        assertThat(order.indexOf(new Sent("firm", 2, 999))).isLessThan(40);
+        for (long connection : List.of(1L, 2L)) {
+            assertThat(order.stream()
+                            .filter(sent -> sent.connection == connection)
+                            .map(Sent::number)
+                            .toList())
+                    .isSorted();
+        }
+    }
+
+    @Test
+    void noMessageCountsAsTakenWhileAnEarlierOneWaits() {
+        for (int serial = 1; serial <= 300; serial++) {
+            add("key" + serial / 100, serial / 30, serial);
+        }
+        TreeSet<Long> waiting = LongStream.rangeClosed(1, 301).boxed().collect(Collectors.toCollection(TreeSet::new));
+
+        while (!shared.isEmpty()) {
+            waiting.remove(take().number);
+            assertThat(shared.takenUpTo()).isEqualTo(waiting.first() - 1);
+        }
+    }
+
+    @Test
+    void onlyAKeyWithItsShareOfTheQueueIsHeldAndOnlyWhileItHasThat() {
+        List<Long> held = new ArrayList<>();
+        add("light", 1, 0);
+        while (shared.bytes() < 2 * Inbox.KEY_SHARE_BYTES) {
+            add("heavy", 2, 0);
+        }
+        add("light", 1, 1);
+
+        shared.tend(0, held::add);
+        shared.tend(1, held::add);
+        shared.tend(KeyHold.REPEAT_NANOS, held::add);
+        while (shared.bytes() > Inbox.KEY_SHARE_BYTES) {
+            shared.take();
+        }
+        shared.tend(2 * KeyHold.REPEAT_NANOS, held::add);
+
+        assertThat(held).containsExactly(Envelope.keyTagOf(key("heavy")), Envelope.keyTagOf(key("heavy")));
+    }
+
+    @Test
+    void onlyALongQueueThatStaysIsAFlood() {
+        while (shared.bytes() < Inbox.KEY_SHARE_BYTES) {
+            add("heavy", 1, 0);
+        }
+        shared.tend(0, _ -> {});
+        shared.tend(400_000_000, _ -> {});
+        assertThat(shared.isFlooded()).isFalse();
+        shared.tend(500_000_000, _ -> {});
+        assertThat(shared.isFlooded()).isTrue();
+        takeAll();
+        shared.tend(500_000_001, _ -> {});
+        assertThat(shared.isFlooded()).isFalse();
+    }
+
+    private static Key key(String id) {
+        return new Key(id, "", Key.Access.TRADE, 1, 1);
+    }
+
+    private void add(String key, long connection, long number) {
+        Encoder message = Envelope.write(connection, key(key), new Encoder()).i64(number);
+        shared.add(0, new Decoder().wrap(message.raw(new byte[1000], 0, 1000)));
+    }
+
+    private Sent take() {
+        Decoder message = shared.take();
+        Envelope sender = new Envelope();
+        sender.read(message);
+        return new Sent(sender.keyId(), sender.connection, message.i64());
+    }
+
+    private List<Sent> takeAll() {
+        List<Sent> order = new ArrayList<>();
+        while (!shared.isEmpty()) {
+            order.add(take());
+        }
+        return order;
     }
 }

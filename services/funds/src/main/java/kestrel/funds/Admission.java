@@ -223,8 +223,7 @@ final class Admission {
         }
         // Those who cause an overload are refused first.
         long mostBacklog = capacity.limits().shardBacklog();
-        boolean overloaded = (backlog >= mostBacklog || context.isFlooded())
-                && (backlog >= mostBacklog * 3 / 2 || !throttles.isLight(key));
+        boolean overloaded = backlog >= mostBacklog && (backlog >= mostBacklog * 3 / 2 || !throttles.isLight(key));
         if (overloaded || !removals.expireAheadOfOrder()) {
             return Reason.OVERLOADED;
         }

@@ -11,7 +11,6 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
-import kestrel.replication.Flood;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.watch.Fitness.Wait;
@@ -24,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Triage {
     /** A flood fills every queue, and excuses any wait that ends. */
     private static final long FLOOD_EXCUSE_NANOS = 60_000_000_000L;
+
+    private static final long FLOOD_AFTERMATH_NANOS = 500_000_000;
 
     private final Group group;
     private final Leaders leaders;
@@ -67,7 +68,7 @@ public final class Triage {
 
     public long step(long nowNanos, boolean couldLead, boolean flooded) {
         if (flooded) {
-            floodedUntil = nowNanos + Flood.STANDING_NANOS;
+            floodedUntil = nowNanos + FLOOD_AFTERMATH_NANOS;
         }
         if (nowNanos < tickAt) {
             return tickAt;

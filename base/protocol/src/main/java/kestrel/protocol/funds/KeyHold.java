@@ -1,0 +1,27 @@
+package kestrel.protocol.funds;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/**
+ * From a leader to a gateway, in place of a reply: a key has its share of the queue, so read nothing more from it for now.
+ * The leader repeats this for as long as it is so, and no hold outlasts a leader or a link.
+ */
+public final class KeyHold {
+    /** As the connection that the reply is for. */
+    public static final long NO_CONNECTION = 0;
+
+    public static final long REPEAT_NANOS = 5_000_000;
+    public static final long LASTS_NANOS = 4 * REPEAT_NANOS;
+
+    private KeyHold() {}
+
+    public static void write(long keyTag, Encoder out) {
+        out.varint(NO_CONNECTION).i64(keyTag);
+    }
+
+    /** After the connection. */
+    public static long readKeyTag(Decoder in) {
+        return in.i64();
+    }
+}

@@ -93,6 +93,9 @@ public final class Partitions {
     private AddPartition prepare(Venue venue, int from, List<Growth.Place> places) {
         int added = venue.listing().partitions();
         List<ProcessSpec> all = new ArrayList<>(site.processes());
+        if (all.stream().noneMatch(process -> process.role() == Role.FUNDS && process.partition() == added - 1)) {
+            throw new CommandException("this cluster file lacks a funds partition; copy the current one here");
+        }
         List<ProcessSpec> members = new ArrayList<>(members(added));
         for (Growth.Place place : members.isEmpty() ? places : List.<Growth.Place>of()) {
             members.add(FolderEdits.draft(

@@ -1,5 +1,6 @@
 package kestrel.bench.load;
 
+import kestrel.bench.workload.Stock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sender implements Agent {
     /** So that answers are read, and timed, also while the sender catches up. */
-    private static final int MAX_PER_TURN = 1024;
+    private static final int MAX_PER_TURN = 256;
 
     /** Beyond this the sender falls behind its schedule, which the latencies then show. */
     private static final int MAX_IN_FLIGHT = 1 << 20;
@@ -43,6 +44,7 @@ final class Sender implements Agent {
     final Connections connections;
     final Meter meter;
     final Traffic traffic;
+    private final Stock stock;
     private final Origin origin;
     private final long pauseNanos;
     private final Retries retries = new Retries();
@@ -78,6 +80,7 @@ final class Sender implements Agent {
             long pauseNanos) {
         this.pauseNanos = pauseNanos;
         this.traffic = traffic;
+        stock = new Stock(traffic);
         this.origin = origin;
         meter = new Meter(pairs);
         connections = new Connections(loop, plan, entrance, this::onReport);
@@ -164,6 +167,9 @@ final class Sender implements Agent {
             whenIdle = null;
         }
         long due = connections.step(loopNanos);
+        if (timetable != null) {
+            stock.topUp();
+        }
         return wakeNanos == NEVER ? due : Math.min(due, loopNanos + wakeNanos - nowNanos);
     }
 
@@ -191,12 +197,12 @@ final class Sender implements Agent {
 
     private long dueNanos() {
         long dueNanos =
-                timetable == null || traffic.dueNanos() == NEVER ? NEVER : timetable.nanosOf(traffic.dueNanos());
+                timetable == null || stock.dueNanos() == NEVER ? NEVER : timetable.nanosOf(stock.dueNanos());
         return dueNanos < stopNanos ? dueNanos : NEVER;
     }
 
     private void generate(long dueNanos, long nowNanos) {
-        traffic.next(message);
+        stock.next(message);
         Request request = message.request;
         if (message.kind == Message.Kind.READ) {
             read(connections.of(request.account), request.account, "read", dueNanos);

@@ -224,6 +224,26 @@ class TrafficTest {
     }
 
     @Test
+    void aStockChangesNeitherTheMessagesNorTheirTimes() {
+        TrafficPlan plan = new TrafficPlan(Workload.READS, 300_000, 3, 0);
+        Traffic direct = new Traffic(POPULATION, POPULATION.accounts(), plan);
+        Stock stock = new Stock(new Traffic(POPULATION, POPULATION.accounts(), plan));
+        Message expected = new Message();
+        Message taken = new Message();
+
+        for (int i = 0; i < 30_000; i++) {
+            // It fills up, and then runs dry.
+            if (i % 6000 < 1000) {
+                stock.topUp();
+            }
+            assertThat(stock.dueNanos()).isEqualTo(direct.dueNanos());
+            direct.next(expected);
+            stock.next(taken);
+            assertThat(taken.kind + " " + taken.request).isEqualTo(expected.kind + " " + expected.request);
+        }
+    }
+
+    @Test
     void generatingAllocatesNothing() {
         Traffic traffic =
                 new Traffic(POPULATION, POPULATION.accounts(), new TrafficPlan(Workload.READS, 300_000, 3, 0));

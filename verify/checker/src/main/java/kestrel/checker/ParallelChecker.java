@@ -27,6 +27,9 @@ public final class ParallelChecker implements Checker {
     private static final int MAX_TICKS_AHEAD = 64 * MAX_TICKS_PER_PASS;
     private static final long IDLE_NANOS = 1_000_000;
 
+    /** While a run goes on. Each wake of each thread takes time from the venue's cores. */
+    private static final long FOLLOWING_NANOS = 5_000_000;
+
     private final Violations violations = new Violations();
     private final AtomicLong clock = new AtomicLong();
     private final List<PairStage> pairStages = new ArrayList<>();
@@ -149,7 +152,7 @@ public final class ParallelChecker implements Checker {
                 if (last) {
                     return;
                 }
-                LockSupport.parkNanos(IDLE_NANOS);
+                LockSupport.parkNanos(FOLLOWING_NANOS);
             }
         }
     }
@@ -165,7 +168,7 @@ public final class ParallelChecker implements Checker {
             }
             stage.sweepTo(horizon);
             if (horizon == swept) {
-                LockSupport.parkNanos(IDLE_NANOS);
+                LockSupport.parkNanos(finishing ? IDLE_NANOS : FOLLOWING_NANOS);
             }
             swept = horizon;
         }

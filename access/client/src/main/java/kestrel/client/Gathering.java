@@ -4,14 +4,14 @@ import java.util.List;
 
 /**
  * Holds a client's requests back for a moment under a high, lasting load. A packet costs the client, its gateway and funds
- * as much as some twenty requests do, and funds spaces its batches further apart at such a load anyway. A burst is too
+ * as much as some twenty requests do. A burst is too
  * short to count, and leaves at once.
  */
 final class Gathering {
     private static final long EASY_PER_MILLI = 90;
-    private static final long LONGEST_GAP_NANOS = 150_000;
+    private static final long LONGEST_GAP_NANOS = 300_000;
     private static final int ENOUGH_REQUESTS = 128;
-    private static final long GAP_NANOS_PER_REQUEST = 2_500;
+    private static final long GAP_NANOS_PER_REQUEST = 5_000;
     private static final long PERIOD_NANOS = 100_000_000;
 
     private long sinceNanos;

@@ -28,7 +28,7 @@ class GatheringTest {
     void underALastingLoadRequestsShareMessagesAndTheLastStillLeave() {
         offer(LASTING, BUSY);
 
-        assertThat(messagesFor(3000, BUSY)).isBetween(80, 120);
+        assertThat(messagesFor(3000, BUSY)).isBetween(40, 60);
         rig.run(10);
         assertThat(user.of(Event.ACCEPTED)).hasSize((int) lastId);
     }

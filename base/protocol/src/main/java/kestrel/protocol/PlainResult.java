@@ -43,8 +43,6 @@ public final class PlainResult {
     /** From the pair to the pair sequence number. */
     private int termsAt;
 
-    private int targetAt;
-    private int targetEnd;
     private int eventAt;
     private int eventEnd;
     private int secondEventAt;
@@ -52,12 +50,8 @@ public final class PlainResult {
 
     PlainResult() {}
 
-    /**
-     * Takes the next request and its events if they are plain. Otherwise it changes neither the entry nor the codec.
-     *
-     * @param simpleOnly takes only an order that rests with all of its lock, or a cancel that ends its order
-     */
-    boolean read(Decoder entry, RequestCodec codec, boolean simpleOnly) {
+    /** Takes the next request and its events if they are plain. Otherwise it changes neither the entry nor the codec. */
+    boolean read(Decoder entry, RequestCodec codec) {
         byte[] source = entry.array();
         int start = entry.offset();
         if (start > source.length - READ_BYTES || !RequestCodec.startsRequest(source[start])) {
@@ -82,7 +76,6 @@ public final class PlainResult {
         ends &= ends - 1;
         int pairEnd = after(ends);
         ends &= ends - (1 - isZero(action ^ Action.NEW.ordinal()));
-        int afterTarget = after(ends);
         ends &= ends - (isPriced & ~isZero(first & RequestCodec.MARKET));
         // The price, the quantity, the lock and the pair sequence number.
         ends &= ends - isPriced;
@@ -109,15 +102,6 @@ public final class PlainResult {
                 || (end < entry.remaining() && !RequestCodec.startsRequest(source[start + end]))) {
             return false;
         }
-        if (simpleOnly) {
-            int kind = source[start + event] & ~ResultWriter.SELL;
-            int rests = isZero(action ^ Action.NEW.ordinal() | kind ^ LaneRecord.RESTING.firstByte() | hasSecond);
-            int cancels = isZero(isPriced | kind ^ (DONE | OF_TARGET) | (source[start + second] & ~ResultWriter.SELL) ^ DONE) & hasSecond;
-            // A number's last byte is zero only if the number is.
-            if ((rests | cancels) == 0 || source[start + end - 1] != 0) {
-                return false;
-            }
-        }
 
         // What is absent reads as zero.
         account = varint(source, start + 1, sessionAt - 1) | (codec.account & (hasAccount - 1L));
@@ -128,27 +112,12 @@ public final class PlainResult {
         firstByte = first;
         bytes = source;
         termsAt = start + pairAt;
-        targetAt = start + pairEnd;
-        targetEnd = start + afterTarget;
         eventAt = start + event;
         eventEnd = start + released;
         secondEventAt = start + second;
         secondEventEnd = start + secondReleased;
         entry.skip(end);
         return true;
-    }
-
-    boolean hasTarget() {
-        return targetEnd > targetAt;
-    }
-
-    long target() {
-        return clientOrderId - Decoder.unzigzag(varint(bytes, targetAt, targetEnd - targetAt));
-    }
-
-    /** By the first event. */
-    long released() {
-        return varint(bytes, eventEnd, secondEventAt - eventEnd);
     }
 
     /**

@@ -1,6 +1,5 @@
 package kestrel.protocol;
 
-import org.jspecify.annotations.Nullable;
 /** Reads what a {@link ResultWriter} wrote. {@link #request} and {@link #pairSeq} hold through a request's events. */
 public final class ResultReader {
     private static final Subject[] SUBJECTS = Subject.values();
@@ -64,28 +63,9 @@ public final class ResultReader {
 
     /** A shortcut past the next request and all its events, which fills only {@link #plain}. If false, use {@link #next}. */
     public boolean nextPlain() {
-        boolean taken = plain.read(in, codec, false);
+        boolean taken = plain.read(in, codec);
         continued &= !taken;
         return taken;
-    }
-
-    /**
-     * As {@link #nextPlain}, for the two commonest results. It gives {@code RESTING} for an order that rests and releases nothing,
-     * and sets its {@link #account}. For a cancel it gives {@code DONE}, and also sets the {@link #clientOrderId} of the order
-     * that ended and what that {@link #released}. If it gives null, use {@link #next}.
-     */
-    public @Nullable LaneRecord nextSimple() {
-        if (!plain.read(in, codec, true)) {
-            return null;
-        }
-        continued = false;
-        account = plain.account;
-        if (!plain.hasTarget()) {
-            return LaneRecord.RESTING;
-        }
-        clientOrderId = plain.target();
-        released = plain.released();
-        return LaneRecord.DONE;
     }
 
     /** Returns {@code REQUEST}, {@code TRADE}, {@code RESTING} or {@code DONE}. */

@@ -28,28 +28,6 @@ class PlainResultTest {
         assertThat(reports(bytes, entry.size(), true)).isEqualTo(reports(bytes, entry.size(), false));
     }
 
-    @Property(tries = 500)
-    void theSimpleShortcutFindsTheSameRequestsAndReleases(@ForAll long seed) {
-        Random random = new Random(seed);
-        Encoder entry = entry(random, 200, random.nextBoolean() ? 20 : 63);
-
-        assertThat(releases(entry, true)).isEqualTo(releases(entry, false));
-    }
-
-    @Example
-    void restingAndCancellingAreSimple() {
-        Encoder entry = new Encoder();
-        ResultWriter writer = new ResultWriter().wrap(entry);
-        writer.request(new Request().limit(5, 40, 1, Side.SELL, TimeInForce.GTC, 9, 2), 1);
-        writer.resting(2, 0);
-        writer.request(new Request().cancel(5, 41, 1, 40), 2);
-        writer.done(Subject.TARGET, Side.SELL, Outcome.CANCELLED, 200);
-        writer.done(Subject.REQUEST, Side.BUY, Outcome.APPLIED, 0);
-
-        assertThat(releases(entry, true)).containsExactly("5", "5", "5 ends 40 with 200");
-        assertThat(shortcuts).isEqualTo(2);
-    }
-
     @Example
     void mostRequestsTakeTheShortcut() {
         Encoder entry = entry(new Random(1), 1000, 20);
@@ -57,25 +35,6 @@ class PlainResultTest {
         reports(entry.array(), entry.size(), true);
 
         assertThat(shortcuts).isBetween(600, 900);
-    }
-
-    private List<String> releases(Encoder entry, boolean withShortcut) {
-        List<String> seen = new ArrayList<>();
-        ResultReader in = new ResultReader().wrap(new Decoder().wrap(entry));
-        while (in.hasNext()) {
-            LaneRecord simple = withShortcut ? in.nextSimple() : null;
-            LaneRecord kind = simple != null ? simple : in.next();
-            shortcuts += simple != null ? 1 : 0;
-            if (simple != null || kind == LaneRecord.REQUEST) {
-                seen.add(String.valueOf(simple != null ? in.account : in.request.account));
-            }
-            if (kind == LaneRecord.DONE && (simple != null || in.endsOrder())) {
-                seen.add(in.account + " ends " + in.clientOrderId + " with " + in.released);
-            } else if (simple == null && kind != LaneRecord.REQUEST && kind != LaneRecord.TRADE && in.released != 0) {
-                seen.add("releases " + in.released);
-            }
-        }
-        return seen;
     }
 
     /** The frame for the even accounts, and then whose each request was. */
@@ -154,13 +113,12 @@ class PlainResultTest {
             default -> {}
         }
         for (int left = random.nextInt(20) == 0 ? 3 : 1 + random.nextInt(2); left > 0; left--) {
-            long released = random.nextBoolean() ? 0 : number(random, bits);
             if (random.nextBoolean()) {
-                writer.resting(number(random, bits), released);
+                writer.resting(number(random, bits), number(random, bits));
             } else {
                 Subject subject = random.nextBoolean() ? Subject.REQUEST : Subject.TARGET;
                 Outcome outcome = Outcome.values()[random.nextInt(Outcome.values().length)];
-                writer.done(subject, request.side, outcome, released);
+                writer.done(subject, request.side, outcome, number(random, bits));
             }
         }
     }

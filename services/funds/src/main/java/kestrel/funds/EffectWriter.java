@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.LaneRecord;
 import java.util.Arrays;
 import java.util.BitSet;
 import kestrel.funds.Effect.Kind;
@@ -85,14 +84,6 @@ final class EffectWriter implements FeedbackReducer {
         // A request counts as answered in the entry that has its last event.
         int ownRequests = results.wrap(entry).isContinued() ? count(request.account) : 0;
         while (results.hasNext()) {
-            LaneRecord simple = results.nextSimple();
-            if (simple != null) {
-                ownRequests += count(results.account);
-                if (simple == LaneRecord.DONE && owns(results.account)) {
-                    onOrderDone(null);
-                }
-                continue;
-            }
             switch (results.next()) {
                 case REQUEST -> ownRequests += request.isMadeByShard() ? 0 : count(request.account);
                 case TRADE -> {

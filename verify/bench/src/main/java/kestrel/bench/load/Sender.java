@@ -1,6 +1,5 @@
 package kestrel.bench.load;
 
-import kestrel.bench.workload.Stock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import kestrel.bench.door.BinaryClient;
 import kestrel.bench.door.DoorClient;
 import kestrel.bench.door.Entrance;
 import kestrel.bench.workload.Message;
+import kestrel.bench.workload.Stock;
 import kestrel.bench.workload.Traffic;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -196,8 +196,7 @@ final class Sender implements Agent {
     }
 
     private long dueNanos() {
-        long dueNanos =
-                timetable == null || stock.dueNanos() == NEVER ? NEVER : timetable.nanosOf(stock.dueNanos());
+        long dueNanos = timetable == null || stock.dueNanos() == NEVER ? NEVER : timetable.nanosOf(stock.dueNanos());
         return dueNanos < stopNanos ? dueNanos : NEVER;
     }
 

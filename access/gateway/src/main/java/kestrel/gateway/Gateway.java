@@ -25,6 +25,7 @@ public final class Gateway implements Agent {
     private final Lease lease;
     private @Nullable Services services;
     private BooleanSupplier isSick = () -> false;
+    private BooleanSupplier isStalled = () -> false;
     private long graceEndNanos;
     private boolean live;
     private Consumer<Venue> venueListener = _ -> {};
@@ -33,6 +34,7 @@ public final class Gateway implements Agent {
     public Gateway(Platform platform, Mesh mesh, Leaders leaders, Condition condition, Address address) {
         this(platform, mesh.network(), new MeshBackend(mesh, leaders), address, Limits.DEFAULT);
         isSick = () -> condition.sickness() != null;
+        isStalled = leaders::isStalled;
         // Clients must hear of a new partition before any reply that assumes they have.
         leaders.onVenue(this::followVenue);
     }
@@ -70,9 +72,10 @@ public final class Gateway implements Agent {
 
     public void report(Vitals out) {
         out.add(Vital.LIVE, live);
-        out.add(
-                Vital.READY,
-                live && !isSick.getAsBoolean() && services != null && services.forwarder.unreachablePartitions() == 0);
+        // If all gateways gave up for one partition's outage, a load balancer would make it everyone's.
+        boolean reachesFunds =
+                services != null && (services.forwarder.unreachablePartitions() == 0 || isStalled.getAsBoolean());
+        out.add(Vital.READY, live && !isSick.getAsBoolean() && reachesFunds);
         out.add(Vital.GATEWAY_CONNECTIONS, connections());
         if (services != null) {
             out.add(Vital.GATEWAY_UNREACHABLE_PARTITIONS, services.forwarder.unreachablePartitions());

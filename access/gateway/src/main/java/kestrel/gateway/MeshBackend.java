@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import kestrel.history.Historian;
 import kestrel.history.Page;
 import kestrel.history.Search;
@@ -87,7 +88,11 @@ final class MeshBackend implements Backend {
 
     @Override
     public void echo(Consumer<Boolean> answered) {
-        Link leader = leaders.leader(0);
+        Link leader = IntStream.range(0, listedPartitions())
+                .filter(this::reachesFunds)
+                .mapToObj(leaders::leader)
+                .findFirst()
+                .orElse(leaders.leader(0));
         if (leader == null) {
             answered.accept(false);
         } else {
@@ -99,7 +104,7 @@ final class MeshBackend implements Backend {
     public void askToVouch(Runnable vouched) {
         // Followers too, since the link to a flooded leader can hold seconds of requests.
         for (Link member : leaders.links()) {
-            if (leaders.partitionOf(member) == 0 && askedToVouch.add(member)) {
+            if (leaders.partitionOf(member) < listedPartitions() && askedToVouch.add(member)) {
                 member.call(MessageType.VOUCH, new Encoder(0), answer -> {
                     askedToVouch.remove(member);
                     if (answer != null && answer.flag()) {
@@ -196,6 +201,12 @@ final class MeshBackend implements Backend {
         return spec.only(
                 wantedPartitions,
                 Objects.requireNonNull(leaders.venue()).listing().partitions());
+    }
+
+    /** An operator's change is done only once every partition has logged it, so any of them can vouch for the venue. */
+    private int listedPartitions() {
+        Venue venue = leaders.venue();
+        return venue == null ? 1 : venue.listing().partitions();
     }
 
     private Pulse pulse(Link link) {

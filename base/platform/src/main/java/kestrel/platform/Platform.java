@@ -46,6 +46,16 @@ public interface Platform {
         return 0;
     }
 
+    /** What other processes on this machine know this one by, or zero if they cannot. */
+    default long processId() {
+        return 0;
+    }
+
+    /** Whether that process of this machine is on its way out. Its connections may look open for a while yet. */
+    default boolean isEnding(long processId) {
+        return false;
+    }
+
     /** Tells the operator what happened. */
     void note(String message);
 

@@ -213,6 +213,16 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public long processId() {
+        return ProcessHandle.current().pid();
+    }
+
+    @Override
+    public boolean isEnding(long processId) {
+        return ProcessEnds.hasBegun(processId);
+    }
+
+    @Override
     public long workNanos() {
         return processor == null ? 0 : processor.workNanos();
     }

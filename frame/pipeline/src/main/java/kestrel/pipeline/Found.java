@@ -2,18 +2,25 @@ package kestrel.pipeline;
 
 import java.util.List;
 import kestrel.log.Cursor;
+import kestrel.log.Log;
 import kestrel.log.LogEnd;
 import kestrel.log.LogOptions;
 import kestrel.log.Segments;
+import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import org.jspecify.annotations.Nullable;
 
 /** The files that a service finds when it starts. */
 final class Found {
     final Snapshots snapshots;
+    /** The log, if it was opened without waiting for the state. */
+    volatile @Nullable Log openedFirst;
+
     private final Segments segments;
     private final LogOptions options;
-    private final Cursor newest;
+    /** The newest snapshot's header, if there is one. */
+    final @Nullable SnapshotHeader newest;
+
     private volatile @Nullable LogEnd read;
 
     Found(Snapshots snapshots, Segments segments, LogOptions options) {
@@ -21,12 +28,19 @@ final class Found {
         this.segments = segments;
         this.options = options;
         List<Snapshots.Kept> kept = snapshots.kept();
-        newest = kept.isEmpty() ? Cursor.START : kept.getLast().header().output();
+        newest = kept.isEmpty() ? null : kept.getLast().header();
     }
 
     /** Reads the log after the newest snapshot, on any worker. */
     void readLog() {
-        read = LogEnd.read(segments, newest, options);
+        read = LogEnd.read(segments, newest == null ? Cursor.START : newest.output(), options);
+    }
+
+    /** After {@link #readLog}: the log, if it goes on from the newest snapshot, whether or not that will load. */
+    @Nullable
+    LogEnd logAfterNewest() {
+        LogEnd early = read;
+        return newest != null && early != null && early.hasEntries() ? early : null;
     }
 
     /** Null if there is no snapshot and the log has been trimmed. This may block. */

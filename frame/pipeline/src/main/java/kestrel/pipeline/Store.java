@@ -54,6 +54,20 @@ public final class Store<M extends StateMachine> {
         /** The log is open, and reaches at least the state's position. */
         void onOpened(Log log, Restored<M> state);
 
+        /**
+         * Whether it has a use for its log while its state loads. It may then get {@link #onLogOpened} and later
+         * {@link #onLoaded} in place of {@link #onOpened}.
+         */
+        default boolean opensLogFirst() {
+            return false;
+        }
+
+        /** The log is open, and goes on from that snapshot. The state may yet come from an earlier one. */
+        default void onLogOpened(Log log, SnapshotHeader from) {}
+
+        /** The state for a log that was opened first. */
+        default void onLoaded(Restored<M> state) {}
+
         /** The log and the state are about to be replaced. */
         void onClosing();
 
@@ -219,16 +233,19 @@ public final class Store<M extends StateMachine> {
         Log current = Objects.requireNonNull(log);
         host.snapshotWorker.submit(() -> loadState(files), state -> {
             tellNotes();
-            if (!current.equals(log)) {
-                return;
-            }
-            if (state.header().output().position() < current.start()) {
-                shut();
-                needsSnapshot = true;
-            } else {
+            if (fits(state, current)) {
                 done.accept(state);
             }
         });
+    }
+
+    /** Whether that log is still the open one, and reaches back to the state. One that does not is given up. */
+    private boolean fits(Restored<M> state, Log opened) {
+        if (opened.equals(log) && state.header().output().position() < opened.start()) {
+            shut();
+            needsSnapshot = true;
+        }
+        return opened.equals(log);
     }
 
     /** Where the log starts, or will once it gives up on damaged entries that another copy has trimmed. */
@@ -415,15 +432,50 @@ public final class Store<M extends StateMachine> {
             if (closed) {
                 return;
             }
-            host.readWorker.submit(found::readLog, () -> {});
-            loader.submit(
-                    () -> loadState(found.snapshots),
-                    state -> host.readWorker.submit(() -> {}, () -> {
-                        if (!closed) {
-                            loader.submit(() -> open(found, state), this::onRecovered);
-                        }
-                    }));
+            host.readWorker.submit(() -> readLog(found), () -> useLogFirst(found));
+            // An owner that has its log may fetch another snapshot, which must wait for this one to be read.
+            Worker worker = owner.opensLogFirst() ? host.snapshotWorker : loader;
+            worker.submit(
+                    () -> loadFirstState(found.snapshots),
+                    state -> host.readWorker.submit(() -> {}, () -> onFirstState(found, state)));
         });
+    }
+
+    private void readLog(Found found) {
+        found.readLog();
+        LogEnd end = owner.opensLogFirst() ? found.logAfterNewest() : null;
+        found.openedFirst = end == null ? null : Log.open(end, host.writeWorker, host.upkeepWorker);
+    }
+
+    private void useLogFirst(Found found) {
+        Log first = found.openedFirst;
+        if (first != null) {
+            snapshots = found.snapshots;
+            fetching = false;
+            log = first;
+            host.platform().note(service + " has its log, which ends at " + first.end() + ", and is loading its state");
+            owner.onLogOpened(first, Objects.requireNonNull(found.newest));
+        }
+    }
+
+    private Restored<M> loadFirstState(Snapshots files) {
+        Restored<M> state = loadState(files);
+        taker.rehearse(state, files);
+        return state;
+    }
+
+    private void onFirstState(Found found, Restored<M> state) {
+        Log first = found.openedFirst;
+        if (first == null) {
+            if (!closed) {
+                loader.submit(() -> open(found, state), this::onRecovered);
+            }
+            return;
+        }
+        tellNotes();
+        if (fits(state, first)) {
+            begin(first, found.snapshots, state, () -> owner.onLoaded(state));
+        }
     }
 
     private Found findFiles() {
@@ -436,7 +488,6 @@ public final class Store<M extends StateMachine> {
     }
 
     private Opened<M> open(Found found, Restored<M> state) {
-        taker.rehearse(state, found.snapshots);
         LogEnd end = found.logAfter(state.header().output());
         return new Opened<>(
                 found.snapshots, end == null ? null : Log.open(end, host.writeWorker, host.upkeepWorker), state);
@@ -471,15 +522,20 @@ public final class Store<M extends StateMachine> {
                             + " to give it one. Start them if they are down");
             return;
         }
-        loadedFrom = opened.state().header();
-        if (!opened.snapshots().kept().isEmpty()) {
+        Log current = log;
+        begin(current, opened.snapshots(), opened.state(), () -> owner.onOpened(current, opened.state()));
+    }
+
+    private void begin(Log current, Snapshots files, Restored<M> state, Runnable tellOwner) {
+        loadedFrom = state.header();
+        if (!files.kept().isEmpty()) {
             host.platform().reached(RarePath.SNAPSHOT_LOADED);
             host.platform()
                     .note(service + " loaded its snapshot at position "
-                            + loadedFrom.output().position() + "; its log ends at " + log.end());
+                            + loadedFrom.output().position() + "; its log ends at " + current.end());
         }
-        scrubber = new Scrubber(host, this, log);
-        owner.onOpened(log, opened.state());
+        scrubber = new Scrubber(host, this, current);
+        tellOwner.run();
         schedule.setCatchingUp(true);
         schedule.restart(host.platform().nanos(), owner.progress());
     }

@@ -104,6 +104,36 @@ class StoreTest {
         rig.await(() -> a.status().whole());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterHasItsLogBeforeItsStateEvenIfThatMustComeFromTheOlderSnapshot(boolean newestIsDamaged) {
+        Tape voter = rig.tape("c", Tape.VOTER);
+        for (int last = 100; last <= 300; last += 100) {
+            int snapshots = voter.status().snapshots().size();
+            long before = voter.store().newestSnapshotEnd();
+            voter.record(rangeClosed(last - 99, last));
+            long end = last;
+            rig.await(() -> voter.watermark() == end
+                    && voter.store().settled() == voter.visible()
+                    && (snapshots == 2 || voter.store().newestSnapshotEnd() > before));
+        }
+        rig.world.host("c").kill();
+        List<Long> ends = voter.status().snapshots().stream()
+                .map(kept -> kept.header().output().position())
+                .toList();
+        SimDisk own = rig.world.host("c").disk();
+        if (newestIsDamaged) {
+            String newest = own.files(Store.snapshotPath(Tape.VOTER)).getLast();
+            own.flipBit(newest, own.readAll(newest).length - 1, 0);
+        }
+
+        Tape restarted = rig.tape("c", Tape.VOTER);
+        rig.await(() -> restarted.openings.size() == 2);
+        assertThat(restarted.openings)
+                .containsExactly(ends.getLast(), newestIsDamaged ? ends.getFirst() : ends.getLast());
+        assertThat(restarted.visible()).isEqualTo(voter.visible());
+    }
+
     static IntStream diskOperations() {
         return IntStream.range(0, 20);
     }

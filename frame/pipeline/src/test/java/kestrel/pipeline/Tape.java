@@ -1,6 +1,7 @@
 package kestrel.pipeline;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.log.Cursor;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     public static final String CONSUMER = "consumer";
 
+    /** A service of this name opens its log first, as funds does. */
+    static final String VOTER = "voter";
+
     static final class Stateless implements StateMachine {
         @Override
         public void save(Encoder out) {}
@@ -39,6 +43,8 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     private Encoder padding = new Encoder();
     private long lastStamp;
     private long watermark;
+    /** Where the log was opened, and then where the state came from, if they came apart. */
+    final List<Long> openings = new ArrayList<>();
 
     Tape(Mesh mesh, Disk disk, String service) {
         this.mesh = mesh;
@@ -113,6 +119,22 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     public void onOpened(Log opened, Restored<Stateless> state) {
         log = opened;
         lastStamp = state.header().stamp();
+    }
+
+    @Override
+    public boolean opensLogFirst() {
+        return store.service().equals(VOTER);
+    }
+
+    @Override
+    public void onLogOpened(Log opened, SnapshotHeader from) {
+        log = opened;
+        openings.add(from.output().position());
+    }
+
+    @Override
+    public void onLoaded(Restored<Stateless> state) {
+        openings.add(state.header().output().position());
     }
 
     @Override

@@ -20,6 +20,7 @@ final class Announcer {
     private long term;
     private boolean leads;
     private boolean shortOfDisk;
+    private boolean stalled;
     private long venueVersion = -1;
     /** Written once, since a large cluster has a long venue and many watchers. */
     private final Encoder venueMessage = new Encoder();
@@ -54,8 +55,23 @@ final class Announcer {
         }
     }
 
+    /** Whether this member finds that another partition has no leader. */
+    void setStalled(boolean value) {
+        if (stalled != value) {
+            stalled = value;
+            watchers.forEach(this::sendLeader);
+        }
+    }
+
+    void tellOfEnding(String process) {
+        for (Link watcher : watchers) {
+            watcher.begin(MessageType.ENDING).text(process);
+            watcher.send();
+        }
+    }
+
     private void sendLeader(Link to) {
-        to.begin(MessageType.LEADER).varint(term).flag(leads).flag(shortOfDisk);
+        to.begin(MessageType.LEADER).varint(term).flag(leads).flag(shortOfDisk).flag(stalled);
         to.send();
     }
 

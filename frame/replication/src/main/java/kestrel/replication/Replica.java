@@ -9,6 +9,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
+import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Condition;
@@ -37,6 +38,7 @@ import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
+import kestrel.replication.watch.DeathWatch;
 import kestrel.replication.watch.Isolation;
 import kestrel.replication.watch.Triage;
 import kestrel.replication.watch.TwinReplacement;
@@ -61,6 +63,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final Announcer announcer;
     private final LogShipper shipper;
     private final Triage triage;
+    private final DeathWatch deathWatch;
     private final SplitSteps splitSteps;
 
     /** Null once the member takes part in its group. */
@@ -110,6 +113,10 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         triage = new Triage(group, leaders, consensus, condition);
         splitSteps = new SplitSteps(group, leaders);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
+        deathWatch = new DeathWatch(group, member -> {
+            announcer.tellOfEnding(member);
+            host.mesh().hangUpOn(member);
+        });
         host.add(store.service(), this);
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
             if (sequencer != null) {
@@ -236,6 +243,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), flooded));
         }
         census.setMatchingStalled(triage.isMatchingStalled());
+        announcer.setStalled(triage.isMatchingStalled());
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
             tendSplit(nowNanos);
@@ -246,7 +254,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         if (log != null) {
             shipper.step(nowNanos, log.log, store.settled());
         }
-        deadline = Math.min(deadline, store.step(nowNanos));
+        deadline = Math.min(deadline, Math.min(store.step(nowNanos), deathWatch.step(nowNanos, end)));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
         return (log != null && log.log.end() != end) || (newcomer != null && newcomer.isAtFork(log, state))
                 ? nowNanos
@@ -302,9 +310,25 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
+    public boolean opensLogFirst() {
+        return true;
+    }
+
+    @Override
     public void onOpened(Log opened, Restored<ReplicatedMachine> restored) {
-        log = new ReplicatedLog(opened, restored.header(), this::onTruncated);
+        onLogOpened(opened, restored.header());
         onLoaded(restored);
+    }
+
+    @Override
+    public void onLoaded(Restored<ReplicatedMachine> restored) {
+        state = new AppliedState(restored, group.partner);
+        venueVersion = -1;
+    }
+
+    @Override
+    public void onLogOpened(Log opened, SnapshotHeader from) {
+        log = new ReplicatedLog(opened, from, this::onTruncated);
         if (newcomer == null) {
             consensus.open(log);
         }
@@ -547,11 +571,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             state = null;
             store.reloadState(this::onLoaded);
         }
-    }
-
-    private void onLoaded(Restored<ReplicatedMachine> restored) {
-        state = new AppliedState(restored, group.partner);
-        venueVersion = -1;
     }
 
     private void stopSequencing() {

@@ -42,6 +42,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     private final Store<Stateless> store;
     private @Nullable ReplicatedLog log;
     private int entriesWanted;
+    private boolean couldServe = true;
 
     Member(Mesh mesh, Disk disk) {
         this.mesh = mesh;
@@ -49,7 +50,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
         Host host = new Host(mesh, disk);
         group = new Group(host, 0);
         store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
-        consensus = new Consensus(group, store, () -> {}, () -> true);
+        consensus = new Consensus(group, store, () -> {}, () -> couldServe);
     }
 
     static void init(ClusterSpec spec, Disk disk) {
@@ -59,6 +60,11 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
 
     public ReplicatedLog log() {
         return Objects.requireNonNull(log);
+    }
+
+    /** As one whose machine is still being loaded. */
+    public void stopServing() {
+        couldServe = false;
     }
 
     /** Appends an entry in its next turn as leader. */
@@ -71,7 +77,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
         long deadline = consensus.step(nowNanos);
         Leader leader = consensus.leader();
         if (leader != null) {
-            if (leader.needsEntry() || entriesWanted > 0) {
+            if (couldServe && (leader.needsEntry() || entriesWanted > 0)) {
                 entriesWanted = Math.max(0, entriesWanted - 1);
                 Encoder batch =
                         new BatchWriter(0).finish(leader.epoch(), log().log.end() - log().commit());

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class FixFailoverTest {
-    private static final long RUNS = Long.getLong("fixRuns", 10);
+    private static final long RUNS = Long.getLong("fixRuns", 40);
 
     @Tag("slow")
     @Test

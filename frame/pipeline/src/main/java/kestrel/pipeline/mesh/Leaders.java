@@ -24,6 +24,7 @@ public final class Leaders {
         final int partition;
         long term;
         boolean leads;
+        boolean stalled;
         boolean shortOfDisk;
 
         Member(int partition) {
@@ -124,6 +125,11 @@ public final class Leaders {
         return false;
     }
 
+    /** Whether a leader says that another partition has none, which is then no fault of this process's links. */
+    public boolean isStalled() {
+        return members.values().stream().anyMatch(member -> member.leads && member.stalled);
+    }
+
     /** The links to every funds member. */
     public Set<Link> links() {
         return members.keySet();
@@ -161,6 +167,7 @@ public final class Leaders {
         member.term = message.varint();
         member.leads = message.flag();
         member.shortOfDisk = message.flag();
+        member.stalled = message.flag();
         choose(member.partition);
     }
 

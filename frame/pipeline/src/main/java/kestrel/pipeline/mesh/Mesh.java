@@ -50,6 +50,7 @@ public final class Mesh implements Agent {
     private final Map<MessageType, Handler> handlers = new EnumMap<>(MessageType.class);
     private final List<Consumer<Link>> watchers = new ArrayList<>();
     private final Encoder outgoing = new Encoder(4096);
+    private final List<String> ending = new ArrayList<>();
     private final Tunnels tunnels;
     private ClusterSpec filed;
     private ClusterSpec spec;
@@ -68,6 +69,7 @@ public final class Mesh implements Agent {
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
+        on(MessageType.ENDING, (_, message) -> hangUpOn(message.text()));
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
     }
 
@@ -185,6 +187,11 @@ public final class Mesh implements Agent {
         watchers.add(watcher);
     }
 
+    /** Closes the links with a process at the end of this turn, which no message handler is in the middle of. */
+    public void hangUpOn(String process) {
+        ending.add(process);
+    }
+
     /** Sends what is queued, ahead of the turn's less urgent work. */
     public void flush() {
         for (int i = 0; i < unflushed.size(); i++) {
@@ -203,7 +210,12 @@ public final class Mesh implements Agent {
             links.removeIf(Link::isFinished);
         }
         flush();
-        return tickAt;
+        if (ending.isEmpty()) {
+            return tickAt;
+        }
+        links.stream().filter(link -> ending.contains(link.peer())).toList().forEach(Link::close);
+        ending.clear();
+        return nowNanos;
     }
 
     /** Closes every link, for a tool that has finished. */

@@ -70,6 +70,10 @@ public enum MessageType {
 
     /** Asks a funds member for its wall clock, and for the venue's time if it is sure of that. */
     ASK_TIME,
+    /** Asks a funds member on the same host for its process id. */
+    ASK_PROCESS_ID,
+    /** From a funds member: the named process has been killed, though its connections are still open. */
+    ENDING,
     /** Asks a process when it passed on a sample of batches, and has it go on noting that or stop. */
     STAGE_MARKS,
     /** Between all funds members, while a partition is being added: how far the sender has got. */

@@ -7,6 +7,16 @@ final class CommitLag {
     private long lastNanos;
     private long nanos;
 
+    /** @param voteNanos how long the leader's winning vote took to come. The first commit is no quicker */
+    CommitLag(long voteNanos) {
+        lastNanos = voteNanos;
+    }
+
+    /** Of the latest entry that was timed to its commit. */
+    long lastNanos() {
+        return lastNanos;
+    }
+
     void observe(long end, long commit, long nowNanos) {
         if (timedEnd != 0 && commit >= timedEnd) {
             lastNanos = nowNanos - timedSince;

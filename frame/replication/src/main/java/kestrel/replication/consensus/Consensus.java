@@ -23,6 +23,7 @@ public final class Consensus {
     private final Store<?> store;
     private final Runnable beforeStepDown;
 
+    private final BooleanSupplier couldServe;
     private final Election election;
     private final Block scratch = new Block(0);
     /** For each member, the serial of the link on which it last recovered. Older links are from an earlier life. */
@@ -41,13 +42,14 @@ public final class Consensus {
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
-     * election only while {@code couldServe}; it votes either way.
+     * election only while {@code couldServe}, or to pass its log on; it votes either way.
      */
     public Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe) {
         this.group = group;
         syncPace = new SyncPace(group.host, store.service());
         this.store = store;
         this.beforeStepDown = beforeStepDown;
+        this.couldServe = couldServe;
         election = new Election(group, couldServe);
         recovery = new Recovery(group, store, null);
         Mesh mesh = group.host.mesh();
@@ -157,6 +159,10 @@ public final class Consensus {
         }
         if (leader != null) {
             leader.advanceCommit(nowNanos);
+            if (leader.hasNoEntry() && !couldServe.getAsBoolean()) {
+                // It stood only to give its log to a member that can serve.
+                handOver(_ -> true, nowNanos);
+            }
             return successor == null ? deadline : passLead(successor, current, nowNanos);
         }
         if (follower != null) {

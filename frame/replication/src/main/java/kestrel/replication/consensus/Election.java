@@ -17,6 +17,8 @@ final class Election {
     private boolean preVoting;
     private long candidateIn = -1;
     private long stoodAt;
+    /** It cannot serve yet, but one that can is short of its log, and so would never get its vote. */
+    private boolean standsIn;
 
     Election(Group group, BooleanSupplier couldServe) {
         this.couldServe = couldServe;
@@ -25,7 +27,7 @@ final class Election {
 
     /** For a member that has no leader. */
     long campaign(long nowNanos, Tail own) {
-        if (!mayStand(own)) {
+        if (!mayStand(own) && !(standsIn && counts(own))) {
             return Agent.IDLE;
         }
         if (nowNanos >= campaignAt) {
@@ -45,8 +47,8 @@ final class Election {
     /** A leader has been heard from, or this member has given its vote. */
     void standDown(long untilNanos) {
         preVoting = false;
+        standsIn = false;
         candidateIn = -1;
-
         campaignAt = untilNanos;
     }
 
@@ -57,6 +59,8 @@ final class Election {
         if (ask.pre()) {
             boolean yields = ask.tail().isAfter(own) || candidate < group.self || !mayStand(own);
             granted = !hasLeader && ask.term() > group.term() && !own.isAfter(ask.tail()) && yields;
+            standsIn |=
+                    !hasLeader && own.isAfter(ask.tail()) && !group.host.mesh().isSuperseded();
         } else {
             boolean free =
                     ask.term() > group.term() || group.votedFor() == Group.NOBODY || group.votedFor() == candidate;
@@ -113,7 +117,11 @@ final class Election {
     }
 
     private boolean mayStand(Tail own) {
-        return Membership.of(own.epoch()).counts(group.self) && couldServe.getAsBoolean();
+        return counts(own) && couldServe.getAsBoolean();
+    }
+
+    private boolean counts(Tail own) {
+        return Membership.of(own.epoch()).counts(group.self);
     }
 
     private void ask(boolean pre, long term, Tail own) {

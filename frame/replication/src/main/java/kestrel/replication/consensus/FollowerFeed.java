@@ -71,6 +71,10 @@ final class FollowerFeed {
         return heardAt;
     }
 
+    boolean isConnected() {
+        return link.isOpen();
+    }
+
     boolean hasAnswered() {
         return heard && link.isOpen();
     }

@@ -17,16 +17,13 @@ public final class Leader {
     private final FollowerFeed[] feeds;
     private final long termStart;
     private final long markOutNanos;
-    /** How long the winning vote took to come. The first answers are no quicker. */
-    private final long voteNanos;
-
-    private final CommitLag lag = new CommitLag();
+    private final CommitLag lag;
     private Membership membership;
     /** Entries after this position carry the current membership. */
     private long changedAt;
 
     Leader(Group group, ReplicatedLog log, Store<?> store, long voteNanos, long nowNanos) {
-        this.voteNanos = voteNanos;
+        lag = new CommitLag(voteNanos);
         this.group = group;
         this.log = log;
         feeds = group.peers.stream()
@@ -56,6 +53,10 @@ public final class Leader {
         return lag.nanos() > 2 * group.timeoutNanos ? group.timeoutNanos : 0;
     }
 
+    boolean hasNoEntry() {
+        return log.log.end() == termStart;
+    }
+
     boolean isEstablished() {
         return log.commit() > termStart;
     }
@@ -66,8 +67,9 @@ public final class Leader {
 
     /** Whether no member that could make a majority has been heard from for too long. */
     boolean isAlone(long nowNanos) {
-        long limitNanos = 3 * Math.max(group.patience.nanos(nowNanos), isEstablished() ? 0 : voteNanos);
         for (FollowerFeed feed : feeds) {
+            // Where answers have been slow, a new election would meet the same link.
+            long limitNanos = 3 * Math.max(group.patience.nanos(nowNanos), feed.isConnected() ? lag.lastNanos() : 0);
             if (membership.counts(feed.member) && nowNanos - feed.heardAt() < limitNanos) {
                 return false;
             }
@@ -81,7 +83,8 @@ public final class Leader {
         return Arrays.stream(feeds)
                 .filter(feed -> wanted.test(group.name(feed.member))
                         && membership.counts(feed.member)
-                        && isKeepingUp(feed, nowNanos))
+                        && (isKeepingUp(feed, nowNanos)
+                                || (hasNoEntry() && feed.hasAnswered() && feed.synced() >= termStart)))
                 .max(Comparator.comparingLong(FollowerFeed::synced))
                 .orElse(null);
     }

@@ -77,7 +77,7 @@ final class Succession {
         Sickness flaw = own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, yardstick);
         if (flaw == Sickness.GATEWAY_LINK && gatewaysSilent) {
             suspicion.convict(flaw, nowNanos);
-        } else {
+        } else if (own != null) {
             suspicion.observe(flaw, nowNanos);
         }
         boolean leads = consensus.leader() != null;

@@ -60,6 +60,17 @@ class ConsensusTest {
     }
 
     @Test
+    void aMemberThatCannotServeYetPassesItsBetterLogToOneThatCan() {
+        trio.member(follower).stopServing();
+        trio.world.network().cutBothWays(trio.host(leader), trio.host(other));
+        Cursor committed = trio.commit();
+        trio.host(leader).kill();
+
+        assertLeaderHolds(committed);
+        assertThat(trio.leader()).contains(other);
+    }
+
+    @Test
     void twoEmptyDisksKeepTheGroupDown() {
         trio.commit();
         Trio.NAMES.forEach(name -> trio.host(name).kill());

@@ -111,6 +111,16 @@ public final class Ailing implements Platform {
     }
 
     @Override
+    public long processId() {
+        return real.processId();
+    }
+
+    @Override
+    public boolean isEnding(long processId) {
+        return real.isEnding(processId);
+    }
+
+    @Override
     public long workNanos() {
         return real.workNanos();
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import kestrel.cli.gateway.GatewayDoors;
 import kestrel.cli.options.DirOption;
@@ -71,8 +72,9 @@ public final class NodeCommand implements Runnable {
             Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE);
             MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
         }
-        // Forty matching processes may be replaying together.
-        Duration delay = Duration.ofSeconds(role == Role.MATCHING ? 8 : 1);
+        // Forty matching processes may be replaying together, and should not all set up their tuners together either.
+        Duration delay = Duration.ofMillis(
+                role == Role.MATCHING ? ThreadLocalRandom.current().nextLong(6000, 12_000) : 1000);
         HostTuner tuner = HostTuner.start(delay, true, folder.file().tuning().get(Setting.OWN_CORES) != 0);
         if (JvmOptions.isOneOfMany(role, folder.members())) {
             tuner.favourInCrowd(loop);

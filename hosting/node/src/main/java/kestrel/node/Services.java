@@ -51,6 +51,7 @@ final class Services implements Agent {
     private boolean refusedForDisk;
     private MemoryUse memory = new MemoryUse(0, List.of());
     private long healthAt;
+    private boolean notedLive;
 
     Services(Mesh mesh, Leaders leaders, Condition condition, Disk disk, Disk archiveDisk, Quirks quirks) {
         this.disk = disk;
@@ -164,6 +165,10 @@ final class Services implements Agent {
     }
 
     private void reportHealth() {
+        if (replica != null && !notedLive && isLive()) {
+            notedLive = true;
+            host.platform().note(host.mesh().self() + " is live: it has applied its log up to " + replica.visible());
+        }
         Tuning tuning = host.tuning();
         long heldBytes = host.measureDisk();
         long freeBytes = disk.freeBytes();

@@ -76,7 +76,7 @@ public final class SimCommand implements Runnable {
     }
 
     private Result play(long oneSeed, Run.@Nullable Trace trace) {
-        return withFix ? Run.withFix(oneSeed, machines, trace) : Run.forSeed(oneSeed, machines, trace);
+        return Run.forSeed(oneSeed, machines, withFix, trace);
     }
 
     private static void tellIfFailed(Result result) {

@@ -56,14 +56,10 @@ public final class Partitions {
         int added = Math.min(
                 unfinished == null ? Integer.MAX_VALUE : unfinished.count(),
                 venue.listing().partitions());
-        if (added >= venue.listing().partitions()) {
+        if (added == venue.listing().partitions()) {
             AddPartition action = pending == null ? prepare(venue, from, places) : null;
-
             startMembers(added);
-            if (action != null) {
-                begin(action);
-            }
-            awaitEnd(added);
+            awaitEnd(added, action == null ? venue.version() : begin(action));
         }
         root().disk().delete(UNFINISHED_FILE);
         return added;
@@ -128,7 +124,8 @@ public final class Partitions {
         site.cluster.start(local, site.timeout());
     }
 
-    private void begin(AddPartition action) {
+    /** Returns the venue version that it made. */
+    private long begin(AddPartition action) {
         List<String> names =
                 members(action.added()).stream().map(ProcessSpec::name).toList();
         site.await(
@@ -141,12 +138,16 @@ public final class Partitions {
         site.await(
                 "settlement",
                 () -> Site.unless(site.withClient(BlockingClient::progress).settled(), "it is behind"));
-        site.operate(action);
+        return site.operate(action).version();
     }
 
-    private void awaitEnd(int added) {
+    private void awaitEnd(int added, long version) {
         site.await("the new partition", () -> {
-            Split split = venue().placement().split(added);
+            Venue announced = site.survey().wiring().venue();
+            if (announced.version() < version) {
+                return Optional.of("funds has not announced it");
+            }
+            Split split = announced.placement().split(added);
             if (split == null) {
                 throw new CommandException("the cluster has called the new partition off, since a member stayed away"
                         + " or a disk ran short; see the notes of partition 0's leader, and run this again");
@@ -154,7 +155,10 @@ public final class Partitions {
             return switch (split.stage()) {
                 case COPYING -> Optional.of(behind(split) + " catching up with partition " + split.from());
                 case FORKING -> Optional.of("it is taking over its accounts");
-                case DONE -> Optional.<String>empty();
+                case DONE ->
+                    Site.unless(
+                            site.withClient(client -> client.markets().listing().partitions() > added),
+                            "clients have not heard of it");
             };
         });
     }

@@ -37,6 +37,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.replication.BatchReader;
 import kestrel.replication.OfflineLog;
@@ -98,6 +99,7 @@ public final class Salvage {
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::listLane);
             IntStream.range(0, prefixes.size()).forEach(this::listFunds);
             survey.holders().keySet().forEach(this::requireStart);
+            wiring.venue().placement().splits().forEach(this::requireFork);
         } catch (Overtaken | Violation e) {
             throw new CommandException(
                     "what survives cannot be read: " + e.getMessage() + "; restore a backup instead", e);
@@ -305,6 +307,15 @@ public final class Salvage {
         return cursor.position() <= keptEnds.get(partition)
                 && (cursor.position() <= prefix.end()
                         || prefix.tail().stream().anyMatch(held -> held.after().equals(cursor)));
+    }
+
+    /** Otherwise what is kept would be a venue without the partition, beside a log for it. */
+    private void requireFork(Split split) {
+        if (split.stage() == Split.Stage.DONE
+                && keptEnds.get(split.partition()) <= split.start().position()) {
+            throw new CommandException("the surviving history ends before funds partition " + split.partition()
+                    + " was added; restore a backup instead");
+        }
     }
 
     private void requireStart(String service) {

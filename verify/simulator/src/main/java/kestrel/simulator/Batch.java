@@ -50,7 +50,7 @@ public final class Batch {
 
     /** {@code finished} hears of each run as it ends, on one thread at a time. */
     public static Batch run(long firstSeed, int runs, int machines, int threads, Consumer<Result> finished) {
-        return run(firstSeed, runs, seed -> Run.forSeed(seed, machines, null), threads, false, finished);
+        return run(firstSeed, runs, seed -> Run.forSeed(seed, machines, false, null), threads, false, finished);
     }
 
     /** With {@code untilFailure} no run starts after one has failed. The lowest failing seed is still found. */

@@ -120,14 +120,10 @@ public final class Run {
     }
 
     /** What the command runs for a seed: one story in four is of a small cluster that grows. */
-    public static Result forSeed(long seed, int machines, @Nullable Trace trace) {
-        return new Run(
-                        seed,
-                        machines,
-                        Controls.draw(seed),
-                        machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 0,
-                        trace)
-                .play();
+    public static Result forSeed(long seed, int machines, boolean withFix, @Nullable Trace trace) {
+        boolean grows = machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 0;
+        Run run = new Run(seed, machines, Controls.draw(seed), grows, trace);
+        return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
     /** The seed's story, in which funds partitions are added and shards are isolated. */
@@ -150,11 +146,14 @@ public final class Run {
 
     /** The same, on gateways that give their sessions these limits. */
     static Result withFix(long seed, int machines, @Nullable Trace trace, Supplier<Seats> seats) {
-        Run run = new Run(seed, machines, Controls.draw(seed), trace);
-        run.evidence.missedReports();
-        run.fix = new FixFirms(run.world, run.scenario, run.cluster, seats);
-        run.storm.include(run.fix.hosts());
-        return run.play();
+        return new Run(seed, machines, Controls.draw(seed), trace).playWithFix(seats);
+    }
+
+    private Result playWithFix(Supplier<Seats> seats) {
+        evidence.missedReports();
+        fix = new FixFirms(world, scenario, cluster, seats);
+        storm.include(fix.hosts());
+        return play();
     }
 
     /** The seed's story, in which all traders but the first are also away for most of the storm. */

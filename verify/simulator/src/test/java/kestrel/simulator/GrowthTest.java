@@ -109,6 +109,13 @@ class GrowthTest {
         assertThat(batch.summary()).contains("partition_added", "shard_isolated");
     }
 
+    @Tag("slow")
+    @ParameterizedTest
+    @ValueSource(longs = {4, 8, 12, 16})
+    void fixSessionsCarryOnWhileAClusterGrowsInAStorm(long seed) {
+        assertThat(Run.forSeed(seed, 0, true, null).failure()).isEmpty();
+    }
+
     /** A cluster, and a client that sends a cancel for each account every few milliseconds. */
     private static final class Market {
         final World world = new World(1);

@@ -280,7 +280,13 @@ class RunbookTest {
         send(dir, "0,1,new,1,BTC-USD,sell,limit,gtc,100,2,\n");
         List<String> before = succeed("balances --dir " + dir).lines().sorted().toList();
 
+        succeed("backup --dir " + dir + " --to " + files.resolve("whole"));
+        assertThat(Invocation.ofLine("partition add --split 1 --dir " + dir).err())
+                .contains("no funds partition 1");
+        assertThat(Invocation.ofLine("partition add --abort --dir " + dir).err())
+                .contains("no funds partition is being");
         succeed("partition add --dir " + dir);
+        succeed("backup --dir " + dir + " --to " + files.resolve("halved"));
         deposit(dir, "first", rows);
         assertThat(succeed("balances --dir " + dir).lines().sorted()).isEqualTo(before);
 
@@ -289,6 +295,15 @@ class RunbookTest {
         assertThat(succeed("orders --dir " + dir).lines().skip(1)).containsExactly("1,1,BTC-USD,sell,100,1");
         assertThat(succeed("balances --dir " + dir)).contains("\n1,BTC,99,98,1,", "\n3,USD,6,", "\n4,USD,2,");
         assertThat(succeed("audit --dir " + dir)).contains("1 trades and 5 transfers", "audit passed");
+
+        // The archive carries a backup from after the split on, and one from before it only as far as the fork.
+        succeed("down --dir " + dir);
+        Path halved = restore("halved", "from-halved", " --archive " + dir.resolve("archive"));
+        assertThat(succeed("audit --dir " + halved)).contains("1 trades and 5 transfers", "audit passed");
+        succeed("down --dir " + halved);
+        Path whole = restore("whole", "from-whole", " --archive " + dir.resolve("archive"));
+        assertThat(succeed("partition add --dir " + whole)).contains("partition 1");
+        assertThat(succeed("audit --dir " + whole)).contains("0 trades and 3 transfers", "audit passed");
     }
 
     private Path folder(String name) {

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On a large host, gives each busy {@link Tenant} a core of its own and keeps the process's other threads off all such cores.
- * So it does with the {@link DiskCores}. Linux tends to wake a thread on its waker's core, where the two then take turns for milliseconds beside idle cores.
+ * Linux tends to wake a thread on its waker's core, where the two then take turns for milliseconds beside idle cores.
+ * Busy log writers share the {@link DiskCores} instead, where a {@link Vigil} is kept, so that a sync wakes no core.
  * A tenant gives its core back when it falls quiet, or when the host needs it (see {@link Tenancy}).
  */
 final class CoreKeeper {
@@ -35,6 +37,7 @@ final class CoreKeeper {
     private final DiskCores diskCores = new DiskCores();
     private BitSet ofDisks = new BitSet();
     private Map<Integer, BitSet> applied = Map.of();
+    private @Nullable Vigil vigil;
     private long steppedNanos;
 
     CoreKeeper(Linux linux, CoreLimits limits, CoreLocks locks) {
@@ -55,6 +58,7 @@ final class CoreKeeper {
         steppedNanos = nowNanos;
         BitSet free = locks.unclaimed(allowed);
         ofDisks = diskCores.find();
+        ofDisks.and(allowed);
         free.andNot(ofDisks);
         var tenancy =
                 new Tenancy(idleNanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
@@ -71,7 +75,11 @@ final class CoreKeeper {
     }
 
     void review(Tenant tenant, BitSet free, Tenancy tenancy, long nowNanos) throws IOException {
-        if (tenant.core == null) {
+        double leastShare = tenant.joinsDisk ? tenant.kind.quietShare : tenant.kind.busyShare;
+        tenant.joinsDisk = tenant.kind == Tenant.Kind.WORKER && !ofDisks.isEmpty() && tenant.busyShare > leastShare;
+        if (tenant.joinsDisk) {
+            tenant.release();
+        } else if (tenant.core == null) {
             if (nowNanos >= tenant.abstainsUntilNanos && tenancy.allowsClaim(tenant.kind, tenant.busyShare)) {
                 claim(tenant, free);
             }
@@ -109,7 +117,15 @@ final class CoreKeeper {
                 BitSet own = new BitSet();
                 own.set((int) tenant.core.position());
                 wanted.put(tenant.threadId, own);
+            } else if (tenant.joinsDisk) {
+                wanted.put(tenant.threadId, ofDisks);
             }
+        }
+        boolean syncing = tenants.stream().anyMatch(tenant -> tenant.joinsDisk);
+        vigil = vigil == null && syncing && Linux.has("pthread_spin_lock") ? new Vigil() : vigil;
+        if (vigil != null) {
+            wanted.computeIfPresent(vigil.threadId(), (_, usual) -> syncing ? ofDisks : usual);
+            vigil.set(syncing);
         }
         wanted.entrySet()
                 .removeIf(thread -> !thread.getValue().equals(applied.get(thread.getKey()))

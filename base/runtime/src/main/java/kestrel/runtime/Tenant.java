@@ -41,6 +41,9 @@ final class Tenant {
 
     double waitingShare;
 
+    /** Whether it runs where the disk interrupts, in place of a core of its own. */
+    boolean joinsDisk;
+
     long abstainsUntilNanos = Long.MIN_VALUE;
 
     /** Where among the claimable cores it begins to look. */

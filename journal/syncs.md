@@ -52,3 +52,27 @@ the disk has a third fewer syncs. The p99 did not clearly move: 4.3 to 3.9 ms in
 
 A dozen shards that were a third busy had each claimed a core and polled. The host then looked full, and the log writers gave theirs back. The first two runs also waited
 longer for the physical cores (43 and 27 s, against 6 and 1), which may be cause or effect.
+
+## Writers on the disk's core
+
+A trace of every hop showed that waiting for syncs was still half of the median: a batch waits for the sync before it, and then for its own. A sync wakes cores four times,
+and a virtual core that has halted is slow to wake. The C program, with two files and 12 KiB:
+
+| | p50 / p99 of a write and sync, µs |
+|---|---|
+| Each writer on a core of its own | 294 / 430 |
+| The disk's core kept awake by a thread of idle priority | 233 / 366 |
+| The writers' cores too | 180 / 316 |
+| Both writers on the disk's core | 194 / 317 |
+
+In the cluster, at 300,000 a second, one run each on one machine:
+
+| | Sync p50 / p99, µs | Result p50 / p99, ms | Cores in use |
+|---|---|---|---|
+| Each writer on a core of its own (0.3.0) | 313 / 1,009 | 1.23 / 4.07 | 11.3 |
+| Writers on the disk's core (kept) | 223 / 517 | 0.95 / 2.19 | 11.2 |
+| The same, and that core kept awake (VIGIL) | 351 / 3,122 | 2.11 / 6.40 | 11.2 |
+| Cores of their own, and all four kept awake | 188 / 405 | 0.79 / 2.32 | 14.8 |
+
+**Wrong guess:** that a thread of idle priority gives way at once. Beside threads that wake thousands of times a second it is still owed a slice now and then, and takes it whole.
+The last row has the best median, but pays 3.6 cores for no better p99.

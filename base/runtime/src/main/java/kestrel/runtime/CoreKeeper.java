@@ -10,12 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * On a large host, gives each busy {@link Tenant} a core of its own and keeps the process's other threads off all such cores.
  * Linux tends to wake a thread on its waker's core, where the two then take turns for milliseconds beside idle cores.
- * Busy log writers share the {@link DiskCores} instead, where a {@link Vigil} is kept, so that a sync wakes no core.
+ * Busy log writers share the {@link DiskCores} instead, since each wake from one core to another makes a sync longer.
  * A tenant gives its core back when it falls quiet, or when the host needs it (see {@link Tenancy}).
  */
 final class CoreKeeper {
@@ -37,7 +36,6 @@ final class CoreKeeper {
     private final DiskCores diskCores = new DiskCores();
     private BitSet ofDisks = new BitSet();
     private Map<Integer, BitSet> applied = Map.of();
-    private @Nullable Vigil vigil;
     private long steppedNanos;
 
     CoreKeeper(Linux linux, CoreLimits limits, CoreLocks locks) {
@@ -120,12 +118,6 @@ final class CoreKeeper {
             } else if (tenant.joinsDisk) {
                 wanted.put(tenant.threadId, ofDisks);
             }
-        }
-        boolean syncing = tenants.stream().anyMatch(tenant -> tenant.joinsDisk);
-        vigil = vigil == null && syncing && Linux.has("pthread_spin_lock") ? new Vigil() : vigil;
-        if (vigil != null) {
-            wanted.computeIfPresent(vigil.threadId(), (_, usual) -> syncing ? ofDisks : usual);
-            vigil.set(syncing);
         }
         wanted.entrySet()
                 .removeIf(thread -> !thread.getValue().equals(applied.get(thread.getKey()))

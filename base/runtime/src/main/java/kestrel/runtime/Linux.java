@@ -19,7 +19,6 @@ import java.util.Map;
 /** The system calls that the JDK lacks. They only tune for speed, so callers carry on where they fail. */
 final class Linux {
     private static final int MADV_POPULATE_WRITE = 23;
-    private static final int SCHED_IDLE = 5;
     private static final int MASK_WORDS = 16;
 
     /** The number of sched_setattr, which older C libraries lack. That of sched_getattr is one more. */
@@ -38,8 +37,6 @@ final class Linux {
             find("sched_getaffinity", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
     private final MethodHandle setAffinity =
             find("sched_setaffinity", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
-    private final MethodHandle setScheduler =
-            find("sched_setscheduler", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS);
     /** It takes any number of arguments, which on these processors are passed as fixed ones are. */
     private final MethodHandle syscall = find(
             "syscall",
@@ -82,16 +79,6 @@ final class Linux {
         return succeeds(setAffinity, threadId, buffer.byteSize(), buffer);
     }
 
-    /** Has the calling thread give way to all others. */
-    boolean runOnlyWhenIdle() {
-        return succeeds(setScheduler, 0, SCHED_IDLE, buffer.fill((byte) 0));
-    }
-
-    /** Whether the C library has the function. Older ones keep some in another library. */
-    static boolean has(String name) {
-        return Linker.nativeLinker().defaultLookup().find(name).isPresent();
-    }
-
     /** A thread with a shorter slice gets no more time, but takes a core sooner when it wakes. Linux 6.12 began to heed it. */
     void shortenSlice(int threadId, long nanos) {
         schedule(threadId, USUAL_POLICY, nanos);
@@ -114,7 +101,7 @@ final class Linux {
         }
     }
 
-    static boolean succeeds(MethodHandle call, Object... arguments) {
+    private static boolean succeeds(MethodHandle call, Object... arguments) {
         try {
             return (int) call.invokeWithArguments(arguments) == 0;
         } catch (Throwable e) {
@@ -123,7 +110,7 @@ final class Linux {
     }
 
     @SuppressWarnings("restricted") // the launcher enables native access
-    static MethodHandle find(String name, MemoryLayout... parameters) {
+    private static MethodHandle find(String name, MemoryLayout... parameters) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(
                 linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));

@@ -1,5 +1,7 @@
 package kestrel.web;
 
+import kestrel.client.Checkpoint;
+import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,9 +35,13 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     static final int PARAMETERS = Field.mask(Field.ACCOUNTS, Field.CURSOR, Field.SESSION);
 
     private static final int ENVELOPE = Field.mask(Field.OP, Field.ID);
-    private static final int FULL_MESSAGE_BYTES = 48 * 1024;
-    /** A connection's share of a turn, before the thread's others get theirs. */
-    private static final int OPERATIONS_PER_TURN = 512;
+    /** Small, so that the client reads the start of a burst while the rest is written. */
+    private static final int FULL_MESSAGE_BYTES = 16 * 1024;
+
+    private static final int MAX_KEPT_BYTES = 96 * 1024;
+
+    /** A connection's share of a turn, before the thread's others get theirs and its requests leave for funds. */
+    private static final int OPERATIONS_PER_TURN = 96;
 
     private static final int REPLY_BYTES_PER_TURN = 64 * 1024;
     private static final long MISTAKES_NANOS = 1_000_000_000;
@@ -151,10 +157,19 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     @Override
     public void onCursor(ReportCursor reached) {
         cursor = reached;
-        if (reports.size() >= FULL_MESSAGE_BYTES || !notices.isEmpty()) {
+        if (!notices.isEmpty()) {
             sendReports();
         } else if (reports.size() == 0 && shift.nanos() - toldCursorNanos >= CURSOR_NANOS) {
             startMessage();
+        }
+    }
+
+    /** It follows every frame of answers or reports, which is where a message may end. */
+    @Override
+    public void onCheckpoint(Supplier<Checkpoint> unused) {
+        if (reports.size() >= FULL_MESSAGE_BYTES) {
+            sendReports();
+            socket.flushNow();
         }
     }
 
@@ -345,7 +360,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
                 notices.clear();
             }
             socket.send(withCursor(reports));
-            reports = reports.size() > 2 * FULL_MESSAGE_BYTES ? new Json() : reports.clear();
+            reports = reports.size() > MAX_KEPT_BYTES ? new Json() : reports.clear();
         }
     }
 

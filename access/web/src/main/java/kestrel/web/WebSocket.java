@@ -128,6 +128,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         }
     }
 
+    void flushNow() {
+        channel.flush();
+    }
+
     void pauseReading(boolean paused) {
         channel.config().setAutoRead(closed || !paused);
     }

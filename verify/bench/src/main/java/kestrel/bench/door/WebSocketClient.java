@@ -11,7 +11,8 @@ import kestrel.protocol.funds.Balance;
 
 /** Enters orders over the private stream, a turn's in one message, and resends as the manual says. */
 final class WebSocketClient extends StreamClient {
-    private static final int FULL_MESSAGE_BYTES = 32 * 1024;
+    /** The gateway starts on a burst while the rest is written. */
+    private static final int FULL_MESSAGE_BYTES = 8 * 1024;
 
     private final TextBuffer batch = new TextBuffer(1024);
 

@@ -36,6 +36,7 @@ final class Attachment {
     private Reply.@Nullable Fenced fence;
 
     private long fencedBefore;
+    private @Nullable TapeCondition condition;
     private boolean progressed;
     private long progressNanos;
 
@@ -66,6 +67,10 @@ final class Attachment {
 
     boolean isOwn(Request accepted) {
         return accepted.session == shortSession;
+    }
+
+    void dependOn(TapeCondition tape) {
+        condition = tape;
     }
 
     void attachAgain() {
@@ -129,6 +134,9 @@ final class Attachment {
             attaching = true;
             progressNanos = nowNanos;
             nextToSend = 1;
+            if (condition != null) {
+                condition.onAttach();
+            }
             new Call.Attach(session, ++epoch, known, inOrder).write(Frames.startFunds(partition, out));
             gateway.send(out);
         }
@@ -154,6 +162,9 @@ final class Attachment {
         long mark = window.answeredUpTo();
         nextToSend = Math.max(nextToSend, mark + 1);
         while (nextToSend < limit) {
+            if (condition != null) {
+                condition.send(session, epoch, gateway, out);
+            }
             run.start(session, epoch, mark, Frames.startFunds(partition, out));
             long end = Math.min(limit, nextToSend + RequestRun.MAX_REQUESTS);
             for (; nextToSend < end && out.size() < Frames.MAX_CLIENT_BYTES / 2; nextToSend++) {

@@ -18,6 +18,7 @@ import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,9 @@ final class Calls {
         @Nullable
         Reason lastRefusal;
 
-        /** A timer's renewal goes first, and however many reads are waiting for their replies. */
+        /** A timer's renewal or a tape's append goes first, and however many reads are waiting for their replies. */
         boolean isUrgent() {
-            return call instanceof AccountCall.CancelAfter;
+            return call instanceof AccountCall.CancelAfter || call instanceof TapeCall.Append;
         }
 
         long place() {
@@ -177,22 +178,27 @@ final class Calls {
         if (open.isEmpty()) {
             return Agent.IDLE;
         }
-        return Math.min(open.firstEntry().getValue().deadlineNanos, sendUnsent(nowNanos, out));
+        return Math.min(open.firstEntry().getValue().deadlineNanos, sendUnsent(nowNanos, MAX_IN_FLIGHT, out));
     }
 
     /** For a caller that will keep the thread busy, and so delay the end of the turn. */
     void sendNow() {
-        sendUnsent(platform.nanos(), new Encoder());
+        sendUnsent(platform.nanos(), MAX_IN_FLIGHT, new Encoder());
         gateway.flush();
     }
 
+    /** Sends only the calls that may overtake requests. */
+    void sendUrgent(Encoder out) {
+        sendUnsent(platform.nanos(), 0, out);
+    }
+
     /** Returns when a refused call is next due. */
-    private long sendUnsent(long nowNanos, Encoder out) {
+    private long sendUnsent(long nowNanos, int mostInFlight, Encoder out) {
         long due = Agent.IDLE;
         Iterator<Open> waiting = unsent.values().iterator();
         while (gateway.isConnected() && waiting.hasNext()) {
             Open call = waiting.next();
-            if (!call.isUrgent() && open.size() - unsent.size() >= MAX_IN_FLIGHT) {
+            if (!call.isUrgent() && open.size() - unsent.size() >= mostInFlight) {
                 break;
             }
             if (call.retryNanos > nowNanos) {

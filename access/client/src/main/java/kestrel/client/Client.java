@@ -326,6 +326,14 @@ public final class Client implements Agent {
         valve.set(held);
     }
 
+    /** For the venue's own doors: lets a ready client carry the appends of a tape that another client has taken over. */
+    public TapeCarrier carry(RemoteTape tape) {
+        RemoteTape own = tape.through(calls);
+        TapeCondition condition = own.newCondition();
+        attachments.get(own.partition()).dependOn(condition);
+        return new TapeCarrier(this, own, condition);
+    }
+
     public long reconnects() {
         return gateway.reconnects();
     }

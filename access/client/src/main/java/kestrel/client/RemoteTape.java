@@ -46,6 +46,19 @@ public final class RemoteTape {
                 });
     }
 
+    /** The same tape and writer, through another client's calls. */
+    RemoteTape through(Calls others) {
+        return new RemoteTape(others, partition, name, writer, pass, opened);
+    }
+
+    int partition() {
+        return partition;
+    }
+
+    TapeCondition newCondition() {
+        return new TapeCondition(calls, partition, name, opened.generation());
+    }
+
     /** Whether nobody else took the tape over, and funds did not drop it, between that view of it and this. */
     public boolean follows(RemoteTape earlier) {
         return opened.generation() == earlier.opened.generation() + writer;

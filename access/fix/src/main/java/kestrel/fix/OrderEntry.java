@@ -253,7 +253,7 @@ final class OrderEntry {
         if (next.action == Action.NEW) {
             ticket.sent = store.sent.add(next.account, next.clientOrderId, ticket.clOrdId);
             Request order = new Request().copyFrom(next);
-            venue.writeAhead.whenDurable(() -> send(ticket, order));
+            venue.writeAhead.behindTape(order.account, () -> send(ticket, order));
             context.wake();
         } else if (venue.writeAhead.isEmpty()) {
             send(ticket, next);

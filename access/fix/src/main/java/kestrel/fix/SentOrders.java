@@ -38,7 +38,7 @@ final class SentOrders {
         this.tape = tape;
     }
 
-    /** The order may leave once the tape is durable up to its present end. */
+    /** The order must not reach the funds log before the tape's present end. */
     Sent add(long account, long id, String label) {
         OrderTable.Id key = new OrderTable.Id(account, id);
         Sent sent = orders.get(key);

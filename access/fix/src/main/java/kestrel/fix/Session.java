@@ -421,6 +421,7 @@ final class Session implements SessionContext, Inbound.Listener {
         if (store.hasNews(Math.max(decided, store.decidedSeq()), lazily)) {
             sealedNanos = nowNanos;
             store.seal(decided);
+            open.venue.writeAhead.release();
         } else if (stage == Stage.ENDING
                 && !store.tape.isWriting()
                 && (open.outbound.isDone() || !connection.socket.isOpen())) {

@@ -2,8 +2,11 @@ package kestrel.fix;
 
 import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import kestrel.client.Client;
 import kestrel.client.RemoteTape;
+import kestrel.client.TapeCarrier;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.funds.TapeCall;
@@ -19,7 +22,7 @@ final class Tape {
     private static final TapeRecord[] KINDS = TapeRecord.values();
     private static final int LENGTH_BYTES = 2;
 
-    private static final int MAX_PIECES_IN_FLIGHT = 4;
+    private static final int MAX_PIECES_IN_FLIGHT = 8;
 
     /** Part or all of a block, until funds has it. */
     private static final class Piece {
@@ -46,6 +49,7 @@ final class Tape {
     private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
     private final SessionContext context;
     private RemoteTape remote;
+    private @Nullable TapeCarrier carrier;
     private final Encoder bytes = new Encoder(4096);
     /** The position of the first of {@link #bytes}. */
     private long base;
@@ -53,6 +57,9 @@ final class Tape {
     private long start;
     private long durable;
     private long sealed;
+    /** The end of the last block that has left with the carrier. */
+    private long carried;
+
     private int recordAt;
     private boolean tight;
 
@@ -112,6 +119,16 @@ final class Tape {
     /** No gateway can take over the session without all that lies before this. */
     long durable() {
         return durable;
+    }
+
+    /** From now on blocks leave with the session's requests, for as long as that client lasts. */
+    void carryWith(Client trader) {
+        carrier = trader.carry(remote);
+    }
+
+    /** Whether a request of the account that is offered now can be in the funds log only if the tape is, up to the position. */
+    boolean precedes(long position, long account) {
+        return position <= durable || (position <= carried && carrier != null && carrier.putAhead(carried, account));
     }
 
     /** Whether funds is short of room for this key. */
@@ -215,9 +232,15 @@ final class Tape {
     private void write(Piece piece, boolean first) {
         piece.inFlight = true;
         findBytes(piece);
-        var call = remote.append(piece.from, piece.bytes, piece.endsBlock, piece.start, piece.idle)
-                .thenApply(Optional::of);
-        context.then(first ? call : call.exceptionally(_ -> Optional.empty()), reply -> {
+        TapeCarrier bearer = carrier == null || carrier.hasStopped() ? null : carrier;
+        var call = (bearer == null ? remote : bearer.tape())
+                .append(piece.from, piece.bytes, piece.endsBlock, piece.start, piece.idle)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> first && (bearer == null || !bearer.hasStopped())
+                        ? CompletableFuture.failedFuture(failure)
+                        : CompletableFuture.completedFuture(Optional.empty()));
+        carried = bearer != null && piece.endsBlock ? Math.max(carried, piece.to) : carried;
+        context.then(call, reply -> {
             piece.inFlight = false;
             piece.stored = reply.isPresent();
             piece.overtook = reply.isEmpty();

@@ -251,6 +251,7 @@ final class VenueSession implements ReportListener {
             if (open != null) {
                 onOpen = null;
                 store.setIdle(false);
+                store.tape.carryWith(client());
                 open.run();
             }
         });

@@ -120,6 +120,11 @@ final class FundsLeader implements Leadership {
                 case Call.Attach attach -> sessions.attach(caller, envelope, throttles.of(envelope), attach);
                 case Call.Close close -> sessions.close(caller, envelope.keyTag(), close);
                 case Call.LiftFence lift -> sessions.liftFence(caller, envelope.keyTag(), lift);
+                case Call.RequireTape need -> {
+                    if (!tapes.meets(envelope.keyTag(), need)) {
+                        sessions.interrupt(caller, envelope.keyTag(), need.session(), need.epoch());
+                    }
+                }
                 case Call.CancelKeyOrders call -> keyOrders.cancel(caller, envelope, call, sessions::detachKey);
                 case Call.Hangup _ -> readQueues.onHangup(caller);
                 case Call.ReadBalances read ->

@@ -118,6 +118,15 @@ public final class SessionRequests {
         }
     }
 
+    /** Drops what the caller's session has waiting, and what it sends until it attaches again. */
+    void interrupt(Caller caller, long keyTag, long session, long epoch) {
+        int slot = sessions.find(keyTag, session);
+        if (attachment(slot, caller.origin(), caller.connection(), epoch) != null) {
+            detach(slot);
+            replyDropped(caller, session, epoch, slot);
+        }
+    }
+
     /** Drops what the key's sessions have waiting. Their clients attach again, and resend it. */
     void detachKey(long keyTag) {
         for (Attachment attachment : new ArrayList<>(attachments.values())) {

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import static kestrel.funds.FakeVenue.BTC_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +13,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
@@ -43,6 +45,26 @@ class TapeTest extends Story {
         assertThat(append(24, 2008, 3000, true, 0)).isEqualTo(APPENDED);
         assertThat(read(24, 600)).isEqualTo(Arrays.copyOfRange(bytes, 600, 3000));
         assertThat(client.ask(new TapeCall.Read(1, NAME, 24, 592))).isEqualTo(STALE);
+    }
+
+    @Test
+    void requestsThatDependOnATapeAreDecidedOnlyBehindItsSealedBytes() {
+        open(11);
+        append(11, 0, 512, true, 0);
+        append(11, 512, 1024, false, 0);
+        assertThat(orderBehind(11, 512, 1)).isEqualTo("locked 1");
+        assertThat(orderBehind(11, 1024, 2)).as("unsealed").isEqualTo(FakeClient.WAITING);
+        assertThat(client.replies)
+                .anyMatch(reply -> reply instanceof Reply.Attached attached
+                        && attached.status() == Reply.Attached.Status.NOT_ATTACHED);
+
+        append(11, 1024, 2048, true, 0);
+        client.reattach();
+        venue.run();
+        assertThat(client.answer(2)).isEqualTo("locked 1");
+
+        open(13);
+        assertThat(orderBehind(11, 1024, 3)).as("taken over").isEqualTo(FakeClient.WAITING);
     }
 
     @Test
@@ -124,6 +146,13 @@ class TapeTest extends Story {
         venue.advanceMillis(Duration.ofHours(25).toMillis());
         assertThat(session(4, most, false)).isTrue();
         assertThat(exists(2)).isFalse();
+    }
+
+    private String orderBehind(long generation, long position, long id) {
+        client.call(new Call.RequireTape(client.session, client.epoch, NAME, generation, position));
+        long number = client.send(buy(id, BTC_USD, 1, 1));
+        venue.run();
+        return client.answer(number);
     }
 
     /** Returns whether there was room for it. */

@@ -15,6 +15,7 @@ public sealed interface Call
                 Call.Close,
                 Call.Hangup,
                 Call.LiftFence,
+                Call.RequireTape,
                 Call.CancelKeyOrders,
                 Call.ReadBalances,
                 Call.ListBalances,
@@ -49,6 +50,7 @@ public sealed interface Call
             case AccountCall.CancelAfter.TYPE ->
                 new AccountCall.CancelAfter(
                         in.varint(), in.varint(), in.i64(), in.varint(), in.hasRemaining() ? in.i64() : 0);
+            case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64());
             case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Append.TYPE -> TapeCall.Append.read(in);
@@ -213,6 +215,19 @@ public sealed interface Call
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).i64(session).varint(epoch).varint(firings);
+        }
+    }
+
+    /**
+     * Ends the session's attachment unless that generation of the key's tape is sealed up to the position, so that the
+     * requests which follow are dropped, and resent after the next attach. It has no reply. See {@link TapeCall}.
+     */
+    record RequireTape(long session, long epoch, long name, long generation, long position) implements Call {
+        static final int TYPE = 51;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).i64(session).varint(epoch).i64(name).varint(generation).varint(position);
         }
     }
 

@@ -13,6 +13,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
@@ -73,6 +74,11 @@ public final class TapeCalls {
         };
         add(bytesByKey, keyTag, tapes.length(tape) - before);
         return reply;
+    }
+
+    public boolean meets(long keyTag, Call.RequireTape need) {
+        int tape = tapes.find(keyTag, need.name());
+        return !isFenced(tape, need.generation()) && tapes.sealed(tape) >= need.position();
     }
 
     private Reply open(long keyTag, int found, TapeCall.Open call) {

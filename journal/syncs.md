@@ -71,7 +71,7 @@ In the cluster, at 300,000 a second, one run each on one machine:
 |---|---|---|---|
 | Each writer on a core of its own (0.3.0) | 313 / 1,009 | 1.23 / 4.07 | 11.3 |
 | Writers on the disk's core (kept) | 223 / 517 | 0.95 / 2.19 | 11.2 |
-| The same, and that core kept awake (VIGIL) | 351 / 3,122 | 2.11 / 6.40 | 11.2 |
+| The same, and that core kept awake (`1bdf435b`) | 351 / 3,122 | 2.11 / 6.40 | 11.2 |
 | Cores of their own, and all four kept awake | 188 / 405 | 0.79 / 2.32 | 14.8 |
 
 **Wrong guess:** that a thread of idle priority gives way at once. Beside threads that wake thousands of times a second it is still owed a slice now and then, and takes it whole.

@@ -115,12 +115,17 @@ public final class RunOptions {
         return shape.plan(layout == null ? otherwise : layout);
     }
 
-    /** Starts a cluster, and stops and deletes it however the run ends. */
-    public Summary onOwnCluster(ClusterPlan plan, Function<Target, Summary> run) {
-        Listing listing = ListingFiles.standard(
+    /** What a cluster of their own lists. */
+    public Listing listing() {
+        return ListingFiles.standard(
                 pairs > 0 ? pairs : ListingFiles.STANDARD_PAIRS,
                 shape.partitions,
                 ClusterPlan.checkShards(shape.shards));
+    }
+
+    /** Starts a cluster, and stops and deletes it however the run ends. */
+    public Summary onOwnCluster(ClusterPlan plan, Function<Target, Summary> run) {
+        Listing listing = listing();
         plan.checkPortsAreFree(shape.partitions);
         try (ScratchCluster scratch = new ScratchCluster(plan, listing)) {
             boolean passed = false;

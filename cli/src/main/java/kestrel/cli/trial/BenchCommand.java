@@ -73,6 +73,14 @@ public final class BenchCommand implements Runnable {
     @Nullable
     String listen;
 
+    @Option(
+            names = "--write-files",
+            paramLabel = "FOLDER",
+            description =
+                    "Send nothing, and write the traffic for a new test cluster as deposits.csv, resting.csv and orders.csv.")
+    @Nullable
+    Path filesFolder;
+
     @Mixin
     RunOptions options = new RunOptions();
 
@@ -96,6 +104,13 @@ public final class BenchCommand implements Runnable {
             settings.fleet = new Fleet.Plan(Arguments.address("--listen", listen), generators);
         }
         settings.validate();
+        if (filesFolder != null) {
+            if (dir != null) {
+                throw new CommandException("--write-files uses no cluster, so it cannot go with --dir");
+            }
+            new TrafficFiles(options.listing(), settings).write(filesFolder, time);
+            return;
+        }
         if (dir == null) {
             options.report(options.onOwnCluster(options.plan(Layout.SMALL), target -> bench(target, settings, time)));
             return;

@@ -66,12 +66,15 @@ public final class Client implements Agent {
             (account, name, millis) -> query(queries -> queries.cancelAfter(account, name, millis, session())));
     private final Supplier<Checkpoint> checkpoints = this::checkpoint;
     private final long session;
+    /** With no earlier run whose requests must be answered first, it need not wait for a partition that is away. */
+    private final boolean isNewSession;
 
     /** Until then, a gateway that lacks a partition of the checkpoint's may only have yet to hear of it. */
     private final long lagEndsNanos;
 
     private final List<Attachment> attachments = new ArrayList<>();
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
+    private final Outages outages = new Outages(attachments);
     private final Gathering gathering = new Gathering();
     private final Encoder out = new Encoder();
     private final CompletableFuture<Markets> whenReady = new CompletableFuture<>();
@@ -102,6 +105,7 @@ public final class Client implements Agent {
         valve = new ReportValve(gateway);
         reporter = new Reporter(listener, accounts, this::fateOfFirst, this::whileMidFrame);
         sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
+        isNewSession = options.checkpoint == null && options.session.isEmpty();
         if (options.checkpoint == null) {
             session = options.session.orElseGet(platform.random()::nextLong);
             cursor = options.from == null ? cursor : options.from.copy();
@@ -156,15 +160,16 @@ public final class Client implements Agent {
         }
         Listing listing = markets().listing();
         Attachment attachment = attachments.get(listing.partitionOf(request.account));
+        boolean away = outages.refuses(attachment, request);
         // A partition that was added while the client ran takes requests once its attach has succeeded.
-        if (!attachment.isStarted()) {
+        if (!away && !attachment.isStarted()) {
             return false;
         }
         Window open = attachment.window;
         if (TermsCheck.hasBadMaxSpend(request) && !request.market) {
             // The wire has no place for it, so funds would never see it.
             unsent.add(Unsent.copyOf(request, tag, Reason.BAD_AMOUNT));
-        } else if (!allShardsStarted && couldMissEvents(request, listing)) {
+        } else if (away || (!allShardsStarted && couldMissEvents(request, listing))) {
             unsent.add(Unsent.copyOf(request, tag, Reason.SHARD_RECOVERING));
 
         } else if (!open.add(request, tag)) {
@@ -366,6 +371,7 @@ public final class Client implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        long outageDue = outages.step(nowNanos, gateway.isImpaired());
         if (failure == null && !ready && isStarted()) {
             ready = true;
             whenReady.complete(markets());
@@ -387,7 +393,7 @@ public final class Client implements Agent {
             }
             waiting |= attachment.isWaiting();
         }
-        long due = Math.min(renewalDue, calls.step(nowNanos, out));
+        long due = Math.min(Math.min(renewalDue, outageDue), calls.step(nowNanos, out));
         if (failure != null) {
             return IDLE;
         }
@@ -424,7 +430,9 @@ public final class Client implements Agent {
     }
 
     private boolean isStarted() {
-        return subscribed && attachments.stream().allMatch(Attachment::isStarted);
+        return subscribed
+                && attachments.stream()
+                        .allMatch(attachment -> attachment.isStarted() || (isNewSession && outages.isAway(attachment)));
     }
 
     /** Until a shard's reports have a starting point, they might start after this request's events. */
@@ -514,6 +522,7 @@ public final class Client implements Agent {
         @Override
         public void onFunds(int partition, Decoder message) {
             Attachment attachment = attachment(partition);
+            outages.onHeard(partition);
             if (AnswerRun.isNext(message)) {
                 attachment.onAnswers();
                 midFrame = true;

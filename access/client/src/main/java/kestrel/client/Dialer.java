@@ -96,6 +96,11 @@ final class Dialer {
         return current != null;
     }
 
+    /** Whether the gateway in use says that it is slow, or lacks funds or a shard. */
+    boolean isImpaired() {
+        return current != null && current.impairment > 0;
+    }
+
     long reconnects() {
         return Math.max(0, connections - 1);
     }

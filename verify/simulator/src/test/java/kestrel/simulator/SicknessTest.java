@@ -3,8 +3,15 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import kestrel.client.Client;
+import kestrel.client.ClientOptions;
+import kestrel.client.Report;
 import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.spec.Role;
@@ -13,6 +20,11 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Allowance;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.Balance;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import org.junit.jupiter.api.Tag;
@@ -267,12 +279,33 @@ class SicknessTest {
         assertThat(first.sickness()).isEqualTo(handOvers == 0 ? null : Sickness.SLOW_PROCESSOR);
     }
 
-    @Test
-    void whileOnePartitionHasNoLeaderTheOthersAcceptNoOrder() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void whileOnePartitionHasNoLeaderTheOthersAcceptNoOrderAndAnswerAllElse(int down) {
         Floor floor = new Floor(2);
-        Duration outage = Duration.ofSeconds(4);
-        floor.cluster.holders(ServiceNames.funds(1)).subList(0, 2).forEach(member -> member.stop(true, outage));
+        Duration outage = Duration.ofSeconds(8);
+        floor.cluster.holders(ServiceNames.funds(down)).subList(0, 2).forEach(member -> member.stop(true, outage));
         floor.requireOrdersRefused();
+        // By now a lease from before the outage has ended.
+        floor.requireOrdersRefused();
+        assertThat(floor.firstOf(Role.GATEWAY).vital(Vital.READY)).isOne();
+
+        Map<Long, Report> answers = new HashMap<>();
+        Host host = floor.world.host("newcomer");
+        ClientOptions options = floor.cluster.blueprint.clientOptions(0).accounts(Accounts.none());
+        Client client = host.start(platform -> new Client(platform, options, it -> answers.put(it.tag, it.copy())));
+        floor.within(Duration.ofSeconds(1), client::isReady);
+        long served = floor.unusedAccountOf(1 - down);
+        client.offer(new Request().limit(served, 1, 0, Side.BUY, TimeInForce.GTC, 1, 1), 1);
+        client.offer(new Request().cancel(served, 2, 0, 1), 2);
+        client.offer(new Request().cancel(floor.unusedAccountOf(down), 3, 0, 1), 3);
+        CompletableFuture<List<Balance>> balances = client.balances(served);
+        host.post(() -> {});
+        floor.within(Duration.ofMillis(100), () -> answers.size() == 3 && balances.isDone());
+        assertThat(answers.values())
+                .extracting(answer -> answer.event + " " + answer.reason)
+                .containsExactly("REFUSED SHARD_RECOVERING", "ACCEPTED null", "REFUSED SHARD_RECOVERING");
+        assertThat(balances).isCompleted();
 
         floor.pass(outage.toSeconds());
         floor.requireGoodService();
@@ -326,6 +359,13 @@ class SicknessTest {
 
         Machine leader() {
             return members().stream().filter(Machine::leads).findFirst().orElseThrow();
+        }
+
+        long unusedAccountOf(int partition) {
+            return LongStream.iterate(1000, account -> account + 1)
+                    .filter(account -> cluster.blueprint.listing().partitionOf(account) == partition)
+                    .findFirst()
+                    .orElseThrow();
         }
 
         Machine runningMember(boolean leads) {

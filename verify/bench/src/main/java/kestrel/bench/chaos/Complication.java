@@ -3,9 +3,19 @@ package kestrel.bench.chaos;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import kestrel.bench.Settings;
+import kestrel.bench.load.Guest;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Words;
+import kestrel.protocol.client.Accounts;
 
 /** Faults that one sick machine does not cover. Each reports the elections that it caused. */
 enum Complication implements Scenario {
@@ -54,7 +64,7 @@ enum Complication implements Scenario {
             stage.expect("refusals for lack of disk", () -> stage.run.load().refusals() > refusals);
         }
     },
-    /** Two members of one partition are killed. The others cannot have their orders matched, and must refuse them. */
+    /** Two members of each partition in turn are killed. The other must refuse a new client's order, and answer its read. */
     LEADERLESS_PARTITION {
         @Override
         public int partitions() {
@@ -63,14 +73,33 @@ enum Complication implements Scenario {
 
         @Override
         void strike(Stage stage, Ward ward, Scale scale) {
-            // Without the first partition, gateways lose their lease and pass nothing on to be refused.
-            List<String> two = stage.target.folder().spec().members(1).subList(0, 2);
-            long refusals = stage.run.load().refusals();
-            stage.kill(two);
-            stage.expect(
-                    "refusals from the other partition", () -> stage.run.load().refusals() > refusals);
-            stage.run.pass(scale.outage());
-            stage.start(two);
+            for (int down = 0; down < 2; down++) {
+                List<String> two = stage.target.folder().spec().members(down).subList(0, 2);
+                stage.kill(two);
+                stage.run.pass(scale.outage().plus(GATEWAYS_LEASE));
+                requireAnswersOf(1 - down, stage);
+                stage.start(two);
+                stage.awaitHealthy();
+            }
+        }
+
+        private static void requireAnswersOf(int partition, Stage stage) {
+            Listing listing = stage.run.population().listing();
+            long account = LongStream.iterate(stage.run.population().accounts().last() + 1, next -> next + 1)
+                    .filter(next -> listing.partitionOf(next) == partition)
+                    .findFirst()
+                    .orElseThrow();
+            try (Guest newcomer =
+                    stage.run.newGuest(stage.target.clientOptions().apply(0).accounts(Accounts.none()))) {
+                CompletableFuture<Map<String, Long>> order =
+                        newcomer.send(1, 0, _ -> new Request().limit(account, 0, 0, Side.BUY, TimeInForce.GTC, 1, 1));
+                CompletableFuture<?> read = newcomer.readBalances(account);
+                stage.expect("answers from partition " + partition, () -> order.isDone() && read.isDone());
+                if (!order.join().containsKey(Words.of(Reason.SHARD_RECOVERING)) || read.isCompletedExceptionally()) {
+                    stage.run.violation("partition " + partition + " did not refuse an order and answer a read: "
+                            + order.join() + ", " + read);
+                }
+            }
         }
     },
     /** The leader is killed just as a follower starts again, so that the partition waits for both. */
@@ -85,6 +114,7 @@ enum Complication implements Scenario {
         }
     };
 
+    private static final Duration GATEWAYS_LEASE = Duration.ofSeconds(2);
     private static final Duration HALF_FLAP = Duration.ofMillis(500);
     private static final int FLAPS_PER_SECOND_OF_OUTAGE = 5;
 

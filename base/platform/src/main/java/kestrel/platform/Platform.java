@@ -36,6 +36,11 @@ public interface Platform {
     /** Says that about this much is going to be allocated at once. It may block, and any thread may call it. */
     default void expectMemory(long bytes) {}
 
+    /** Whether the process's thread now keeps a core busy between turns, so that nobody has to wake it. */
+    default boolean polls() {
+        return false;
+    }
+
     /** The share of its time that the process's thread has lately waited for a core because of other programs. */
     default double starvedShare() {
         return 0;

@@ -208,6 +208,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public boolean polls() {
+        return ownsCore || options.spin();
+    }
+
+    @Override
     public double starvedShare() {
         return Math.max(starvation == null ? 0 : starvation.share(), processor == null ? 0 : processor.stalledShare());
     }

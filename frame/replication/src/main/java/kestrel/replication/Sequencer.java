@@ -57,6 +57,7 @@ final class Sequencer {
     private final Decoder payload = new Decoder();
     private final Decider decider;
     private final Feedback feedback;
+    private final Thrift thrift;
     private final long gapNanos;
 
     private final long[] demandTenures;
@@ -103,6 +104,7 @@ final class Sequencer {
         partner = group.partner;
         decidedVenue = Objects.requireNonNull(state.venue());
         wiring = new Wiring(group.host.mesh().spec(), decidedVenue);
+        thrift = new Thrift(log.log.end(), group.host.platform().nanos());
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
         demandTenures = new long[wiring.partitions()];
@@ -188,6 +190,7 @@ final class Sequencer {
     long work(long nowNanos) {
         inbox.tend(nowNanos, holdKey);
         long end = log.log.end();
+        thrift.observe(end, group.host.platform().polls(), nowNanos);
         finishRounds();
         feedMachine(nowNanos);
         followVenue();
@@ -198,7 +201,8 @@ final class Sequencer {
         if (running.size() >= ROUNDS_AHEAD) {
             return Agent.IDLE;
         }
-        return inbox.isEmpty() ? Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()) : nowNanos;
+        long due = inbox.isEmpty() ? Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()) : nowNanos;
+        return Math.max(due, nextRoundAt());
     }
 
     /** Puts every change that the machine has made into the log. The caller then has the machine to itself. */
@@ -216,7 +220,7 @@ final class Sequencer {
     }
 
     private void feedMachine(long nowNanos) {
-        if (running.size() >= ROUNDS_AHEAD) {
+        if (running.size() >= ROUNDS_AHEAD || nowNanos < nextRoundAt()) {
             return;
         }
         takeRequests();
@@ -242,11 +246,17 @@ final class Sequencer {
         }
     }
 
+    /** Work that is left over does not wait. */
+    private long nextRoundAt() {
+        long gap = thrift.roundGapNanos(requestBytes + inbox.bytes());
+        return gap == 0 ? 0 : Math.min(sealedAt + gap, workAt);
+    }
+
     private long sealAt() {
         if (Math.max(requestBytes, decidedBytes) >= FULL_BATCH_BYTES) {
             return 0;
         }
-        long earliest = sealedAt + leader.batchSpacingNanos();
+        long earliest = sealedAt + Math.max(leader.batchSpacingNanos(), thrift.sealGapNanos(requestBytes));
         boolean sealing = lastStamp > log.lastStamp();
         if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.

@@ -19,7 +19,7 @@ public enum Setting {
     /** The least time between two sends to a twin that no gateway follows. */
     STANDBY_PACE_US(2000, 0),
     /** The least time between two sends to settlement, or of the ledger to funds. */
-    SETTLEMENT_PACE_US(5000, 0),
+    SETTLEMENT_PACE_US(10_000, 0),
     /** How many of the spares carry the matching processes' links to the rest. See {@link Relays}. */
     RELAYS(0, 0),
     /** Unless it is 0, a busy process on a host with 16 cores or more takes one for itself. */

@@ -106,6 +106,11 @@ public final class Ailing implements Platform {
     }
 
     @Override
+    public boolean polls() {
+        return real.polls();
+    }
+
+    @Override
     public double starvedShare() {
         return real.starvedShare();
     }

@@ -29,7 +29,9 @@ final class Thrift {
     void observe(long logEnd, boolean polls, long nowNanos) {
         if (nowNanos - sinceNanos >= PERIOD_NANOS) {
             long perMilli = (logEnd - logEndThen) / ((nowNanos - sinceNanos) / 1_000_000);
-            gapNanos = polls ? 0 : Math.clamp((perMilli - EASY_BYTES_PER_MILLI) * GAP_NANOS_PER_BYTE, 0, LONGEST_GAP_NANOS);
+            gapNanos = polls
+                    ? 0
+                    : Math.clamp((perMilli - EASY_BYTES_PER_MILLI) * GAP_NANOS_PER_BYTE, 0, LONGEST_GAP_NANOS);
             logEndThen = logEnd;
             sinceNanos = nowNanos;
         }

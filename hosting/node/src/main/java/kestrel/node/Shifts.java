@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a process's threads among its twins. Gateways follow one twin of each shard, so those go first, on the process's
- * own thread, and a helper takes some of them when much comes at once. A partner applies the standbys in large pieces. Without
+ * own thread, and a helper takes some of them under a high, lasting load. A partner applies the standbys in large pieces. Without
  * one they get small pieces of time afterwards, which a burst can overtake, and larger ones the longer they stay behind.
  */
 final class Shifts {
     private static final long SMALL_BYTES = 1024;
     private static final long LARGE_BYTES = 32 * 1024;
     private static final long PARTNER_BYTES = 128 * 1024;
+    /** Half a million requests a second. A burst alone is over before a helper has woken and warmed its cache. */
+    private static final long BUSY_BYTES_PER_MILLI = 6000;
+
+    private static final long PERIOD_NANOS = 50_000_000;
     /** Some 250 requests, which take several times as long as waking the helper. */
     private static final long SHARED_FROM_BYTES = 3 * 1024;
     /** The process's own thread also has the sockets and logs to serve. */
@@ -34,6 +38,9 @@ final class Shifts {
     private @Nullable Loan ofStandbys;
     private @Nullable Loan ofAwaited;
     private DerivedService[] services = {};
+    private boolean busy;
+    private long reviewedNanos;
+    private long appliedAtReview;
     private int nextStandby;
     private long behindSinceNanos = Long.MAX_VALUE;
 
@@ -60,7 +67,11 @@ final class Shifts {
         for (DerivedService service : services) {
             (host.isAwaited(service) ? awaited : standbys).add(service);
         }
-        long deadline = ofAwaited != null && ofAwaited.isBack() ? shareAwaited(ofAwaited, nowNanos) : Agent.IDLE;
+        if (nowNanos - reviewedNanos >= PERIOD_NANOS) {
+            reviewLoad(nowNanos);
+        }
+        long deadline =
+                busy && ofAwaited != null && ofAwaited.isBack() ? shareAwaited(ofAwaited, nowNanos) : Agent.IDLE;
         for (int i = 0; i < awaited.size(); i++) {
             deadline = Math.min(deadline, awaited.get(i).step(nowNanos));
         }
@@ -70,6 +81,17 @@ final class Shifts {
     /** Asks for another turn at once if it applied anything, since the output has yet to be served. */
     long stepStandbys(long nowNanos) {
         return ofStandbys != null ? lendStandbys(ofStandbys, nowNanos) : applyStandbys(nowNanos);
+    }
+
+    /** A change in which twins are awaited misleads it for one period, which costs only speed. */
+    private void reviewLoad(long nowNanos) {
+        long applied = 0;
+        for (int i = 0; i < awaited.size(); i++) {
+            applied += awaited.get(i).appliedBytes();
+        }
+        busy = (applied - appliedAtReview) / ((nowNanos - reviewedNanos) / 1_000_000) >= BUSY_BYTES_PER_MILLI;
+        appliedAtReview = applied;
+        reviewedNanos = nowNanos;
     }
 
     private @Nullable Loan newLoan(String threadName) {

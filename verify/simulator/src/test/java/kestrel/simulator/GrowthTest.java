@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import kestrel.pipeline.spec.Wiring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -85,6 +86,18 @@ class GrowthTest {
 
         assertThat(market.venue().placement().enrolled()).isEmpty();
         assertThat(market.refusals).isEmpty();
+    }
+
+    @Test
+    void aShardThatHasNotHeardOfTheForkIsNotToldToTrimPastIt() {
+        Market market = new Market(1);
+        Wiring before = market.cluster.wiring();
+        market.addPartition(0);
+        market.within(2, () -> market.isAt(Split.Stage.FORKING));
+        Wiring after = market.cluster.wiring();
+
+        assertThat(before.consumers(0)).contains(before.feedbackConsumer(0)).doesNotContain(after.feedbackConsumer(0));
+        assertThat(after.consumers(0)).contains(after.feedbackConsumer(0), after.feedbackConsumer(1));
     }
 
     @Test

@@ -147,6 +147,7 @@ public final class WarmUp {
         if (!fitsFollowers(members, here.size(), cores())) {
             return;
         }
+        node.setWarming(Warming.WHILE_LIVE);
         ProcessStatus status;
         do {
             Wait.until(POLL, () -> false);
@@ -155,7 +156,6 @@ public final class WarmUp {
             status = asked.join();
         } while (!status.live());
         if (!status.leader()) {
-            node.setWarming(Warming.WHILE_LIVE);
             String name = "funds-0";
             try (Throwaway throwaway =
                     new Throwaway(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(name)), true)) {

@@ -131,9 +131,10 @@ public final class Partitions {
         site.await(
                 "the new members",
                 () -> site.cluster.status(names, STATUS_PATIENCE).stream()
-                        .filter(state -> state.status() == null)
+                        // Every shard would wait for a leader whose code is not compiled yet.
+                        .filter(state -> state.status() == null || state.isWarming())
                         .findFirst()
-                        .map(state -> state.name() + " does not answer"));
+                        .map(state -> state.name() + (state.status() == null ? " does not answer" : " is warming up")));
         // A partition is not split again until what was in flight at its last split has been settled.
         site.await(
                 "settlement",

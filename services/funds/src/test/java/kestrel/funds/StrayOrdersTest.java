@@ -1,9 +1,9 @@
 package kestrel.funds;
 
-import java.util.ArrayList;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Split;
@@ -37,7 +37,10 @@ class StrayOrdersTest {
         venue.advanceMillis(600);
         group.leadership.work(0);
 
-        assertThat(group.machine().requestsInFlight(venue.listing.pairs().get(BTC_USD).shard())).isZero(); }
+        assertThat(group.machine()
+                        .requestsInFlight(venue.listing.pairs().get(BTC_USD).shard()))
+                .isZero();
+    }
 
     @Test
     void noneIsListed() {

@@ -1,6 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.pipeline.spec.Wiring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -16,6 +15,7 @@ import kestrel.client.Report;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
+import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Placement;

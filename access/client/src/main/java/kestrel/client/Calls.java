@@ -1,12 +1,17 @@
 package kestrel.client;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
@@ -40,6 +45,7 @@ final class Calls {
         int partition;
         int nextPart;
         boolean inFlight;
+        long sentNanos;
         long retryNanos;
 
         @Nullable
@@ -68,6 +74,10 @@ final class Calls {
     private final Runnable wake;
     private final TreeMap<Long, Open> open = new TreeMap<>();
     private final TreeMap<Long, Open> unsent = new TreeMap<>();
+    /** When each partition last replied. */
+    private final Map<Integer, Long> heardNanos = new HashMap<>();
+
+    private long makeRoomNanos;
     private long lastId;
     private @Nullable ClientException failure;
 
@@ -150,6 +160,7 @@ final class Calls {
         if (call == null) {
             return;
         }
+        heardNanos.put(call.partition, platform.nanos());
         if (!(reply instanceof Reply.Failed(long _, Reason reason))) {
             remove(call).complete(reply);
         } else if (reason == Reason.VENUE_HALTED) {
@@ -178,7 +189,34 @@ final class Calls {
         if (open.isEmpty()) {
             return Agent.IDLE;
         }
-        return Math.min(open.firstEntry().getValue().deadlineNanos, sendUnsent(nowNanos, MAX_IN_FLIGHT, out));
+        long due = open.firstEntry().getValue().deadlineNanos;
+        if (gateway.isImpaired() && open.size() > MAX_IN_FLIGHT) {
+            makeRoom(nowNanos);
+            due = Math.min(due, makeRoomNanos);
+        }
+        return Math.min(due, sendUnsent(nowNanos, MAX_IN_FLIGHT, out));
+    }
+
+    /** Calls to a partition that is away time out early, if they keep those to another from being sent. */
+    private void makeRoom(long nowNanos) {
+        if (nowNanos < makeRoomNanos) {
+            return;
+        }
+        makeRoomNanos = nowNanos + Outages.AWAY_NANOS / 4;
+        Set<Integer> away = open.values().stream()
+                .filter(call -> call.inFlight
+                        && nowNanos - Math.max(call.sentNanos, heardNanos.getOrDefault(call.partition, 0L))
+                                >= Outages.AWAY_NANOS)
+                .map(call -> call.partition)
+                .collect(Collectors.toSet());
+        Predicate<Open> isStuck = call -> !call.isUrgent() && away.contains(call.destination.getAsInt());
+        if (!unsent.values().stream().allMatch(isStuck)) {
+            for (Open call : open.values().stream().filter(isStuck).toList()) {
+                remove(call)
+                        .completeExceptionally(
+                                new ClientException(ClientException.TIMED_OUT, "its funds partition is away"));
+            }
+        }
     }
 
     /** For a caller that will keep the thread busy, and so delay the end of the turn. */
@@ -206,6 +244,7 @@ final class Calls {
             } else {
                 waiting.remove();
                 call.inFlight = true;
+                call.sentNanos = nowNanos;
                 call.partition = call.destination.getAsInt();
                 call.call.write(Frames.startFunds(call.partition, out));
                 gateway.send(out);

@@ -307,6 +307,14 @@ class SicknessTest {
                 .containsExactly("REFUSED SHARD_RECOVERING", "ACCEPTED null", "REFUSED SHARD_RECOVERING");
         assertThat(balances).isCompleted();
 
+        for (int read = 0; read < 2000; read++) {
+            var _ = client.balances(floor.unusedAccountOf(down));
+        }
+        CompletableFuture<List<Balance>> behindThose = client.balances(served);
+        host.post(() -> {});
+        floor.within(Duration.ofSeconds(1), behindThose::isDone);
+        assertThat(behindThose).isCompleted();
+
         floor.pass(outage.toSeconds());
         floor.requireGoodService();
     }

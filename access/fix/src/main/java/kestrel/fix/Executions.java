@@ -51,7 +51,9 @@ final class Executions {
     }
 
     static OrderState labelled(OrderState state, String label) {
-        return new OrderState(label, state.price(), state.total(), state.filled(), state.filledValue());
+        return label.equals(state.label())
+                ? state
+                : new OrderState(label, state.price(), state.total(), state.filled(), state.filledValue());
     }
 
     void onEvent(Report event) {

@@ -38,6 +38,7 @@ final class OrderEntry {
     private static final long RESEND_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(Fate.MIN_WINDOW.toSeconds() - 10);
 
     final CancelOnDisconnect cancelOnDisconnect;
+    final WriteAhead writeAhead;
     private final VenueSession venue;
     private final SessionContext context;
     private final Logon logon;
@@ -61,6 +62,7 @@ final class OrderEntry {
         this.store = store;
         this.rejects = rejects;
         this.statusRequests = statusRequests;
+        writeAhead = new WriteAhead(store.tape, this::send);
         cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store.orders);
     }
 
@@ -252,15 +254,9 @@ final class OrderEntry {
         next.firstSentMicros = ticket.possDup ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
         if (next.action == Action.NEW) {
             ticket.sent = store.sent.add(next.account, next.clientOrderId, ticket.clOrdId);
-            Request order = new Request().copyFrom(next);
-            venue.writeAhead.behindTape(order.account, () -> send(ticket, order));
             context.wake();
-        } else if (venue.writeAhead.isEmpty()) {
-            send(ticket, next);
-        } else {
-            Request copy = new Request().copyFrom(next);
-            venue.writeAhead.inTurn(() -> send(ticket, copy));
         }
+        writeAhead.send(ticket, next);
     }
 
     private void send(Ticket ticket, Request next) {

@@ -52,13 +52,13 @@ final class VenueSession implements ReportListener {
         this.thread = thread;
         this.logon = logon;
         this.store = store;
-        writeAhead = new WriteAhead(store.tape);
         reversals = new Reversals(store, logon.isDropCopy());
         Rejects rejects = new Rejects(context, store);
         executions = new Executions(store, rejects, logon.isDropCopy());
         statusRequests = new StatusRequests(this, logon, store, rejects, context);
         repair = new GapRepair(this, context, logon, store);
         entry = new OrderEntry(this, context, logon, store, rejects, statusRequests);
+        writeAhead = entry.writeAhead;
     }
 
     void start(Runnable whenOpen) {

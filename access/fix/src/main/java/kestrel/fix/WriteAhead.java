@@ -1,28 +1,51 @@
 package kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import kestrel.protocol.Action;
+import kestrel.protocol.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a new order back until it cannot reach the funds log before the tape's record of it, and what the client sent after
  * it, so that nothing overtakes it.
  */
 final class WriteAhead {
-    private record Held(long position, long account, Runnable action) {}
+    private static final int MAX_SPARES = 256;
+
+    /** A request, or else an action. Reused. */
+    private static final class Held {
+        final Request request = new Request();
+        long position;
+
+        @Nullable
+        Ticket ticket;
+
+        @Nullable
+        Runnable action;
+    }
 
     private final Tape tape;
+    private final BiConsumer<Ticket, Request> sender;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
+    private final ArrayDeque<Held> spares = new ArrayDeque<>();
 
-    WriteAhead(Tape tape) {
+    WriteAhead(Tape tape, BiConsumer<Ticket, Request> sender) {
         this.tape = tape;
+        this.sender = sender;
     }
 
-    boolean isEmpty() {
-        return held.isEmpty();
-    }
-
-    /** Runs the action once a request of the account would follow all that is on the tape now. */
-    void behindTape(long account, Runnable action) {
-        held.add(new Held(tape.end(), account, action));
+    /** Copies the request if it must wait. A new order waits to follow all that is on the tape now. */
+    void send(Ticket ticket, Request request) {
+        if (request.action != Action.NEW && held.isEmpty()) {
+            sender.accept(ticket, request);
+            return;
+        }
+        Held next = hold(request.action == Action.NEW ? tape.end() : 0);
+        next.ticket = ticket;
+        next.request.copyFrom(request);
     }
 
     /** Runs the action as soon as nothing is held before it. */
@@ -30,18 +53,35 @@ final class WriteAhead {
         if (held.isEmpty()) {
             action.run();
         } else {
-            held.add(new Held(0, 0, action));
+            hold(0).action = action;
         }
     }
 
     void release() {
-        while (!held.isEmpty() && tape.precedes(held.element().position, held.element().account)) {
-            held.remove().action.run();
+        while (!held.isEmpty() && tape.precedes(held.element().position, held.element().request.account)) {
+            Held next = held.remove();
+            if (next.action == null) {
+                sender.accept(requireNonNull(next.ticket), next.request);
+            } else {
+                next.action.run();
+            }
+            next.ticket = null;
+            next.action = null;
+            if (spares.size() < MAX_SPARES) {
+                spares.push(next);
+            }
         }
     }
 
     /** The requests stay undecided, so the next connection asks for them again. */
     void drop() {
         held.clear();
+    }
+
+    private Held hold(long position) {
+        Held next = spares.isEmpty() ? new Held() : spares.pop();
+        next.position = position;
+        held.add(next);
+        return next;
     }
 }

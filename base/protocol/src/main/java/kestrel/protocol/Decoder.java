@@ -130,6 +130,20 @@ public final class Decoder {
         return view.wrap(bytes, skip(length), length);
     }
 
+    /** Passes over the next text if it is this one, which must be ASCII and shorter than 128 characters. */
+    public boolean skipsText(String likely) {
+        int length = likely.length();
+        boolean same = remaining() > length && bytes[offset()] == length;
+        // From the end, where ids that are counted differ.
+        for (int i = length; same && i > 0; i--) {
+            same = bytes[offset() + i] == likely.charAt(i - 1);
+        }
+        if (same) {
+            skip(1 + length);
+        }
+        return same;
+    }
+
     public String text() {
         int length = count();
         return length == 0 ? "" : new String(bytes, skip(length), length, StandardCharsets.UTF_8);

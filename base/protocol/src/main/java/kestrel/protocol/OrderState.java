@@ -26,6 +26,10 @@ public record OrderState(String label, long price, long total, long filled, long
     }
 
     public static OrderState read(Decoder in) {
-        return new OrderState(RequestOptions.readLabel(in), in.varint(), in.varint(), in.varint(), in.varint());
+        return readAfter(RequestOptions.readLabel(in), in);
+    }
+
+    static OrderState readAfter(String label, Decoder in) {
+        return new OrderState(label, in.varint(), in.varint(), in.varint(), in.varint());
     }
 }

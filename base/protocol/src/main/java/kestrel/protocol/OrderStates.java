@@ -9,8 +9,10 @@ public final class OrderStates {
 
     public @Nullable OrderState maker;
 
+    private String lastLabel = "";
+
     /** Takes any states that come next, and returns the first byte of the record that they belong to. */
-    public int readUpToRecord(Decoder in) {
+    public int readUpToRecord(Decoder in, Request cause) {
         if (requester != null || maker != null) {
             requester = null;
             maker = null;
@@ -18,12 +20,21 @@ public final class OrderStates {
         int firstByte = in.u8();
         while (firstByte == OrderState.OF_REQUESTER || firstByte == OrderState.OF_MAKER) {
             if (firstByte == OrderState.OF_MAKER) {
-                maker = OrderState.read(in);
+                maker = read(in, cause.options.label());
             } else {
-                requester = OrderState.read(in);
+                requester = read(in, cause.options.label());
             }
             firstByte = in.u8();
         }
         return firstByte;
+    }
+
+    /** A label is mostly the request's or the last state's, and need not be made again. */
+    private OrderState read(Decoder in, String causeLabel) {
+        if (in.skipsText(causeLabel)) {
+            return OrderState.readAfter(causeLabel, in);
+        }
+        lastLabel = in.skipsText(lastLabel) ? lastLabel : RequestOptions.readLabel(in);
+        return OrderState.readAfter(lastLabel, in);
     }
 }

@@ -70,11 +70,11 @@ public final class ResultReader {
 
     /** Returns {@code REQUEST}, {@code TRADE}, {@code RESTING} or {@code DONE}. */
     public LaneRecord next() {
-        int firstByte = states.readUpToRecord(in);
+        int firstByte = states.readUpToRecord(in, request);
         visitedInVain = 0;
         if (firstByte == ResultWriter.VISITED) {
             visitedInVain = in.count();
-            firstByte = states.readUpToRecord(in);
+            firstByte = states.readUpToRecord(in, request);
         }
         LaneRecord kind = LaneRecord.of(firstByte);
         switch (kind) {

@@ -50,6 +50,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Latency on one host](one-host-latency.md), [bursts](bursts.md), [cores](cores.md), [syncs](syncs.md) | Where does the latency go? |
 | [The highest rate](rate.md), [the state machines](state-machine-speed.md), [threads in funds](funds-threads.md), [the cost of funds](funds-cost.md) and [after it](matching-threads.md) | What limits the rate? |
 | [Warming up](warm-up.md) | How is the first order as fast as the rest? |
+| [The cost of the path](path-cost.md) | What do gateways, links, matching and the generator cost, and why are batches spaced again? |
 | [Small machines](small-machines.md) | What changes on a real network? |
 | [Recovery](recovery.md), [long runs](long-runs.md) | How fast is a restart, and does anything grow? |
 | [Warm-up](warm-up.md) | How is code compiled before the first order needs it? |

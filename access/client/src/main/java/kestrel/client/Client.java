@@ -45,9 +45,9 @@ import org.jspecify.annotations.Nullable;
  * A session with the venue, which reconnects, resends and resumes by itself.
  *
  * <p>It belongs to its platform's thread, where its listener runs and its futures complete. Call {@link #step} every
- * turn, after offering requests, which leave together in that step, or within 150 µs above 90,000 a second. {@link ClientGroup} drives many clients on one
- * thread, and {@link BlockingClient} brings a thread of its own. A future that fails does so with a {@link
- * ClientException} as the cause.
+ * turn, after offering requests, which leave together in that step, or within 300 µs above 90,000 a second.
+ * {@link ClientGroup} drives many clients on one thread, and {@link BlockingClient} brings a thread of its own. A future that
+ * fails does so with a {@link ClientException} as the cause.
  */
 public final class Client implements Agent {
     private final Platform platform;

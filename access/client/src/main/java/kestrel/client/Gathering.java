@@ -4,8 +4,7 @@ import java.util.List;
 
 /**
  * Holds a client's requests back for a moment under a high, lasting load. A packet costs the client, its gateway and funds
- * as much as some twenty requests do. A burst is too
- * short to count, and leaves at once.
+ * as much as some twenty requests do. A burst is too short to count, and leaves at once.
  */
 final class Gathering {
     private static final long EASY_PER_MILLI = 90;

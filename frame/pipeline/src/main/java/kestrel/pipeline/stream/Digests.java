@@ -39,12 +39,18 @@ public final class Digests {
         }
         if (stamps[slot] != stamp) {
             stamps[slot] = stamp;
-            write(listing, Stamp.partition(stamp), entry, digest.clear());
+            int offset = entry.offset();
+            int length = entry.remaining();
+            if (!write(listing, Stamp.partition(stamp), entry, digest.clear(), true)) {
+                entry.wrap(entry.array(), offset, length);
+                write(listing, Stamp.partition(stamp), entry, digest.clear(), false);
+            }
         }
         entry.wrap(digest);
     }
 
-    private void write(Listing listing, int origin, Decoder entry, Encoder out) {
+    /** Returns false if it skimmed past a request that it should have kept, which is rare: that of another partition. */
+    private boolean write(Listing listing, int origin, Decoder entry, Encoder out, boolean skims) {
         results.wrap(entry);
         writer.wrap(out);
         boolean kept = !results.isContinued() || listing.partitionOf(results.request.account) != origin;
@@ -53,6 +59,13 @@ public final class Digests {
         }
         int eventsAt = entry.offset();
         while (results.hasNext()) {
+            if (skims && results.nextPlain()) {
+                if (listing.partitionOf(results.plain.account) != origin) {
+                    return false;
+                }
+                kept = false;
+                continue;
+            }
             int recordAt = entry.offset();
             LaneRecord kind = results.next();
             if (kind == LaneRecord.REQUEST) {
@@ -72,6 +85,7 @@ public final class Digests {
         if (kept && results.isCutShort()) {
             writer.putOff(true);
         }
+        return true;
     }
 
     private void writeRequest() {

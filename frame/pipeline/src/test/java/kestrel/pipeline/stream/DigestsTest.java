@@ -44,6 +44,15 @@ class DigestsTest {
     }
 
     @Test
+    void keepsAnotherPartitionsPlainRequestAmongManyThatAreSkimmed() {
+        for (int id = 1; id <= 60; id++) {
+            rest(id == 30 ? 5 : 2, id);
+        }
+
+        assertThat(digestAt(1)).containsExactly("REQUEST 5/30", "RESTING 5/30");
+    }
+
+    @Test
     void doesNotTakeOneEntrysDigestForAnothers() {
         rest(5, 1);
         assertThat(digestAt(1)).isNotEmpty();

@@ -24,6 +24,8 @@ final class Shifts {
     private static final long PERIOD_NANOS = 50_000_000;
     /** Some 250 requests, which take several times as long as waking the helper. */
     private static final long SHARED_FROM_BYTES = 3 * 1024;
+    /** Some 700 requests. */
+    private static final long LENT_ALONE_FROM_BYTES = 8 * 1024;
     /** The process's own thread also has the sockets and logs to serve. */
     private static final int HELPER_PERCENT = 60;
     /** A process with fewer shards shares its host with many others, or has little to do. */
@@ -53,7 +55,7 @@ final class Shifts {
         if (ofStandbys == null && (hasSettlement || all.length >= LEAST_TWINS_FOR_PARTNER)) {
             ofStandbys = newLoan("standbys");
         }
-        if (ofAwaited == null && all.length >= LEAST_TWINS_FOR_PARTNER) {
+        if (ofAwaited == null && (all.length >= LEAST_TWINS_FOR_PARTNER || (all.length > 0 && host.mesh().spec().isSpread()))) {
             ofAwaited = newLoan("helper");
         }
         services = all;
@@ -121,7 +123,7 @@ final class Shifts {
         for (int i = 0; i < awaited.size(); i++) {
             DerivedService service = awaited.get(i);
             Piece piece = service.nextPiece(0);
-            if (piece != null && (loan.bytes() + piece.inputBytes()) * 100 <= total * HELPER_PERCENT) {
+            if (piece != null && suitsHelper(piece.inputBytes(), loan.bytes(), total)) {
                 loan.add(piece);
                 helped.add(service);
             }
@@ -130,6 +132,12 @@ final class Shifts {
             loan.handOver(loan.bytes() < SMALL_BYTES ? Partner.Task.TRIVIAL : Partner.Task.LARGE);
         }
         return deadline;
+    }
+
+    /** The helper takes all of a shard that is far behind, so that the last output is served while it makes the next. */
+    private static boolean suitsHelper(long pieceBytes, long lentBytes, long totalBytes) {
+        return (lentBytes + pieceBytes) * 100 <= totalBytes * HELPER_PERCENT
+                || (lentBytes == 0 && pieceBytes >= LENT_ALONE_FROM_BYTES);
     }
 
     private long lendStandbys(Loan loan, long nowNanos) {

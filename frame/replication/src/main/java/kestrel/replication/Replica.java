@@ -65,6 +65,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final Triage triage;
     private final DeathWatch deathWatch;
     private final SplitSteps splitSteps;
+    private final RecentDirectories directories = new RecentDirectories();
 
     /** Null once the member takes part in its group. */
     private @Nullable Newcomer newcomer;
@@ -288,8 +289,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
-    public boolean narrow(Decoder payload, int lane) {
-        return BatchReader.narrow(payload, lane);
+    public boolean narrow(long stamp, Decoder payload, int lane) {
+        return directories.narrow(stamp, payload, lane);
     }
 
     @Override

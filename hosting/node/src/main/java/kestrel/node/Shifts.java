@@ -55,7 +55,9 @@ final class Shifts {
         if (ofStandbys == null && (hasSettlement || all.length >= LEAST_TWINS_FOR_PARTNER)) {
             ofStandbys = newLoan("standbys");
         }
-        if (ofAwaited == null && (all.length >= LEAST_TWINS_FOR_PARTNER || (all.length > 0 && host.mesh().spec().isSpread()))) {
+        if (ofAwaited == null
+                && (all.length >= LEAST_TWINS_FOR_PARTNER
+                        || (all.length > 0 && host.mesh().spec().isSpread()))) {
             ofAwaited = newLoan("helper");
         }
         services = all;

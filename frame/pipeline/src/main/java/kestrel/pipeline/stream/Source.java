@@ -37,7 +37,7 @@ public interface Source {
     }
 
     /** Narrows an entry's payload to a lane's slice, and returns false if it has none. */
-    default boolean narrow(Decoder payload, int lane) {
+    default boolean narrow(long stamp, Decoder payload, int lane) {
         return false;
     }
 

@@ -262,7 +262,7 @@ final class Subscription {
             // An empty digest is sent too, since a client's cursor may name its position.
             source.digest(spec.knownPartitions(), stamp, payload);
         }
-        return spec.lane() == StreamSpec.WHOLE || source.narrow(payload, spec.lane());
+        return spec.lane() == StreamSpec.WHOLE || source.narrow(stamp, payload, spec.lane());
     }
 
     private void readFromDisk() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Condition implements Agent {
     /** Long enough to outlast a change of leader. */
-    private static final long VERDICT_NANOS = 1_500_000_000;
+    private static final long VERDICT_NANOS = 2_000_000_000;
 
     private static final int LATENESS_TICKS = 4;
     /** With the usual margin, a process is starved once it waits for a core a quarter of the time. */

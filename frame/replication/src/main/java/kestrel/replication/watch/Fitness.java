@@ -40,9 +40,14 @@ record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
                 : null;
     }
 
+    /** The longest of the waits in which the other is clearly better. */
+    long longestFlawBeside(Fitness other, Yardstick usual) {
+        return waits.size() == other.waits.size() ? longest(longerThan(other, usual)) : 0;
+    }
+
     /** Whether it lacks something altogether that the other has. No load explains that. */
     boolean isCutOffBeside(Fitness other, Yardstick usual) {
-        return waits.size() == other.waits.size() && longest(longerThan(other, usual)) == Yardstick.FOR_EVER;
+        return longestFlawBeside(other, usual) == Yardstick.FOR_EVER;
     }
 
     /** With that wait, which is the first for a link to funds, raised to at least this. */

@@ -8,6 +8,7 @@ final class Suspicion {
     static final long SICK_AFTER_NANOS = 400_000_000;
     static final long FIRST_HOLD_NANOS = 2_000_000_000;
     private static final long LONGEST_HOLD_NANOS = 16_000_000_000L;
+    private static final int GRAVE_TIMES = 4;
 
     private long badNanos;
     private long holdNanos;
@@ -29,6 +30,12 @@ final class Suspicion {
         } else if (nowNanos >= wellAt) {
             verdict = null;
         }
+    }
+
+    /** A look at a fault so grave that a few are enough. */
+    void observeGrave(Sickness seen, long nowNanos) {
+        badNanos += (GRAVE_TIMES - 1) * Probes.TICK_NANOS;
+        observe(seen, nowNanos);
     }
 
     /** For a fault that needs no more looks. */

@@ -26,6 +26,9 @@ public final class Triage {
 
     private static final long FLOOD_AFTERMATH_NANOS = 500_000_000;
 
+    /** A new leader's probes queue behind what clients resend, longest on the gateway that has the most. */
+    private static final long RESENDS_NANOS = 1_000_000_000;
+
     private final Group group;
     private final Leaders leaders;
     private final Consensus consensus;
@@ -36,6 +39,7 @@ public final class Triage {
     private final Map<String, Suspicion> suspicions = new HashMap<>();
     private @Nullable Peers peers;
     private long floodedUntil;
+    private long followedAt;
     private long allLedAt;
     private boolean stalled;
     private boolean hasWellFollower = true;
@@ -95,8 +99,10 @@ public final class Triage {
         Sickness own = succession.verdict();
         condition.onVerdict(group.name(group.self), own == Sickness.FULL_DISK ? null : own);
         if (consensus.leader() != null) {
-            judge(peers, yardstick.excusing(lateNanos), nowNanos);
+            boolean resends = nowNanos - followedAt < RESENDS_NANOS;
+            judge(peers, yardstick.excusing(resends ? FLOOD_EXCUSE_NANOS : lateNanos), nowNanos);
         } else {
+            followedAt = nowNanos;
             suspicions.clear();
         }
         watchPartitions(venue, nowNanos);

@@ -3,15 +3,11 @@
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
 
-- **Seed 7100002 at 1,000 machines did not finish in 15 minutes.** After the faults, processes kept being called sick, and twins moved ten times a simulated second. It looks like a feedback loop.
 
 ## Explained, and not fixed
 
-A narrow link on one funds member, while another is marked out, stops the partition.
-
-With two members of one funds partition down, nothing is matched, and the other partitions should refuse quickly. Over HTTP, about half of the requests for a healthy
-partition's accounts instead wait 10 s and end as `unknown`, probably since a new client waits for every partition. If the partition is 0, the gateways' lease ends,
-and every request is `not_ready`, reads and cancels too. No answer is wrong.
+While one funds partition is down, a FIX session or a named WebSocket session cannot log on, even for other partitions' accounts, since it must first
+learn what became of its earlier requests. Nothing is matched for anyone: shards merge all partitions by stamp.
 
 ## The cursor that expired while its client was running
 

@@ -221,11 +221,17 @@ inline elect(c, v, t) {
 /*
  * Consensus.passLead, which Succession may start at any time, since any verdict of sickness may be wrong. The successor
  * may lack entries, for the wait to bring it level can run out. Its stand is an election like any other.
+ *
+ * A member that cannot serve yet wins a term only to pass its log on, and hands over with no entry of its own.
+ * FIND_STAND_IN calls that an error, to show that the search gets there.
  */
 #define canHandOver(m) (role[m] == LEADING && handOvers < HAND_OVERS)
 
 inline handOver(m, successor) {
     printf("step: %d hands over to %d\n", m, successor);
+#ifdef FIND_STAND_IN
+    assert(tailTerm(log[m]) == 0 || tailTerm(log[m]) == term[m] || log[successor] != log[m] || term[successor] != term[m]);
+#endif
     handOvers++;
     stepDown(m);
 #ifdef TAKE_OVER_UNELECTED

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ class ModelTest {
             strings = {
                 "TERMS=4 ENTRIES=2 RESTARTS=0",
                 "TERMS=3 ENTRIES=2 RESTARTS=0 HAND_OVERS=2",
+                "TERMS=3 ENTRIES=1 RESTARTS=1 HAND_OVERS=1",
                 "TERMS=2 ENTRIES=2 RESTARTS=1",
                 "TERMS=1 ENTRIES=1 RESTARTS=ANY BAD_DISKS=ANY",
                 "TERMS=2 ENTRIES=3 RESTARTS=1 CHANGES=2 ONLY_LEADERS_LAG",
@@ -44,6 +46,11 @@ class ModelTest {
     })
     void eachRuleIsNeeded(String without, String size) throws IOException, InterruptedException {
         check(size + " " + without, COUNTEREXAMPLE);
+    }
+
+    @Test
+    void theSearchReachesAMemberThatLeadsOnlyToPassItsLogOn() throws IOException, InterruptedException {
+        check("TERMS=3 ENTRIES=1 RESTARTS=1 HAND_OVERS=1 FIND_STAND_IN", COUNTEREXAMPLE);
     }
 
     private static void check(String options, int expected) throws IOException, InterruptedException {

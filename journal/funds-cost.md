@@ -65,9 +65,6 @@ less than expected, since ten makers on 400 pairs seldom meet the same balance t
 | No lookahead at all | 1.39, 1.50 | |
 | No stakes table | 0.86, 0.85 | Only a bound: the barrier needs exact stakes, and snapshots hold them |
 
-`-XX:-OmitStackTraceInFastThrow` and `-XX:PerMethodTrapLimit=1` might each win back some of the 12% that the traps are worth. Options cannot
-differ within one JVM, and separate JVMs differed by 40% on this host, so that is still open.
-
 ## Account groups
 
 Commit 57e3a69 gives each group of accounts its own tables and thread, behind one thread that routes requests. The figures are those of the slowest
@@ -84,6 +81,23 @@ ten makers do not divide evenly.
 So groups are the faster design, and the only one measured that could come near 3 million a second. They were not built. The prototype keeps no
 arrival order across groups, and gives each group its own copy of the sessions, throttles and shard tickets. The funds log and the snapshots name
 orders and balances by slot, so real groups need a new format for both, and a way to divide the tables of an existing venue.
+
+## Stakes in the balance
+
+The stakes table cost a retail order a bucket, an insert and a removal. The balance that an order locks has 32 bits to spare, and most balances back orders on one shard at a time. So a
+balance now counts those itself, and only the others go to the table. Counts stay exact. Ratios by the same method, on a crowded Zen 5:
+
+| | Deciding | Feedback | Leader | Follower |
+|---|---|---|---|---|
+| No stakes at all, as a bound | 0.87 | 0.83 | 0.86 | 0.82 |
+| In the balance (kept) | 0.96 | 0.88 | 0.93 | 0.89 |
+| The same on `listing` | 0.90 | 0.90 | 0.90 | 0.88 |
+| Neighbouring ids in neighbouring buckets | 0.98 | 0.99 | 0.99 | 1.02 |
+
+A mask of shards in place of the count was not built. It could never clear a busy maker's bits, so a dead shard that the maker had left would hold up its reads.
+
+With 1,000 accounts and a few hundred orders the leader still took 400 ns of its 600, in a flat profile. So a third of the cost is memory. The compiler's traps were worth 8%,
+and `-XX:-OmitStackTraceInFastThrow` or deeper inlining nothing.
 
 ## Wrong guesses
 

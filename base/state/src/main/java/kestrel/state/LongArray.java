@@ -110,7 +110,7 @@ public final class LongArray {
         return add(row, 0, delta);
     }
 
-    /** Loads both ends of each covered row into the processor's cache. The result means nothing. */
+    /** Loads both ends and the middle of each covered row into the processor's cache. The result means nothing. */
     long touch(int[] rows, int count) {
         long[][] known = chunks;
         int shift = rowShift;
@@ -120,7 +120,7 @@ public final class LongArray {
         for (int i = 0; i < count; i++) {
             long[] chunk = known[rows[i] >>> shift];
             int at = (rows[i] & mask) * words;
-            loaded += chunk[at] + chunk[at + words - 1];
+            loaded += chunk[at] + chunk[at + words / 2] + chunk[at + words - 1];
         }
         return loaded;
     }

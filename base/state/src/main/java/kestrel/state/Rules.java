@@ -45,6 +45,11 @@ public final class Rules {
         return reach(Rulebook.V0_3);
     }
 
+    /** A funds balance counts its first stakes itself. */
+    public boolean countStakesInBalances() {
+        return reach(Rulebook.V0_4);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -262,7 +262,7 @@ final class Admission {
         }
         if (from.openOrders != 0
                 && request.tif.canRest()
-                && state.orders.hasAtLeast(
+                && state.stakes.hasOrders(
                         request.account, from.openOrders, state.listing().shards())) {
             return pastBarrier ? reject(from, request, Reason.TOO_MANY_ORDERS) : Verdict.WAIT_FOR_MONEY;
         }

@@ -1,6 +1,7 @@
 package kestrel.funds;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import kestrel.protocol.Listing;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2LongHashMap;
@@ -22,6 +23,7 @@ public final class Barriers {
     /** For each shard whose last entry cut a request short, that request's account. */
     private final Long2LongHashMap midRequest = new Long2LongHashMap(-1);
 
+    private final BitSet stakesInBalances = new BitSet();
     private long openBatch;
     private @Nullable Barrier open;
 
@@ -137,9 +139,16 @@ public final class Barriers {
         }
 
         public boolean isOver() {
+            boolean found = false;
             for (; shard < shardLimit; shard++) {
-                if (!barrier.isClear(shard)
-                        && (account == Listing.FEE_ACCOUNT || state.orders.hasStake(account, shard))) {
+                if (barrier.isClear(shard)) {
+                    continue;
+                }
+                if (!found && account != Listing.FEE_ACCOUNT) {
+                    state.stakes.findInBalances(account, stakesInBalances);
+                    found = true;
+                }
+                if (!found || stakesInBalances.get(shard) || state.stakes.isInTable(account, shard)) {
                     barrier.hasten();
                     return false;
                 }

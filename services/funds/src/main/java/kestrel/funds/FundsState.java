@@ -17,6 +17,7 @@ import kestrel.funds.tables.RecentFills;
 import kestrel.funds.tables.Restrictions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.funds.tables.Sessions;
+import kestrel.funds.tables.Stakes;
 import kestrel.funds.tables.Tapes;
 import kestrel.funds.tables.TransferBatches;
 import kestrel.protocol.Action;
@@ -53,6 +54,7 @@ public final class FundsState {
     final Rules rules;
     public final Balances balances;
     public final Orders orders;
+    public final Stakes stakes;
     final OrderShares shares;
     final Sessions sessions;
     public final TransferBatches batches;
@@ -92,6 +94,7 @@ public final class FundsState {
         rules = new Rules(memory);
         balances = new Balances(memory);
         orders = new Orders(memory);
+        stakes = new Stakes(memory, balances, rules);
         shares = new OrderShares(memory);
         sessions = new Sessions(memory);
         batches = new TransferBatches(memory);
@@ -242,7 +245,8 @@ public final class FundsState {
         int order = NONE;
         if (request.action == Action.NEW) {
             balances.lock(subject, request.locked);
-            order = orders.add(request, subject, shard, ticket, keyNumbers.ofSession(Sessions.slotOf(request.session)));
+            int stake = stakes.addOrder(subject, shard);
+            order = orders.add(request, subject, stake, ticket, keyNumbers.ofSession(Sessions.slotOf(request.session)));
         } else if (request.action == Action.REMOVE) {
             orders.startRemoving(subject);
             dropExpiry(subject);
@@ -250,6 +254,9 @@ public final class FundsState {
         } else if (subject != NONE) {
             balances.lock(orders.balance(subject), request.locked);
             orders.startReplace(subject, request);
+            if (request.locked > 0) {
+                stakes.addReplace(orders.balance(subject), shard);
+            }
         }
         sessions.remember(Sessions.slotOf(request.session), request.number, Sessions.accepted(request.locked));
         if (!request.isPlain()) {
@@ -332,13 +339,21 @@ public final class FundsState {
             notes.remove(noteOf(order));
             dropExpiry(order);
         }
+        stakes.dropOrder(orders.balance(order), orders.stake(order));
         orders.remove(order);
+    }
+
+    void endReplace(int order, boolean heldLock, long price, long total) {
+        orders.endReplace(order, price, total);
+        if (heldLock) {
+            stakes.dropReplace(orders.balance(order), pairOf(order).shard());
+        }
     }
 
     /** Ends a replace that held a lock and whose order is gone. */
     void endOrphanedReplace(int shard, int balance, long released) {
         balances.release(balance, released);
-        orders.dropStakeOfReplace(balances.account(balance), shard);
+        stakes.dropReplace(balance, shard);
     }
 
     /** Releases what the pending reversal, if any, has locked. */

@@ -4,6 +4,7 @@ import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.ForgottenIds;
 import kestrel.funds.tables.Orders;
 import kestrel.funds.tables.Sessions;
+import kestrel.funds.tables.Stakes;
 import kestrel.funds.tables.TransferBatches;
 import kestrel.state.Deadlines;
 import kestrel.state.Heaps;
@@ -120,7 +121,7 @@ public record Limits(
 
     /** With every table full. Each order may have a stake of its own, and may yet open a balance by trading. */
     long tableBytes() {
-        return (long) openOrders * (Orders.BYTES + Balances.BALANCE_BYTES)
+        return (long) openOrders * (Orders.BYTES + Stakes.BYTES + Balances.BALANCE_BYTES)
                 + (long) accounts * (Balances.ACCOUNT_BYTES + ForgottenIds.BYTES_PER_ACCOUNT)
                 + (long) balances * Balances.BALANCE_BYTES
                 + rememberedAnswers * Sessions.ANSWER_BYTES

@@ -15,6 +15,11 @@ public final class Prefetch {
 
     private final Lookahead orders;
     private final Lookahead filledOrders;
+    /** Those that pay for new orders, with the shard of each. */
+    private final Lookahead payers;
+
+    private final int[] payerShards = new int[Lookahead.GROUP];
+    private int payerCount;
     private final Lookahead balances;
     private final Lookahead accounts;
     private final Lookahead stakes;
@@ -36,9 +41,10 @@ public final class Prefetch {
         newOrders = state.orders.lookahead();
         orders = state.orders.lookahead();
         filledOrders = state.orders.lookahead();
+        payers = state.balances.lookahead();
         balances = state.balances.lookahead();
         accounts = state.balances.accountLookahead();
-        stakes = state.orders.stakeLookahead();
+        stakes = state.stakes.lookahead();
         receipts = state.receipts.lookahead();
         finishedOrders = state.orders.lookahead();
         notes = state.notes.lookahead();
@@ -130,13 +136,20 @@ public final class Prefetch {
         int ordersBySlot = orders.slotCount();
         orders.fetchBuckets();
         newOrders.fetchBuckets();
-        stakes.fetchBuckets();
+        payers.fetchBuckets();
         orders.fetchRecords();
+        payers.fetchRecords();
         state.orders.gatherLinks(orders, balances, stakes);
         for (int i = 0; i < filledOrders.slotCount(); i++) {
             proceeds(filledOrders.slot(i));
         }
+        for (int i = 0; i < payerCount; i++) {
+            if (state.stakes.needsTable(payers.slot(i), payerShards[i])) {
+                stakes.addKey(state.balances.account(payers.slot(i)), payerShards[i]);
+            }
+        }
         int stakesBySlot = stakes.slotCount();
+        stakes.fetchBuckets();
         balances.fetchBuckets();
         accounts.fetchBuckets();
         orders.fetchForRemoval(ordersBySlot);
@@ -149,6 +162,8 @@ public final class Prefetch {
         newOrders.clear();
         orders.clear();
         filledOrders.clear();
+        payers.clear();
+        payerCount = 0;
         balances.clear();
         accounts.clear();
         stakes.clear();
@@ -173,10 +188,10 @@ public final class Prefetch {
     private void subject(Request request) {
         if (request.action == Action.REPLACE || request.action == Action.REMOVE) {
             order(request.account, request.target);
-        } else if (request.action == Action.NEW && state.isListed(request.pair)) {
+        } else if (request.action == Action.NEW && state.isListed(request.pair) && payerCount < payerShards.length) {
             Pair pair = state.pair(request.pair);
-            balance(request.account, pair.paidAsset(request.side));
-            stakes.addKey(request.account, pair.shard());
+            payers.addKey(request.account, pair.paidAsset(request.side));
+            payerShards[payerCount++] = pair.shard();
         }
     }
 

@@ -304,7 +304,7 @@ public final class Recorder {
         body.code(Change.REPLACE_ENDED).varint(order).flag(heldLock);
         body.varint(price).varint(total);
         finder.onChanging(order);
-        state.orders.endReplace(order, heldLock, price, total);
+        state.endReplace(order, heldLock, price, total);
     }
 
     void endOrphanedReplace(int shard, int balance, long released) {

@@ -184,7 +184,7 @@ final class Replayer {
                 state.end(order, state.usualRelease(order));
             }
             case ENDED_RELEASING -> state.end(count(), number());
-            case REPLACE_ENDED -> state.orders.endReplace(count(), number() != 0, number(), number());
+            case REPLACE_ENDED -> state.endReplace(count(), number() != 0, number(), number());
             case ORPHANED_REPLACE_ENDED -> state.endOrphanedReplace(count(), count(), number());
             case RESULTS_APPLIED -> {
                 int shard = count();

@@ -54,7 +54,7 @@ public final class OrderFinder {
     public boolean isReady(long account) {
         Index index = indexes.get(account);
         if (index == null) {
-            int count = state.orders.countOf(account, state.listing().shards());
+            int count = state.stakes.ordersOf(account, state.listing().shards());
             if (count == 0) {
                 return true;
             }

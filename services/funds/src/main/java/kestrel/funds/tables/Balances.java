@@ -18,7 +18,7 @@ public final class Balances {
     private static final int AVAILABLE = 0;
     private static final int LOCKED = 1;
     private static final int UNSETTLED = 2;
-    /** The account's balance in its next higher asset. */
+    /** Its own {@link Stakes} (high half), and the account's balance in its next higher asset (low half). */
     private static final int NEXT = 3;
 
     private static final int FIRST_BALANCE = 0;
@@ -159,6 +159,25 @@ public final class Balances {
         }
     }
 
+    /** The account's balance in its lowest asset, or NONE. */
+    int firstOf(long account) {
+        return (int) accounts.get(findAccount(account), FIRST_BALANCE);
+    }
+
+    int next(int slot) {
+        return (int) balances.get(slot, NEXT);
+    }
+
+    int stakes(int slot) {
+        return (int) (balances.get(slot, NEXT) >>> Integer.SIZE);
+    }
+
+    void setStakes(int slot, int stakes) {
+        long[] words = balances.edit(slot);
+        int at = balances.offset(slot) + NEXT;
+        words[at] = (long) stakes << Integer.SIZE | (int) words[at];
+    }
+
     private int insert(long account, int asset) {
         int owner = accounts.findOrInsert(account, 0);
         int before = NONE;
@@ -172,13 +191,9 @@ public final class Balances {
         if (before == NONE) {
             accounts.set(owner, FIRST_BALANCE, slot);
         } else {
-            balances.set(before, NEXT, slot);
+            balances.set(before, NEXT, (long) stakes(before) << Integer.SIZE | slot);
         }
         return slot;
-    }
-
-    private int next(int slot) {
-        return (int) balances.get(slot, NEXT);
     }
 
     private void change(int slot, long availableBy, long lockedBy, long unsettledBy) {

@@ -9,19 +9,14 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Invariant;
-import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.OrderNotes;
 import kestrel.state.RecordTable;
 
-/**
- * Orders from their acceptance until their {@code done} is fed back, so a superset of the books. It also counts each
- * account's <em>stakes</em> in each shard: its orders, and its replaces in flight that hold a lock. Only a shard where
- * an account has a stake can change its money.
- */
+/** Orders from their acceptance until their {@code done} is fed back, so a superset of the books. */
 public final class Orders {
-    /** The slots of the paid asset's balance (high half) and of the stake count (low half). */
+    /** The slots of the paid asset's balance (high half) and of its {@link Stakes} (low half). */
     private static final int SLOTS = 0;
     /** From the high bit: its key's number (16 bits), the pair (16), then the number of replaces in flight, then the flags. */
     private static final int KIND = 1;
@@ -48,36 +43,17 @@ public final class Orders {
     private static final int REMOVING = 64;
     private static final int ONE_REPLACE = 128;
 
-    /** A stake's replaces (high half) and orders (low half). */
-    private static final int COUNT = 0;
-
-    private static final long STAKE_OF_REPLACE = 1L << Integer.SIZE;
-
-    /** Few enough to stay in the processor's cache. */
-    private static final int GROUP_BITS = 11;
-
-    /** At most, for an order and a stake. */
-    public static final int BYTES = RecordTable.bytesPerRecord(ASKED_TOTAL + 1) + RecordTable.bytesPerRecord(COUNT + 1);
+    /** At most. */
+    public static final int BYTES = RecordTable.bytesPerRecord(ASKED_TOTAL + 1);
 
     private final RecordTable orders;
-    private final RecordTable stakes;
-
-    /** The orders of each group of accounts, which bounds those of any one of them. */
-    private final LongArray groupCounts;
 
     public Orders(Memory memory) {
         orders = memory.newTable(ASKED_TOTAL + 1);
-        stakes = memory.newTable(COUNT + 1);
-        groupCounts = memory.newArray();
     }
 
     public Lookahead lookahead() {
         return new Lookahead(orders);
-    }
-
-    /** Its keys are an account and a shard. */
-    public Lookahead stakeLookahead() {
-        return new Lookahead(stakes);
     }
 
     /** Adds the balance and the stake of each order that has been fetched. */
@@ -85,7 +61,9 @@ public final class Orders {
         for (int i = 0; i < fetched.slotCount(); i++) {
             long slots = orders.get(fetched.slot(i), SLOTS);
             toBalances.addSlot((int) (slots >>> 32));
-            toStakes.addSlot((int) slots);
+            if ((int) slots != NONE) {
+                toStakes.addSlot((int) slots);
+            }
         }
     }
 
@@ -115,10 +93,7 @@ public final class Orders {
         return slot != NONE && pair(slot) == pair && has(slot, CAN_REST) ? slot : NONE;
     }
 
-    public int add(Request request, int balance, int shard, long ticket, int keyNumber) {
-        groupCounts.add(groupOf(request.account), 1);
-        int stake = stakes.findOrInsert(request.account, shard);
-        stakes.add(stake, COUNT, 1);
+    public int add(Request request, int balance, int stake, long ticket, int keyNumber) {
         boolean canRest = request.tif.canRest();
         int flags = (request.side == Side.SELL ? SELL : 0) | (canRest ? CAN_REST : 0);
         if (!request.isPlain()) {
@@ -139,10 +114,6 @@ public final class Orders {
     }
 
     public void remove(int slot) {
-        long account = account(slot);
-        int stake = stake(slot);
-        groupCounts.add(groupOf(account), -1);
-        dropStake(stake, 1);
         orders.remove(slot);
     }
 
@@ -189,20 +160,6 @@ public final class Orders {
         OrderState state =
                 notes.describe(note, orders.get(slot, PRICE), orders.get(slot, TOTAL), orders.get(slot, FILLED));
         return new OpenOrder(account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note));
-    }
-
-    /** Reads a record for each shard. */
-    public int countOf(long account, int shards) {
-        int count = 0;
-        for (int shard = 0; shard < shards; shard++) {
-            count += (int) stakes.get(stakes.find(account, shard), COUNT);
-        }
-        return count;
-    }
-
-    /** Usually reads only one word that is in the cache. */
-    public boolean hasAtLeast(long account, int count, int shards) {
-        return groupCounts.get(groupOf(account)) >= count && countOf(account, shards) >= count;
     }
 
     public boolean canRest(int slot) {
@@ -257,16 +214,13 @@ public final class Orders {
         words[at + KIND] += ONE_REPLACE;
         words[at + ASKED_PRICE] = replace.price;
         words[at + ASKED_TOTAL] = replace.quantity;
-        if (replace.locked > 0) {
-            stakes.add(stake(slot), COUNT, STAKE_OF_REPLACE);
-        }
     }
 
     /**
      * The price is zero if the replace failed. With none left in flight the confirmed terms count again, which undoes
      * it.
      */
-    public void endReplace(int slot, boolean heldLock, long price, long total) {
+    public void endReplace(int slot, long price, long total) {
         Invariant.check(hasReplacesInFlight(slot), "a replace that reached its order was in flight");
         long[] words = orders.edit(slot);
         int at = orders.offset(slot);
@@ -274,9 +228,6 @@ public final class Orders {
         if (price != 0) {
             words[at + PRICE] = price;
             words[at + TOTAL] = total;
-        }
-        if (heldLock) {
-            dropStake(stake(slot), STAKE_OF_REPLACE);
         }
     }
 
@@ -289,30 +240,11 @@ public final class Orders {
         orders.set(slot, KIND, orders.get(slot, KIND) | RESERVE_USED);
     }
 
-    public boolean hasStake(long account, int shard) {
-        return stakes.find(account, shard) != NONE;
-    }
-
-    public void dropStakeOfReplace(long account, int shard) {
-        dropStake(stakes.find(account, shard), STAKE_OF_REPLACE);
-    }
-
-    private static int groupOf(long account) {
-        return (int) ((account * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - GROUP_BITS));
-    }
-
-    private void dropStake(int stake, long share) {
-        Invariant.check(stake != NONE, "a result comes from a shard where its account has a stake");
-        if (stakes.add(stake, COUNT, -share) == 0) {
-            stakes.remove(stake);
-        }
-    }
-
     private long need(int slot, Pair pair, long price, long total) {
         return pair.paid(side(slot), price, Math.max(0, total - orders.get(slot, FILLED)));
     }
 
-    private int stake(int slot) {
+    public int stake(int slot) {
         return (int) orders.get(slot, SLOTS);
     }
 

@@ -1,8 +1,6 @@
 package kestrel.runtime;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,8 +21,6 @@ final class CoreKeeper {
 
     /** After giving a core back to a full host. Otherwise the room that this makes would draw the claim again. */
     private static final long ABSTAIN_NANOS = 5_000_000_000L;
-    /** The unit of the times in {@code /proc/stat}. */
-    private static final long TICK_NANOS = 10_000_000;
 
     private final Linux linux;
     private final BitSet allowed;
@@ -32,7 +28,7 @@ final class CoreKeeper {
     private final boolean contained;
     private final CoreLocks locks;
     private final List<Tenant> tenants = new ArrayList<>();
-    private final long[] idleTicks;
+    private final IdleCores idleCores = new IdleCores();
     private final DiskCores diskCores = new DiskCores();
     private BitSet ofDisks = new BitSet();
     private Map<Integer, BitSet> applied = Map.of();
@@ -44,7 +40,6 @@ final class CoreKeeper {
         claimable = limits.claimable();
         contained = limits.contained();
         this.locks = locks;
-        idleTicks = new long[allowed.length()];
     }
 
     void watch(Tenant tenant) {
@@ -59,7 +54,7 @@ final class CoreKeeper {
         ofDisks.and(allowed);
         free.andNot(ofDisks);
         var tenancy =
-                new Tenancy(idleNanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
+                new Tenancy(idleCores.nanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
         for (Tenant tenant : List.copyOf(tenants)) {
             if (tenant.measure(passedNanos)) {
                 review(tenant, free, tenancy, nowNanos);
@@ -123,22 +118,5 @@ final class CoreKeeper {
                 .removeIf(thread -> !thread.getValue().equals(applied.get(thread.getKey()))
                         && !linux.confine(thread.getKey(), thread.getValue()));
         applied = wanted;
-    }
-
-    /** The time that these cores have been idle since the last call. */
-    private double idleNanos(BitSet cores) throws IOException {
-        long ticks = 0;
-        for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
-            if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
-                String[] fields = line.split(" ", 7);
-                int core = Integer.parseInt(fields[0].substring("cpu".length()));
-                long idle = Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
-                if (allowed.get(core)) {
-                    ticks += cores.get(core) ? idle - idleTicks[core] : 0;
-                    idleTicks[core] = idle;
-                }
-            }
-        }
-        return (double) ticks * TICK_NANOS;
     }
 }

@@ -2,15 +2,23 @@ package kestrel.runtime;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how much of its time a thread waits for a core that other programs have taken. Off Linux, that is none. */
 final class Starvation {
     private static final long ROUND_NANOS = 100_000_000;
     /** A process that has more of the machine than this is crowded by its own work. */
     private static final double OWN_SHARE = 1.0 / 3;
+    /** With more of the machine idle, a thread waits only because several were woken onto one core. */
+    private static final double IDLE_SHARE = 0.1;
+    /** Below this wait, the host's cores are not worth a look. */
+    private static final double SUSPECT_SHARE = 0.05;
 
+    private final IdleCores idleCores = new IdleCores();
     private final int cores = Runtime.getRuntime().availableProcessors();
+    private @Nullable Linux linux;
     private volatile double share;
 
     private Starvation() {}
@@ -42,7 +50,24 @@ final class Starvation {
             fromNanos += passedNanos;
             usedNanos += newlyUsedNanos;
             alive = thread.measure((double) passedNanos);
-            share = alive && newlyUsedNanos < OWN_SHARE * cores * passedNanos ? thread.waitingShare : 0;
+            double ownShare = (double) newlyUsedNanos / cores / passedNanos;
+            boolean waits = alive && thread.waitingShare > SUSPECT_SHARE;
+            share = waits && othersFillMachine(ownShare, idleShare(passedNanos)) ? thread.waitingShare : 0;
+        }
+    }
+
+    static boolean othersFillMachine(double ownShare, double idleShare) {
+        return ownShare < OWN_SHARE && idleShare < IDLE_SHARE;
+    }
+
+    /** After a round with no look it counts that round's idle time too, so a verdict takes one round more. */
+    private double idleShare(long passedNanos) {
+        linux = linux == null ? new Linux() : linux;
+        BitSet allowed = linux.allowedCores();
+        try {
+            return idleCores.nanos(allowed) / Math.max(1, allowed.cardinality()) / passedNanos;
+        } catch (IOException _) {
+            return 0;
         }
     }
 

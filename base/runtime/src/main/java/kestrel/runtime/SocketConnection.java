@@ -217,7 +217,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         try {
             if (state == State.CONNECTING && loop.isDelivering()) {
                 state = State.OPEN;
-                leastGapNanos = Pacer.leastGapNanos(Transport.roundTripNanos(socket()));
+                long roundTripNanos = Transport.roundTripNanos(socket());
+                leastGapNanos = Pacer.leastGapNanos(roundTripNanos);
+                Transport.sendBurstsAtOnce(socket(), roundTripNanos);
                 listener.onOpen(this);
             }
         } catch (RuntimeException | Error e) {

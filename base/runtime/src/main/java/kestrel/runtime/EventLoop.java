@@ -41,6 +41,8 @@ public final class EventLoop implements Platform, AutoCloseable {
     private static final long LINGER_NANOS = 400_000;
     /** With fewer, the kernel and the workers need all that the loop leaves. */
     private static final int LEAST_CORES_FOR_PARTNER = 6;
+    /** For a process that shares its host with no other of its cluster. */
+    private static final int LEAST_OWN_CORES_FOR_PARTNER = 4;
     /** Read once, because the parallel collector's answer moves as it resizes its spaces. */
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -80,6 +82,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final AtomicLong lingeredNanos = new AtomicLong();
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
+    private int leastCoresForPartner = LEAST_CORES_FOR_PARTNER;
     private volatile boolean ownsCore;
     private volatile boolean stopping;
     private volatile boolean closed;
@@ -180,7 +183,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public Partner newPartner(String name) {
-        if (Runtime.getRuntime().availableProcessors() < LEAST_CORES_FOR_PARTNER) {
+        if (Runtime.getRuntime().availableProcessors() < leastCoresForPartner) {
             return Partner.NONE;
         }
         partners.add(new PartnerThread(this, name));
@@ -190,6 +193,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     @Override
     public void expectMemory(long bytes) {
         HeapWarmer.warmAtOnce(bytes);
+    }
+
+    /** Says that no other busy process of the cluster runs on this host. Call it before any partner is made. */
+    public void useWholeHost() {
+        leastCoresForPartner = LEAST_OWN_CORES_FOR_PARTNER;
     }
 
     /** Starts to measure {@link #starvedShare}. Call it on the loop's thread. */

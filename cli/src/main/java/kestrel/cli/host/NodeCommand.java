@@ -58,6 +58,9 @@ public final class NodeCommand implements Runnable {
                 EventLoop.Options.defaults().withSpin(awaited && folder.file().spin()));
         loop.note(name + " starts as pid " + ProcessHandle.current().pid());
         warning.ifPresent(loop::note);
+        if (isAloneOnHost(folder, name)) {
+            loop.useWholeHost();
+        }
         Ailing ailing = Ailing.isWanted(folder) ? new Ailing(folder, name, loop) : null;
         Node node = ailing == null ? folder.newNode(name, loop) : folder.newAilingNode(name, ailing);
         // Processes that share one host would gain nothing by passing work to each other.
@@ -98,5 +101,12 @@ public final class NodeCommand implements Runnable {
         } finally {
             left.complete(false);
         }
+    }
+
+    private static boolean isAloneOnHost(ClusterFolder folder, String name) {
+        String host = folder.member(name).address().host();
+        return folder.members().stream()
+                .filter(other -> !other.name().equals(name) && other.role() != Role.SPARE)
+                .noneMatch(other -> other.address().host().equals(host));
     }
 }

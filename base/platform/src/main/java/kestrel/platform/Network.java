@@ -18,6 +18,9 @@ public interface Network {
     /** Starts to connect. The listener gets {@code onOpen}, or {@code onClose} alone if that fails. */
     Connection connect(Address address, Connection.Listener listener);
 
+    /** Says how many funds partitions this process's cluster has, which sets the {@link Pacer pace} of its writes. */
+    default void paceFor(int partitions) {}
+
     /**
      * The same network with every connection encrypted, and open only after its handshake.
      *

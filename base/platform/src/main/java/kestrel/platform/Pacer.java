@@ -14,9 +14,13 @@ public final class Pacer {
     /** The links that a process can afford to write at their full pace. */
     private static final double FULL_PACE_LINKS = 3;
 
+    /** For a cluster of ten partitions or more. */
+    private static final double LEAST_FULL_PACE_LINKS = 0.75;
+
     private static final double MAX_STRETCH = 25;
     private static final long REVIEW_NANOS = 20_000_000;
 
+    private double fullPaceLinks = FULL_PACE_LINKS;
     private double stretch = 1;
     private long reviewedAtNanos;
     private long spentNanos;
@@ -27,11 +31,19 @@ public final class Pacer {
         return gapNanos < LEAST_GAP_NANOS ? 0 : gapNanos;
     }
 
+    /**
+     * With several partitions every process hears from many more peers, each of which writes as often as it can afford to.
+     * So all write less often, or reading would take the time that the requests need.
+     */
+    public void paceFor(int partitions) {
+        fullPaceLinks = Math.max(LEAST_FULL_PACE_LINKS, FULL_PACE_LINKS * 3 / (partitions + 2));
+    }
+
     /** Counts a write, and returns when the link may have its next. */
     public long onWrite(long nowNanos, long leastGapNanos) {
         spentNanos += leastGapNanos;
         if (nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
-            double load = spentNanos / (FULL_PACE_LINKS * (nowNanos - reviewedAtNanos));
+            double load = spentNanos / (fullPaceLinks * (nowNanos - reviewedAtNanos));
             // The root damps it.
             stretch = Math.clamp(stretch * Math.sqrt(load), 1, MAX_STRETCH);
             reviewedAtNanos = nowNanos;

@@ -53,8 +53,8 @@ final class CoreKeeper {
         ofDisks = diskCores.find();
         ofDisks.and(allowed);
         free.andNot(ofDisks);
-        var tenancy =
-                new Tenancy(idleCores.nanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
+        var tenancy = new Tenancy(
+                idleCores.nanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
         for (Tenant tenant : List.copyOf(tenants)) {
             if (tenant.measure(passedNanos)) {
                 review(tenant, free, tenancy, nowNanos);

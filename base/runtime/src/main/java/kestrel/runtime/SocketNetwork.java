@@ -103,6 +103,11 @@ final class SocketNetwork implements Network {
         return secured.computeIfAbsent(tls, _ -> new Secured(new TlsContext(tls)));
     }
 
+    @Override
+    public void paceFor(int partitions) {
+        pacer.paceFor(partitions);
+    }
+
     /** Peers that cannot agree try again many times a second, so few of the failures are noted. */
     void noteFailedHandshake(Channel channel, String cause) {
         if (loop.nanos() >= noteAtNanos) {

@@ -30,8 +30,11 @@ public enum Transport {
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
 
-    private static final ByteBuffer RENO = ByteBuffer.allocateDirect(4).put("reno".getBytes(StandardCharsets.US_ASCII)).flip();
-    private static final RawUnixChannelOption CONGESTION = new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, RENO.remaining());
+    private static final ByteBuffer RENO = ByteBuffer.allocateDirect(4)
+            .put("reno".getBytes(StandardCharsets.US_ASCII))
+            .flip();
+    private static final RawUnixChannelOption CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, RENO.remaining());
 
     public static Transport best() {
         return Epoll.isAvailable() ? EPOLL : NIO;

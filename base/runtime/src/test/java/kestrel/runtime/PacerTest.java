@@ -27,6 +27,14 @@ class PacerTest {
         assertThat(writesInTheLaterSecond(1, 6 * SECOND)).isBetween(alone - 1, alone + 1);
     }
 
+    @Test
+    void aClusterOfTenPartitionsWritesAQuarterAsOften() {
+        long usual = writesInTheLaterSecond(10, 0);
+        pacer.paceFor(10);
+
+        assertThat(4 * writesInTheLaterSecond(10, 2 * SECOND)).isBetween(usual * 9 / 10, usual * 11 / 10);
+    }
+
     /** Links that always have something to send, for two seconds. */
     private long writesInTheLaterSecond(int links, long startNanos) {
         PriorityQueue<Long> due = new PriorityQueue<>();

@@ -82,6 +82,11 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
+    public void paceFor(int partitions) {
+        pacer.paceFor(partitions);
+    }
+
+    @Override
     public long heapBytes() {
         return HEAP_BYTES;
     }

@@ -192,10 +192,11 @@ public final class Run implements AutoCloseable {
         Latency result = summary.latency("result");
         Progress.say(String.format(
                 Locale.ROOT,
-                "answered %,d a second; result p50 %,d us, p99 %,d us",
+                "answered %,d a second; result p50 %,d us, p99 %,d us; send lag p99 %,d us",
                 summary.rate(),
                 result.percentileMicros(50),
-                result.percentileMicros(99)));
+                result.percentileMicros(99),
+                summary.latency("send_lag").percentileMicros(99)));
         Progress.say("checking balances, open orders, the ledger and the cluster's files");
         try {
             checkEverything();

@@ -69,6 +69,7 @@ public final class Mesh implements Agent {
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
+        platform.network().paceFor(spec.partitions());
         on(MessageType.ENDING, (_, message) -> hangUpOn(message.text()));
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
     }
@@ -102,6 +103,7 @@ public final class Mesh implements Agent {
         if (spec.equals(before)) {
             return;
         }
+        platform.network().paceFor(spec.partitions());
         for (ProcessSpec process : spec.processes()) {
             Link link = dialled.get(process.name());
             if (link != null) {

@@ -181,6 +181,11 @@ public final class Ailing implements Platform {
         }
 
         @Override
+        public void paceFor(int partitions) {
+            network.paceFor(partitions);
+        }
+
+        @Override
         public Network secured(Tls tls) {
             return new AilingNetwork(network.secured(tls));
         }

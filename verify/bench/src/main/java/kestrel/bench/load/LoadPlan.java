@@ -24,10 +24,12 @@ public record LoadPlan(
         Population population, TrafficPlan traffic, int threads, int connections, boolean spin, boolean hasGuests) {
     private static final long HIGH_RATE = 1_000_000;
     private static final long PAUSE_NANOS = 250_000;
+    private static final long VERY_HIGH_RATE = 4_000_000;
+    private static final long LONG_PAUSE_NANOS = 1_000_000;
 
     /** At a high rate a sender gathers its messages for this long, or a host's cores would go on tiny packets. The wait is timed. */
     long pauseNanos() {
-        return traffic.rate() >= HIGH_RATE ? PAUSE_NANOS : 0;
+        return traffic.rate() >= VERY_HIGH_RATE ? LONG_PAUSE_NANOS : traffic.rate() >= HIGH_RATE ? PAUSE_NANOS : 0;
     }
 
     /** The thread that trades for an account. Accounts above the population, from earlier runs, go to the last ones. */

@@ -8,6 +8,7 @@ import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
@@ -151,8 +152,12 @@ final class Newcomer {
         if (split.stage() != Split.Stage.COPYING) {
             return Outcome.RECOVERS;
         }
+        // A leader has enough to do, and every request waits for it.
+        Link leader = leaders.leader(split.from());
         store.replaceFrom(
-                donors(split),
+                donors(split).stream()
+                        .filter(member -> leader == null || !leader.peer().equals(member))
+                        .toList(),
                 ServiceNames.funds(split.from()),
                 header -> isOfDonor(header, split) && header.output().position() > afterPosition);
         return Outcome.WAITS;

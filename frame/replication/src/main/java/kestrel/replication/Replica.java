@@ -476,7 +476,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             return;
         }
         if (split.stage() == Split.Stage.COPYING) {
-            if (split.from() == group.partition && isReady()) {
+            if (split.from() == group.partition && isReady() && !leads()) {
                 store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
             }
             splitSteps.report(split, newcomer != null && newcomer.isReady());

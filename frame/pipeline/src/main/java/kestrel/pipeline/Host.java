@@ -239,7 +239,12 @@ public final class Host {
         if (urgentBytes == 0) {
             return routineScrubPace.book(platform().nanos(), bytes);
         }
-        long hurry = urgentBytes / URGENT_SCRUB_SECONDS / tuning().get(Setting.SCRUB_BYTES_PER_SECOND);
+        // After a restart all logs are checked side by side, and share the pace.
+        long allBytes = sources().stream()
+                .filter(source -> source.isLive() && !source.store().isWhole())
+                .mapToLong(source -> source.store().diskBytes())
+                .sum();
+        long hurry = Math.max(urgentBytes, allBytes) / URGENT_SCRUB_SECONDS / tuning().get(Setting.SCRUB_BYTES_PER_SECOND);
         return urgentScrubPace.book(platform().nanos(), bytes / Math.clamp(hurry + 1, 1, MOST_SCRUB_HURRY));
     }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.spec.ServiceNames;
@@ -114,7 +115,7 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
     /** Changes while any copy moves towards a stamp. */
     List<Long> progressTowards(long stamp) {
         return allCopies().stream()
-                .map(copy -> Math.min(stamp, copy.status.watermark()))
+                .flatMap(copy -> Stream.of(Math.min(stamp, copy.status.watermark()), copy.status.whole() ? 1L : 0L))
                 .toList();
     }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import kestrel.bench.Wait;
 import kestrel.cli.gateway.GatewayDoors;
 import kestrel.cluster.ClusterFolder;
@@ -26,8 +27,8 @@ final class StandIn {
         return start(folder, name, (_, _) -> {});
     }
 
-    /** Returns when the director has finished or died. */
-    static void play(Part part) {
+    /** Returns when the director has finished or died, or the real process has no time for this any more. */
+    static void play(Part part, BooleanSupplier isNeededElsewhere) {
         part.director().ifPresent(director -> {
             ClusterFolder folder = Throwaway.open(part.throwaway(), director);
             List<Doors> doors = new CopyOnWriteArrayList<>();
@@ -38,7 +39,11 @@ final class StandIn {
                             doors.add(GatewayDoors.open(folder, part.name(), loop, node, _ -> {}));
                         }
                     })) {
-                Wait.until(LONGEST, () -> !director.isAlive() || !Files.exists(Director.sign(part.throwaway())));
+                Wait.until(
+                        LONGEST,
+                        () -> !director.isAlive()
+                                || !Files.exists(Director.sign(part.throwaway()))
+                                || isNeededElsewhere.getAsBoolean());
             } finally {
                 doors.forEach(Doors::close);
             }

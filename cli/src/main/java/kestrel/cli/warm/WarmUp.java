@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.bench.Wait;
 import kestrel.cluster.Cluster;
@@ -101,7 +102,7 @@ public final class WarmUp {
         Optional<Part> offered = Part.take(folder, name);
         if (offered.isPresent()) {
             node.setWarming(Warming.BEFORE_LIVE);
-            inBackground(node, () -> play(offered.get(), loop));
+            inBackground(node, () -> play(offered.get(), loop, () -> false));
         } else if (isWanted() && folder.member(name).role() == Role.FUNDS) {
             inBackground(node, () -> asFollower(folder, loop, node));
         }
@@ -151,22 +152,27 @@ public final class WarmUp {
         ProcessStatus status;
         do {
             Wait.until(POLL, () -> false);
-            CompletableFuture<ProcessStatus> asked = new CompletableFuture<>();
-            loop.post(() -> asked.complete(node.status()));
-            status = asked.join();
+            status = statusOf(node, loop);
         } while (!status.live());
         if (!status.leader()) {
             String name = "funds-0";
             try (Throwaway throwaway =
                     new Throwaway(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(name)), true)) {
-                play(throwaway.part(name), loop);
+                // A leader needs all its cores, and real traffic warms it.
+                play(throwaway.part(name), loop, () -> statusOf(node, loop).leader());
             }
         }
     }
 
-    private static void play(Part part, EventLoop loop) {
+    private static ProcessStatus statusOf(Node node, EventLoop loop) {
+        CompletableFuture<ProcessStatus> asked = new CompletableFuture<>();
+        loop.post(() -> asked.complete(node.status()));
+        return asked.join();
+    }
+
+    private static void play(Part part, EventLoop loop, BooleanSupplier isNeededElsewhere) {
         long startNanos = System.nanoTime();
-        StandIn.play(part);
+        StandIn.play(part, isNeededElsewhere);
         loop.note("warmed up for "
                 + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms");
     }

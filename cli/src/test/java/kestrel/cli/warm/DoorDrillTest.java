@@ -19,7 +19,7 @@ class DoorDrillTest {
     void aGatewaysStandInServesEveryDoorAndLeavesNoThreadBehind() {
         CompletableFuture<?> played;
         try (Throwaway throwaway = new Throwaway(new Script(false, 1, 2000, PATIENCE, List.of("gateway-0")), false)) {
-            played = CompletableFuture.runAsync(() -> StandIn.play(throwaway.part("gateway-0")));
+            played = CompletableFuture.runAsync(() -> StandIn.play(throwaway.part("gateway-0"), () -> false));
             assertThat(Wait.until(PATIENCE, () -> threads().containsAll(DOOR_THREADS)))
                     .isTrue();
         }

@@ -244,7 +244,8 @@ public final class Host {
                 .filter(source -> source.isLive() && !source.store().isWhole())
                 .mapToLong(source -> source.store().diskBytes())
                 .sum();
-        long hurry = Math.max(urgentBytes, allBytes) / URGENT_SCRUB_SECONDS / tuning().get(Setting.SCRUB_BYTES_PER_SECOND);
+        long hurry =
+                Math.max(urgentBytes, allBytes) / URGENT_SCRUB_SECONDS / tuning().get(Setting.SCRUB_BYTES_PER_SECOND);
         return urgentScrubPace.book(platform().nanos(), bytes / Math.clamp(hurry + 1, 1, MOST_SCRUB_HURRY));
     }
 }

@@ -48,7 +48,6 @@ public final class Node implements Agent {
     private @Nullable Runnable onLeft;
     private long leaveByNanos;
     private boolean left;
-    private volatile Warming warming = Warming.NO;
 
     /**
      * Starts to listen and to recover.
@@ -145,12 +144,12 @@ public final class Node implements Agent {
     }
 
     public ProcessStatus status() {
-        return status.get().with(warming);
+        return status.get().with(condition.warming());
     }
 
     /** Changes only what the process says of itself. Safe from any thread. */
     public void setWarming(Warming now) {
-        warming = now;
+        condition.setWarming(now);
     }
 
     @Override

@@ -55,6 +55,7 @@ public final class Condition implements Agent {
     private long usualLateNanos;
     private boolean diskFull;
     private @Nullable Sickness sickness;
+    private volatile Warming warming = Warming.NO;
     private long tickAt;
     private long ticks;
 
@@ -81,6 +82,15 @@ public final class Condition implements Agent {
     /** Times the disk by how long a task waits behind the writes of the host's logs. */
     public void watchDisk(Host host) {
         writer = host.writeWorker;
+    }
+
+    /** Safe from any thread. */
+    public void setWarming(Warming now) {
+        warming = now;
+    }
+
+    public Warming warming() {
+        return warming;
     }
 
     public void setDiskFull(boolean full) {

@@ -8,7 +8,7 @@ import kestrel.protocol.Decoder;
 
 /**
  * Raft's election with pre-vote, for a group of three, in which one other vote wins. Of two members without a leader,
- * only the one with the better log, or else the lower index, passes the pre-vote, so votes are seldom split.
+ * only the one with the better log, or else the fitter, or else the lower index, passes the pre-vote, so votes are seldom split.
  */
 final class Election {
     private final Group group;
@@ -57,7 +57,9 @@ final class Election {
         int candidate = group.indexOf(from);
         boolean granted;
         if (ask.pre()) {
-            boolean yields = ask.tail().isAfter(own) || candidate < group.self || !mayStand(own);
+            boolean losesTie =
+                    ask.secondChoice() == group.isSecondChoice ? candidate < group.self : group.isSecondChoice;
+            boolean yields = ask.tail().isAfter(own) || losesTie || !mayStand(own);
             granted = !hasLeader && ask.term() > group.term() && !own.isAfter(ask.tail()) && yields;
             standsIn |=
                     !hasLeader && own.isAfter(ask.tail()) && !group.host.mesh().isSuperseded();
@@ -101,9 +103,9 @@ final class Election {
     }
 
     /** A request for a vote. */
-    record Ask(boolean pre, long term, Tail tail) {
+    record Ask(boolean pre, long term, boolean secondChoice, Tail tail) {
         static Ask read(Decoder in) {
-            return new Ask(in.flag(), in.varint(), Tail.read(in));
+            return new Ask(in.flag(), in.varint(), in.flag(), Tail.read(in));
         }
     }
 
@@ -126,7 +128,11 @@ final class Election {
 
     private void ask(boolean pre, long term, Tail own) {
         for (Group.Peer peer : group.peers) {
-            own.write(peer.link().begin(MessageType.ASK_VOTE).flag(pre).varint(term));
+            own.write(peer.link()
+                    .begin(MessageType.ASK_VOTE)
+                    .flag(pre)
+                    .varint(term)
+                    .flag(group.isSecondChoice));
             peer.link().send();
         }
     }

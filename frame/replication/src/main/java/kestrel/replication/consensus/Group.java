@@ -30,6 +30,9 @@ public final class Group {
     /** For each other member, whether the third one says that it answers. */
     public final boolean[] vouchedFor = new boolean[ClusterSpec.MEMBERS];
 
+    /** Whether this member would lead worse than another for now, being sick or having cold code. */
+    public boolean isSecondChoice;
+
     private final List<String> names;
     private long term;
     private int votedFor = NOBODY;

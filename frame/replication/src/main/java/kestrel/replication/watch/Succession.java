@@ -152,7 +152,7 @@ final class Succession {
                     .flag(probes.waitNanos(third, nowNanos) < group.timeoutNanos)
                     .varint(failsAsLeader ? ledTerm : 0);
             if (own != null) {
-                own.write(out.flag(suspicion.verdict() == null));
+                own.write(out.flag(suspicion.verdict() == null && !group.isSecondChoice));
             }
             peer.link().send();
         }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Sickness;
+import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.protocol.Encoder;
@@ -94,6 +95,7 @@ public final class Triage {
         Fitness fitness = new Fitness(
                 waits(peers, nowNanos), lateNanos, group.host.platform().workNanos());
         succession.look(couldLead ? fitness : null, gatewaysSilent, nowNanos);
+        group.isSecondChoice = condition.sickness() != null || condition.warming() == Warming.WHILE_LIVE;
         hasWellFollower = succession.hasWellRival(nowNanos);
         // A full disk needs no judge, and is well as soon as it has room.
         Sickness own = succession.verdict();

@@ -71,6 +71,16 @@ class ConsensusTest {
     }
 
     @Test
+    void ofTwoWithEqualLogsTheOneThatIsSickOrColdYields() {
+        trio.member(follower).group.isSecondChoice = true;
+        trio.commit();
+        trio.runSeconds(1);
+        trio.host(leader).kill();
+
+        assertThat(trio.awaitLeader()).isEqualTo(other);
+    }
+
+    @Test
     void twoEmptyDisksKeepTheGroupDown() {
         trio.commit();
         Trio.NAMES.forEach(name -> trio.host(name).kill());

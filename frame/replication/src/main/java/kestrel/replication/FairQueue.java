@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.protocol.funds.RequestRun;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 import kestrel.protocol.Decoder;
@@ -12,8 +13,10 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class FairQueue {
     private static final int CREDIT_BYTES = 4096;
+/** A request that is like the one before it takes a few bytes, and costs as much as any other. */
+private static final int LEAST_REQUEST_BYTES = 20;
 
-    record Message(int origin, long serial, Decoder bytes) {}
+    record Message(int origin, long serial, Decoder bytes, int weight) {}
 
     /** All that waits, one key's part of that, or one connection's. Only the last holds messages. */
     private static final class Line {
@@ -40,8 +43,7 @@ final class FairQueue {
 
         Message take() {
             Message message = turns.isEmpty() ? messages.remove() : takeInTurn();
-            bytes -= message.bytes.remaining();
-            creditBytes -= message.bytes.remaining();
+            bytes -= message.weight; creditBytes -= message.weight;
             return message;
         }
 
@@ -60,6 +62,7 @@ final class FairQueue {
 
     private final Line all = new Line(0);
     private final Envelope sender = new Envelope();
+private final RequestRun run = new RequestRun();
 
     long bytes() {
         return all.bytes;
@@ -69,12 +72,11 @@ final class FairQueue {
         byte[] bytes = new byte[message.remaining()];
         System.arraycopy(message.array(), message.offset(), bytes, 0, bytes.length);
         sender.read(message);
+int requests = RequestRun.isNext(message) ? run.checkMessage(message) : 0;
+int weight = Math.max(bytes.length, requests * LEAST_REQUEST_BYTES);
         Line key = all.part(sender.keyTag());
         Line connection = key.part((long) origin << 40 ^ sender.connection);
-        connection.messages.add(new Message(origin, serial, Decoder.of(bytes)));
-        connection.bytes += bytes.length;
-        key.bytes += bytes.length;
-        all.bytes += bytes.length;
+        connection.messages.add(new Message(origin, serial, Decoder.of(bytes), weight)); connection.bytes += weight; key.bytes += weight; all.bytes += weight;
     }
 
     Message take() {

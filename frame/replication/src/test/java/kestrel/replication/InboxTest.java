@@ -1,5 +1,7 @@
 package kestrel.replication;
 
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.RequestRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -17,7 +19,9 @@ import kestrel.protocol.funds.KeyHold;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-    private record Sent(String key, long connection, long number) {}
+    private static final int CALL = 1;
+
+private record Sent(String key, long connection, long number) {}
 
     private final Inbox shared = new Inbox(10_000);
 
@@ -73,7 +77,22 @@ class InboxTest {
     }
 
     @Test
-    void noMessageCountsAsTakenWhileAnEarlierOneWaits() {
+void requestsThatTakeFewBytesBuyNoMoreTurns() {
+while (!shared.hasBacklog()) { add("first", 1, 0); }
+Encoder dense = Envelope.write(2, key("dense"), new Encoder());
+RequestRun run = new RequestRun();
+run.start(1, 1, 0, dense);
+Request request = new Request().cancel(1, 1, 0, 1);
+for (request.number = 1; request.number <= 1000; request.number++) { run.write(request, dense); }
+long before = shared.bytes();
+
+shared.add(0, new Decoder().wrap(dense));
+
+assertThat(shared.bytes() - before).isEqualTo(20_000).isGreaterThan(2L * dense.size());
+}
+
+@Test
+void noMessageCountsAsTakenWhileAnEarlierOneWaits() {
         for (int serial = 1; serial <= 300; serial++) {
             add("key" + serial / 100, serial / 30, serial);
         }
@@ -125,7 +144,7 @@ class InboxTest {
     }
 
     private void add(String key, long connection, long number) {
-        Encoder message = Envelope.write(connection, key(key), new Encoder()).i64(number);
+        Encoder message = Envelope.write(connection, key(key), new Encoder()).u8(CALL).i64(number);
         shared.add(0, new Decoder().wrap(message.raw(new byte[1000], 0, 1000)));
     }
 
@@ -133,6 +152,7 @@ class InboxTest {
         Decoder message = shared.take();
         Envelope sender = new Envelope();
         sender.read(message);
+message.skip(1);
         return new Sent(sender.keyId(), sender.connection, message.i64());
     }
 

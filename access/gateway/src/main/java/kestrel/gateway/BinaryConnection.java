@@ -274,7 +274,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                     close(Closure.NOT_READY, "the gateway may not have had the latest keys");
                 }
             });
-        } else if (services.reports.isShut(key)) {
+        } else if (!services.reports.admitsLogon(key)) {
             onTooManyCopies();
         } else if (connection != null && !door.shares.tryTake(key.id())) {
             close(Closure.TOO_MANY_CONNECTIONS, "the key has its share of the gateway's connections");

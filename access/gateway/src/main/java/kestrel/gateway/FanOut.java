@@ -7,17 +7,20 @@ package kestrel.gateway;
 final class FanOut {
     static final int FREE_COPIES = 16;
     /** In copies of an event, each of which takes about 30 ns. */
-    static final long MOST_CREDIT = 1_000_000;
+    static final long MOST_CREDIT = 500_000;
 
     private static final int FRAME_COST = 30;
     /** About a quarter of the gateway's time. */
     private static final long NANOS_PER_CREDIT = 125;
-    /** So that those who were closed do not come straight back. */
-    private static final long SHUT_NANOS = 1_000_000_000;
+    /** Those who were closed come back this far apart at first, since each has the same events to catch up on. */
+    private static final long LOGON_GAP_NANOS = 100_000_000;
+
+    private static final long GAP_HALF_LIFE_NANOS = 5_000_000_000L;
 
     private long credit = MOST_CREDIT;
     private long earnedNanos = Long.MIN_VALUE / 2;
-    private long shutUntilNanos = Long.MIN_VALUE;
+    private long spentNanos = Long.MIN_VALUE / 2;
+    private long nextLogonNanos = Long.MIN_VALUE;
     private long event;
     private int copies;
 
@@ -33,14 +36,20 @@ final class FanOut {
             earnedNanos = nowNanos;
         }
         if (credit <= 0) {
-            shutUntilNanos = nowNanos + SHUT_NANOS;
+            spentNanos = nowNanos;
+            nextLogonNanos = nowNanos + LOGON_GAP_NANOS;
             return false;
         }
         credit -= startsFrame ? FRAME_COST : 1;
         return true;
     }
 
-    boolean isShut(long nowNanos) {
-        return nowNanos < shutUntilNanos;
+    boolean admitsLogon(long nowNanos) {
+        if (nowNanos < nextLogonNanos) {
+            return false;
+        }
+        nextLogonNanos =
+                nowNanos + (LOGON_GAP_NANOS >> Math.min(Long.SIZE - 1, (nowNanos - spentNanos) / GAP_HALF_LIFE_NANOS));
+        return true;
     }
 }

@@ -95,10 +95,10 @@ final class Reports implements Agent {
         return subscription;
     }
 
-    /** Whether the key has just had connections closed for its {@link FanOut}, and gets no new ones yet. */
-    boolean isShut(Key key) {
+    /** A key that has lately used up its {@link FanOut} gets new connections slowly. */
+    boolean admitsLogon(Key key) {
         FanOut fanOut = fanOuts.get(key.id());
-        return fanOut != null && fanOut.isShut(router.nowNanos);
+        return fanOut == null || fanOut.admitsLogon(router.nowNanos);
     }
 
     void close(Subscription subscription) {

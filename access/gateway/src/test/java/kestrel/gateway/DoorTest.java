@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
-import kestrel.client.Event;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.protocol.Decoder;
@@ -228,8 +227,7 @@ class DoorTest {
 
         other.send(LongStream.rangeClosed(1, 7000).mapToObj(id -> buy(1, id, 0)).toArray(Request[]::new));
         other.finish();
-        roomy.await(() ->
-                onlookers.stream().allMatch(user -> user.of(Event.RESTING).size() == 7000));
+        roomy.await(() -> onlookers.stream().allMatch(user -> user.reports.size() == 2 * 7000));
 
         assertThat(other.client.reconnects()).isZero();
         assertThat(onlookers).filteredOn(user -> user.client.reconnects() == 0).hasSizeBetween(FanOut.FREE_COPIES, 199);

@@ -1,10 +1,10 @@
 package kestrel.replication;
 
-import kestrel.protocol.funds.RequestRun;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.RequestRun;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -13,8 +13,8 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class FairQueue {
     private static final int CREDIT_BYTES = 4096;
-/** A request that is like the one before it takes a few bytes, and costs as much as any other. */
-private static final int LEAST_REQUEST_BYTES = 20;
+    /** A request that is like the one before it takes a few bytes, and costs as much as any other. */
+    private static final int LEAST_REQUEST_BYTES = 20;
 
     record Message(int origin, long serial, Decoder bytes, int weight) {}
 
@@ -43,7 +43,8 @@ private static final int LEAST_REQUEST_BYTES = 20;
 
         Message take() {
             Message message = turns.isEmpty() ? messages.remove() : takeInTurn();
-            bytes -= message.weight; creditBytes -= message.weight;
+            bytes -= message.weight;
+            creditBytes -= message.weight;
             return message;
         }
 
@@ -62,7 +63,7 @@ private static final int LEAST_REQUEST_BYTES = 20;
 
     private final Line all = new Line(0);
     private final Envelope sender = new Envelope();
-private final RequestRun run = new RequestRun();
+    private final RequestRun run = new RequestRun();
 
     long bytes() {
         return all.bytes;
@@ -72,11 +73,14 @@ private final RequestRun run = new RequestRun();
         byte[] bytes = new byte[message.remaining()];
         System.arraycopy(message.array(), message.offset(), bytes, 0, bytes.length);
         sender.read(message);
-int requests = RequestRun.isNext(message) ? run.checkMessage(message) : 0;
-int weight = Math.max(bytes.length, requests * LEAST_REQUEST_BYTES);
+        int requests = RequestRun.isNext(message) ? run.checkMessage(message) : 0;
+        int weight = Math.max(bytes.length, requests * LEAST_REQUEST_BYTES);
         Line key = all.part(sender.keyTag());
         Line connection = key.part((long) origin << 40 ^ sender.connection);
-        connection.messages.add(new Message(origin, serial, Decoder.of(bytes), weight)); connection.bytes += weight; key.bytes += weight; all.bytes += weight;
+        connection.messages.add(new Message(origin, serial, Decoder.of(bytes), weight));
+        connection.bytes += weight;
+        key.bytes += weight;
+        all.bytes += weight;
     }
 
     Message take() {

@@ -1,7 +1,5 @@
 package kestrel.replication;
 
-import kestrel.protocol.Request;
-import kestrel.protocol.funds.RequestRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -14,14 +12,16 @@ import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
+import kestrel.protocol.Request;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
+import kestrel.protocol.funds.RequestRun;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
     private static final int CALL = 1;
 
-private record Sent(String key, long connection, long number) {}
+    private record Sent(String key, long connection, long number) {}
 
     private final Inbox shared = new Inbox(10_000);
 
@@ -77,22 +77,26 @@ private record Sent(String key, long connection, long number) {}
     }
 
     @Test
-void requestsThatTakeFewBytesBuyNoMoreTurns() {
-while (!shared.hasBacklog()) { add("first", 1, 0); }
-Encoder dense = Envelope.write(2, key("dense"), new Encoder());
-RequestRun run = new RequestRun();
-run.start(1, 1, 0, dense);
-Request request = new Request().cancel(1, 1, 0, 1);
-for (request.number = 1; request.number <= 1000; request.number++) { run.write(request, dense); }
-long before = shared.bytes();
+    void requestsThatTakeFewBytesBuyNoMoreTurns() {
+        while (!shared.hasBacklog()) {
+            add("first", 1, 0);
+        }
+        Encoder dense = Envelope.write(2, key("dense"), new Encoder());
+        RequestRun run = new RequestRun();
+        run.start(1, 1, 0, dense);
+        Request request = new Request().cancel(1, 1, 0, 1);
+        for (request.number = 1; request.number <= 1000; request.number++) {
+            run.write(request, dense);
+        }
+        long before = shared.bytes();
 
-shared.add(0, new Decoder().wrap(dense));
+        shared.add(0, new Decoder().wrap(dense));
 
-assertThat(shared.bytes() - before).isEqualTo(20_000).isGreaterThan(2L * dense.size());
-}
+        assertThat(shared.bytes() - before).isEqualTo(20_000).isGreaterThan(2L * dense.size());
+    }
 
-@Test
-void noMessageCountsAsTakenWhileAnEarlierOneWaits() {
+    @Test
+    void noMessageCountsAsTakenWhileAnEarlierOneWaits() {
         for (int serial = 1; serial <= 300; serial++) {
             add("key" + serial / 100, serial / 30, serial);
         }
@@ -144,7 +148,8 @@ void noMessageCountsAsTakenWhileAnEarlierOneWaits() {
     }
 
     private void add(String key, long connection, long number) {
-        Encoder message = Envelope.write(connection, key(key), new Encoder()).u8(CALL).i64(number);
+        Encoder message =
+                Envelope.write(connection, key(key), new Encoder()).u8(CALL).i64(number);
         shared.add(0, new Decoder().wrap(message.raw(new byte[1000], 0, 1000)));
     }
 
@@ -152,7 +157,7 @@ void noMessageCountsAsTakenWhileAnEarlierOneWaits() {
         Decoder message = shared.take();
         Envelope sender = new Envelope();
         sender.read(message);
-message.skip(1);
+        message.skip(1);
         return new Sent(sender.keyId(), sender.connection, message.i64());
     }
 

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class Newcomer {
     private static final long PACE_NANOS = 2_000_000;
 
-    /** It applies this little in a moment, so the fork finds it ready. */
-    private static final long READY_WITHIN_BYTES = 256 * 1024;
+    /** Well within {@link Split#HEAD_START_MICROS}, at any rate of trading. */
+    private static final long READY_WITHIN_NANOS = 2 * Upkeep.TICK_NANOS;
 
     private static final long MOST_UNAPPLIED_BYTES = 8 << 20;
 
@@ -54,6 +54,10 @@ final class Newcomer {
     private @Nullable Upstream source;
     private long sourceOf;
     private long tickAt;
+
+    // The end of the other partition's log that the state has yet to reach, and when that was first seen.
+    private long target;
+    private long targetSeenAt;
     private boolean atFork;
     private boolean ready;
     private boolean unwanted;
@@ -87,6 +91,7 @@ final class Newcomer {
         source = null;
         atFork = false;
         ready = false;
+        target = 0;
     }
 
     Outcome step(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
@@ -139,8 +144,8 @@ final class Newcomer {
         copy(source, log, state);
         long nowNanos = group.host.platform().nanos();
         if (nowNanos >= tickAt) {
-            tickAt = nowNanos + Upkeep.TICK_NANOS;
-            ready = source.hasLiveCopy() && source.tip() - state.position() < READY_WITHIN_BYTES && store.isWhole();
+            tickAt = nowNanos + Upkeep.TICK_NANOS / 2;
+            ready = hasKeptUp(source, state, nowNanos) && store.isWhole();
             source.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
         }
         return isAtFork(log, state) ? begin(split, log) : Outcome.WAITS;
@@ -186,6 +191,17 @@ final class Newcomer {
 
     private List<String> donors(Split split) {
         return Upstreams.preferring(group.host.mesh().spec().members(split.from()), group.self);
+    }
+
+    /** Whether the last end of the log that was seen has been applied, and soon enough. */
+    private boolean hasKeptUp(Upstream from, AppliedState state, long nowNanos) {
+        boolean inTime = target > 0 && nowNanos - targetSeenAt <= READY_WITHIN_NANOS;
+        if (state.position() < target) {
+            return ready && inTime;
+        }
+        target = from.tip();
+        targetSeenAt = nowNanos;
+        return inTime && from.hasLiveCopy();
     }
 
     private void copy(Upstream from, ReplicatedLog log, AppliedState state) {

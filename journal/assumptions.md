@@ -33,7 +33,6 @@ per-host archive. The move now waits.
 - **`SessionRequests`.** Grouped requests keep no reference to the message, and the group is decided before any call, result or closed link.
 - **`SocketThread`, `Courier`.** Frames and tasks share one ordered queue, so a raised frame limit precedes the `Welcome`.
 - **Netty** takes a wait of zero as endless, and the loop never passes it one.
-- **`Brake`.** A FIX resend that it refuses is answered with the first copy's fate.
 - **`Linux`, `HeapWarmer`, `CoreKeeper`.** Call numbers and offsets are right, and a wrong guess of the heap's address changes no byte.
 
 ## Caveats that stood in for a fix

@@ -29,7 +29,7 @@ public final class SettlementTimes {
     }
 
     /** The ledger's checksum must be the same on every line. */
-    static void time(String name, LaneLogs logs) {
+    private static void time(String name, LaneLogs logs) {
         SettlementMachine machine = new SettlementMachine(new Memory(), logs.shards());
         LaneLogs.apply(logs.funding(), machine, new Encoder());
         Encoder ledger = new Encoder(logs.traffic().size());

@@ -1,10 +1,13 @@
 package kestrel.replication;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
+import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -16,7 +19,18 @@ final class FairQueue {
     /** A request that is like the one before it takes a few bytes, and costs as much as any other. */
     private static final int LEAST_REQUEST_BYTES = 20;
 
-    record Message(int origin, long serial, Decoder bytes, int weight) {}
+    /** Reused, since one that waits outlives the young collections, and as garbage would then fill the heap. */
+    static final class Message {
+        final byte[] bytes;
+        int length;
+        int weight;
+        int origin;
+        long serial;
+
+        private Message(int capacity) {
+            bytes = new byte[capacity];
+        }
+    }
 
     /** All that waits, one key's part of that, or one connection's. Only the last holds messages. */
     private static final class Line {
@@ -62,6 +76,11 @@ final class FairQueue {
     }
 
     private final Line all = new Line(0);
+    /** By the power of two that is their capacity. */
+    private final List<ArrayDeque<Message>> spares =
+            Stream.generate(ArrayDeque<Message>::new).limit(Integer.SIZE).toList();
+
+    private long spareBytes;
     private final Envelope sender = new Envelope();
     private final RequestRun run = new RequestRun();
 
@@ -70,24 +89,40 @@ final class FairQueue {
     }
 
     void add(int origin, long serial, Decoder message) {
-        byte[] bytes = new byte[message.remaining()];
-        System.arraycopy(message.array(), message.offset(), bytes, 0, bytes.length);
+        Message copy = withRoomFor(message.remaining());
+        copy.origin = origin;
+        copy.serial = serial;
+        copy.length = message.remaining();
+        System.arraycopy(message.array(), message.offset(), copy.bytes, 0, copy.length);
         sender.read(message);
         int requests = RequestRun.isNext(message) ? run.checkMessage(message) : 0;
-        int weight = Math.max(bytes.length, requests * LEAST_REQUEST_BYTES);
+        copy.weight = Math.max(copy.length, requests * LEAST_REQUEST_BYTES);
         Line key = all.part(sender.keyTag());
         Line connection = key.part((long) origin << 40 ^ sender.connection);
-        connection.messages.add(new Message(origin, serial, Decoder.of(bytes), weight));
-        connection.bytes += weight;
-        key.bytes += weight;
-        all.bytes += weight;
+        connection.messages.add(copy);
+        connection.bytes += copy.weight;
+        key.bytes += copy.weight;
+        all.bytes += copy.weight;
     }
 
+    /** The message is valid until the next {@link #add}. */
     Message take() {
-        return all.take();
+        Message message = all.take();
+        if (spareBytes < Inbox.MAX_BYTES) {
+            spares.get(Integer.numberOfTrailingZeros(message.bytes.length)).push(message);
+            spareBytes += message.bytes.length;
+        }
+        return message;
     }
 
     void forEachKeyOver(long bytes, LongConsumer keyTags) {
         all.turns.stream().filter(key -> key.bytes > bytes).forEach(key -> keyTags.accept(key.id));
+    }
+
+    private Message withRoomFor(int length) {
+        int capacity = BitUtil.findNextPositivePowerOfTwo(length);
+        Message spare = spares.get(Integer.numberOfTrailingZeros(capacity)).poll();
+        spareBytes -= spare == null ? 0 : capacity;
+        return spare == null ? new Message(capacity) : spare;
     }
 }

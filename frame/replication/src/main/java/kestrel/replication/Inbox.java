@@ -120,12 +120,12 @@ final class Inbox {
 
     private Decoder takeFromBehind() {
         FairQueue.Message next = behind.take();
-        origin = next.origin();
-        takenOutOfTurn.add(next.serial());
+        origin = next.origin;
+        takenOutOfTurn.add(next.serial);
         while (takenOutOfTurn.remove(takenUpTo + 1)) {
             takenUpTo++;
         }
-        return next.bytes();
+        return message.wrap(next.bytes, 0, next.length);
     }
 
     /** Where the message taken last came from. */

@@ -320,6 +320,20 @@ class SicknessTest {
     }
 
     @Test
+    void whileMostMembersAreSickTheLeadMovesEverMoreRarely() {
+        Floor floor = new Floor(1);
+        // Each leader is well for longer than would otherwise count as calm, and then the worst of the three.
+        for (int second = 0; second < 40; second++) {
+            for (Machine member : floor.members()) {
+                member.host.starve(member.leads() == (second % 8 == 0) ? 0.5 : 0);
+            }
+            floor.pass(1);
+        }
+
+        assertThat(floor.handOvers()).isEqualTo(3);
+    }
+
+    @Test
     void amongManyMachinesHiccupsOfTheNetworkMoveNoTwin() {
         Floor floor = new Floor(1, 80, TUNING.with(Setting.RELAYS, 8).with(Setting.REPLACE_TWIN_MS, 500));
         floor.world.network().pace(Duration.ofMillis(2));

@@ -28,6 +28,11 @@ final class Restraint {
         lastSickAt = nowNanos;
     }
 
+    /** Most members are sick now, so the time since the last sick leader is no calm. */
+    void onMostSick(long nowNanos) {
+        lastSickAt = nowNanos - lastSickAt > CALM_NANOS ? lastSickAt : nowNanos;
+    }
+
     /** How long a sick leader must have led before it hands over. */
     long leastTenureNanos() {
         return sickLeaders <= 1 ? 0 : FIRST_TENURE_NANOS << (2 * Math.min(sickLeaders - 2, MOST_STEPS));

@@ -82,6 +82,10 @@ final class Succession {
         } else if (own != null) {
             suspicion.observe(flaw, nowNanos);
         }
+        long unwell = rivals.values().stream().filter(rival -> !rival.well).count();
+        if (unwell + (group.isSecondChoice ? 1 : 0) > 1) {
+            restraint.onMostSick(nowNanos);
+        }
         boolean leads = consensus.leader() != null;
         if (leads && ledTerm != group.term()) {
             ledTerm = group.term();

@@ -12,6 +12,7 @@ final class Suspicion {
 
     private long badNanos;
     private long holdNanos;
+    private long namedAt;
     private long wellAt = -LONGEST_HOLD_NANOS;
     private @Nullable Sickness verdict;
 
@@ -25,7 +26,11 @@ final class Suspicion {
                 boolean relapse = nowNanos - wellAt < LONGEST_HOLD_NANOS;
                 holdNanos = relapse ? Math.min(2 * holdNanos, LONGEST_HOLD_NANOS) : FIRST_HOLD_NANOS;
             }
-            verdict = seen;
+            // One fault may show in several ways by turns, and each change of cause is a note.
+            if (verdict == null || nowNanos - namedAt >= FIRST_HOLD_NANOS) {
+                namedAt = seen == verdict ? namedAt : nowNanos;
+                verdict = seen;
+            }
             wellAt = nowNanos + holdNanos;
         } else if (nowNanos >= wellAt) {
             verdict = null;

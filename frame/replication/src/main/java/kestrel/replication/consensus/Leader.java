@@ -50,7 +50,9 @@ public final class Leader {
      * follower can stand in for. Few large batches then leave the most of that link to requests.
      */
     public long batchSpacingNanos() {
-        return lag.nanos() > 2 * group.timeoutNanos ? group.timeoutNanos : 0;
+        // With a member out, no other cure is coming, and marking it in waits behind the same queue.
+        long limitNanos = membership.phase() == Membership.Phase.ALL ? 2 * group.timeoutNanos : group.timeoutNanos / 3;
+        return lag.nanos() > limitNanos ? group.timeoutNanos : 0;
     }
 
     boolean hasNoEntry() {

@@ -387,10 +387,13 @@ final class Dialer {
                     || (index == HOME && level == 0 && Homing.isAsNear(logonNanos, other.logonNanos));
         }
 
-        /** An election impairs every gateway for a moment, so the search for a better one starts a little later. */
+        /** An election impairs every gateway for a moment, so the search for a better one starts a little later. A crowd
+         * that left at once would impair the next gateway, and be driven back, so its members wait for different times. */
         private void setImpairment(int level) {
             if (level > impairment) {
-                dialNanos = platform.nanos() + silenceNanos / 4;
+                dialNanos = platform.nanos()
+                        + silenceNanos / 4
+                        + (paceNanos == 0 ? 0 : platform.random().nextLong(paceNanos));
             }
             impairment = level;
         }

@@ -1,6 +1,5 @@
 package kestrel.gateway;
 
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -21,13 +20,20 @@ final class Feed {
     @Nullable
     Subscription blocker;
 
-    private final PriorityQueue<Subscription> joiners;
+    /** The position is repeated here, so that ordering a crowd of joiners reads nothing else. */
+    private record Joiner(long position, Subscription subscription) implements Comparable<Joiner> {
+        @Override
+        public int compareTo(Joiner other) {
+            return Long.compare(position, other.position);
+        }
+    }
+
+    private final PriorityQueue<Joiner> joiners = new PriorityQueue<>();
     private int members;
 
     Feed(int shard, Backend.ShardStream stream) {
         this.shard = shard;
         this.stream = stream;
-        joiners = new PriorityQueue<>(Comparator.comparingLong(joiner -> joiner.cursor.position(shard)));
     }
 
     int users() {
@@ -40,13 +46,13 @@ final class Feed {
 
     /** The subscription must not be behind the stream. */
     void join(Subscription subscription) {
-        joiners.add(subscription);
+        joiners.add(new Joiner(subscription.cursor.position(shard), subscription));
         admitJoiners();
     }
 
     void admitJoiners() {
-        while (!joiners.isEmpty() && joiners.element().cursor.position(shard) <= stream.position()) {
-            Subscription joiner = joiners.remove();
+        while (!joiners.isEmpty() && joiners.element().position <= stream.position()) {
+            Subscription joiner = joiners.remove().subscription;
             if (joiner.closed) {
                 continue;
             }
@@ -67,7 +73,7 @@ final class Feed {
     }
 
     void removeClosed() {
-        joiners.removeIf(joiner -> joiner.closed);
+        joiners.removeIf(joiner -> joiner.subscription.closed);
     }
 
     /** Closes the stream, and moves its users to {@code homeless}. */
@@ -79,7 +85,7 @@ final class Feed {
                 homeless.add(subscription);
             }
         }
-        homeless.addAll(joiners);
+        joiners.forEach(joiner -> homeless.add(joiner.subscription));
         joiners.clear();
         stream.close();
     }

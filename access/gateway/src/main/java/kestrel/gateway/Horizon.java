@@ -92,7 +92,12 @@ final class Horizon implements Agent {
         }
 
         boolean isReached() {
-            return places().noneMatch(this::isAhead);
+            for (int place = 0; place < subscription.feeds.length; place++) {
+                if (isAhead(place)) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         boolean isAheadOfOpenStream() {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.protocol.client.Accounts;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -119,18 +120,26 @@ final class SubscriptionIndex {
         /** At the middle of each span that the search visits, the highest last account in that span. */
         private long[] highestLasts = {};
 
+        /** Whether no two slices overlap, as with a crowd of clients that each have their own accounts. */
+        private boolean apart;
+
         private void build() {
             items.sort(Comparator.comparingLong(item -> item.slice.first()));
             firsts = items.stream().mapToLong(item -> item.slice.first()).toArray();
             lasts = items.stream().mapToLong(item -> item.slice.last()).toArray();
             highestLasts = new long[firsts.length];
             summarize(0, firsts.length);
+            apart = IntStream.range(1, firsts.length).allMatch(i -> lasts[i - 1] < firsts[i]);
             built = true;
         }
 
         void find(long account, Feed feed, Matches matches) {
             if (!built) {
                 build();
+            }
+            if (firsts.length > FEW_SLICES && apart) {
+                findOnlyOne(account, feed, matches);
+                return;
             }
             if (firsts.length > FEW_SLICES) {
                 find(0, firsts.length, account, feed, matches);
@@ -142,6 +151,17 @@ final class SubscriptionIndex {
             }
             for (; within != 0; within &= within - 1) {
                 consider(items.get(Long.numberOfTrailingZeros(within)), account, feed, matches);
+            }
+        }
+
+        /** A binary search without branches, since accounts come in no order that could be predicted. */
+        private void findOnlyOne(long account, Feed feed, Matches matches) {
+            int at = 0;
+            for (int span = firsts.length; span > 1; span -= span / 2) {
+                at += (span / 2) & (int) ~((account - firsts[at + span / 2]) >> (Long.SIZE - 1));
+            }
+            if (account <= lasts[at]) {
+                consider(items.get(at), account, feed, matches);
             }
         }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,27 @@ class SubscriptionIndexTest {
                     .containsExactlyInAnyOrderElementsOf(open.stream()
                             .filter(subscription -> subscription.accounts.contains(account))
                             .toList());
+        }
+    }
+
+    @Test
+    void findsEachOfACrowdWhoseAccountsDoNotOverlap() {
+        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        SubscriptionIndex index = new SubscriptionIndex();
+        SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
+        List<Subscription> open = new ArrayList<>();
+        for (int first = 200; first > 0; first -= 4) {
+            open.add(new Subscription(Accounts.range(first, first + 2), new ReportCursor(1), UNUSED, new FanOut()));
+            open.getLast().feeds[0] = feed;
+            index.add(open.getLast());
+            LongStream.concat(LongStream.range(0, 210), LongStream.of(Long.MAX_VALUE))
+                    .forEach(account -> {
+                        index.find(account, feed, matches);
+                        assertThat(Arrays.asList(matches.found).subList(0, matches.count))
+                                .isEqualTo(open.stream()
+                                        .filter(subscription -> subscription.accounts.contains(account))
+                                        .toList());
+                    });
         }
     }
 

@@ -36,6 +36,11 @@ public final class JvmOptions {
             -Dio.netty.jfr.enabled=false
             """.formatted(LIGHT_CACHE);
 
+    private static final String MANY_SOCKETS = """
+            # Netty would otherwise make an object for each read and write of a socket.
+            --sun-misc-unsafe-memory-access=allow
+            """;
+
     /** The JDK's code that generates classes. */
     private static final List<String> HOT_WITHOUT_A_CACHE = List.of(
             "jdk.internal.classfile.",
@@ -54,7 +59,7 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     static String of(Role role, List<ProcessSpec> members) {
-        return of(role) + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
+        return of(role) + (role == Role.GATEWAY ? MANY_SOCKETS : "") + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
     }
 
     /** Whether a process of this role puts off the optimising compiler. */
@@ -91,6 +96,9 @@ public final class JvmOptions {
         // Each GiB that the heap may reach costs 4 MiB of tables at once. These sizes hold all that funds' limits
         // admit, even with every order on one shard and at a price of its own.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
+        // The doors make objects for each message, and a pause takes tens of milliseconds among thousands of
+        // connections.
+        String young = role == Role.GATEWAY ? "192m" : "24m";
         return """
                 # State lives for ever in large arrays, and little else is allocated. So the heap is reserved at its full
                 # size, which costs nothing until it is touched, large arrays go straight to the old generation, and only
@@ -100,7 +108,7 @@ public final class JvmOptions {
                 -XX:MaxRAMPercentage=75
                 -XX:ErgoHeapSizeLimit=%s
                 # A pause costs about a millisecond even when nothing survives it, so pauses should be rare.
-                -Xmn24m
+                -Xmn%s
                 -XX:PretenureSizeThreshold=64k
                 -XX:TLABSize=64k
                 -XX:-ResizeTLAB
@@ -117,6 +125,7 @@ public final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(holdsAccounts ? "24g" : "6g", role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
+                """.formatted(
+                        holdsAccounts ? "24g" : "6g", young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
     }
 }

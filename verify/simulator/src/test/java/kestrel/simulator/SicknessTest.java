@@ -319,6 +319,20 @@ class SicknessTest {
         floor.requireGoodService();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theFollowerWithTheFasterProcessorTakesOver(int slower) {
+        Floor floor = new Floor(1);
+        List<Machine> followers =
+                floor.members().stream().filter(member -> !member.leads()).toList();
+        followers.get(slower).host.setWorkTime(Host.USUAL_WORK_TIME.multipliedBy(2));
+        floor.pass(1);
+        floor.inflict(Illness.SLOW_LINK, floor.leader());
+        floor.pass(CURE.toSeconds());
+
+        assertThat(floor.leader()).isEqualTo(followers.get(1 - slower));
+    }
+
     @Test
     void whileMostMembersAreSickTheLeadMovesEverMoreRarely() {
         Floor floor = new Floor(1);

@@ -57,8 +57,8 @@ final class Election {
         int candidate = group.indexOf(from);
         boolean granted;
         if (ask.pre()) {
-            boolean losesTie =
-                    ask.secondChoice() == group.isSecondChoice ? candidate < group.self : group.isSecondChoice;
+            boolean losesTie = group.handicap.isWorseThan(ask.handicap())
+                    || (candidate < group.self && !ask.handicap().isWorseThan(group.handicap));
             boolean yields = ask.tail().isAfter(own) || losesTie || !mayStand(own);
             granted = !hasLeader && ask.term() > group.term() && !own.isAfter(ask.tail()) && yields;
             standsIn |=
@@ -103,9 +103,9 @@ final class Election {
     }
 
     /** A request for a vote. */
-    record Ask(boolean pre, long term, boolean secondChoice, Tail tail) {
+    record Ask(boolean pre, long term, Handicap handicap, Tail tail) {
         static Ask read(Decoder in) {
-            return new Ask(in.flag(), in.varint(), in.flag(), Tail.read(in));
+            return new Ask(in.flag(), in.varint(), Handicap.read(in), Tail.read(in));
         }
     }
 
@@ -128,11 +128,8 @@ final class Election {
 
     private void ask(boolean pre, long term, Tail own) {
         for (Group.Peer peer : group.peers) {
-            own.write(peer.link()
-                    .begin(MessageType.ASK_VOTE)
-                    .flag(pre)
-                    .varint(term)
-                    .flag(group.isSecondChoice));
+            own.write(group.handicap.write(
+                    peer.link().begin(MessageType.ASK_VOTE).flag(pre).varint(term)));
             peer.link().send();
         }
     }

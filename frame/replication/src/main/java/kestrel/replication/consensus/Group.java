@@ -30,8 +30,7 @@ public final class Group {
     /** For each other member, whether the third one says that it answers. */
     public final boolean[] vouchedFor = new boolean[ClusterSpec.MEMBERS];
 
-    /** Whether this member would lead worse than another for now, being sick or having cold code. */
-    public boolean isSecondChoice;
+    public Handicap handicap = Handicap.NONE;
 
     private final List<String> names;
     private long term;

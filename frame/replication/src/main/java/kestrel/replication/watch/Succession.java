@@ -9,6 +9,7 @@ import kestrel.platform.RarePath;
 import kestrel.protocol.Encoder;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
+import kestrel.replication.consensus.Handicap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Succession {
     private static final long FRESH_NANOS = 1_000_000_000;
 
-    private record Rival(String name, Fitness fitness, boolean well, boolean hearsThird, long heardAt) {}
+    private record Rival(String name, Fitness fitness, Handicap handicap, boolean hearsThird, long heardAt) {}
 
     private final Group group;
     private final Consensus consensus;
@@ -45,8 +46,8 @@ final class Succession {
                 restraint.onSickLeader(sickInTerm, nowNanos);
             }
             if (message.hasRemaining()) {
-                boolean well = message.flag();
-                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), well, hearsThird, nowNanos));
+                Handicap handicap = Handicap.read(message);
+                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), handicap, hearsThird, nowNanos));
             } else {
                 rivals.remove(from.peer());
             }
@@ -59,7 +60,8 @@ final class Succession {
     }
 
     boolean hasWellRival(long nowNanos) {
-        return rivals.values().stream().anyMatch(rival -> rival.well && nowNanos - rival.heardAt < FRESH_NANOS);
+        return rivals.values().stream()
+                .anyMatch(rival -> !rival.handicap.sick() && nowNanos - rival.heardAt < FRESH_NANOS);
     }
 
     /**
@@ -82,8 +84,9 @@ final class Succession {
         } else if (own != null) {
             suspicion.observe(flaw, nowNanos);
         }
-        long unwell = rivals.values().stream().filter(rival -> !rival.well).count();
-        if (unwell + (group.isSecondChoice ? 1 : 0) > 1) {
+        long unwell =
+                rivals.values().stream().filter(rival -> rival.handicap.sick()).count();
+        if (unwell + (group.handicap.sick() ? 1 : 0) > 1) {
             restraint.onMostSick(nowNanos);
         }
         boolean leads = consensus.leader() != null;
@@ -109,7 +112,7 @@ final class Succession {
                 : new Rival(
                         rival.name,
                         rival.fitness.withFollowerWait(probes.waitNanos(rival.name, nowNanos)),
-                        rival.well,
+                        rival.handicap,
                         false,
                         rival.heardAt);
     }
@@ -126,10 +129,9 @@ final class Succession {
                 .filter(rival ->
                         better.stream().allMatch(other -> rival.fitness.flawBeside(other.fitness, yardstick) == null))
                 .toList();
-        boolean anyWell = best.stream().anyMatch(Rival::well);
         boolean tenureOver = nowNanos - ledSince >= restraint.leastTenureNanos();
         List<String> successors = best.stream()
-                .filter(rival -> rival.well || !anyWell)
+                .filter(rival -> best.stream().noneMatch(other -> rival.handicap.isWorseThan(other.handicap)))
                 .filter(rival -> tenureOver || own.isCutOffBeside(rival.fitness, yardstick))
                 .map(Rival::name)
                 .toList();
@@ -156,7 +158,7 @@ final class Succession {
                     .flag(probes.waitNanos(third, nowNanos) < group.timeoutNanos)
                     .varint(failsAsLeader ? ledTerm : 0);
             if (own != null) {
-                own.write(out.flag(suspicion.verdict() == null && !group.isSecondChoice));
+                own.write(group.handicap.write(out));
             }
             peer.link().send();
         }

@@ -14,6 +14,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
+import kestrel.replication.consensus.Handicap;
 import kestrel.replication.watch.Fitness.Wait;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,8 @@ public final class Triage {
         Fitness fitness = new Fitness(
                 waits(peers, nowNanos), lateNanos, group.host.platform().workNanos());
         succession.look(couldLead ? fitness : null, gatewaysSilent, nowNanos);
-        group.isSecondChoice = condition.sickness() != null || condition.warming() == Warming.WHILE_LIVE;
+        group.handicap = new Handicap(
+                condition.sickness() != null, condition.warming() == Warming.WHILE_LIVE, fitness.workNanos());
         hasWellFollower = succession.hasWellRival(nowNanos);
         // A full disk needs no judge, and is well as soon as it has room.
         Sickness own = succession.verdict();

@@ -71,8 +71,8 @@ class ConsensusTest {
     }
 
     @Test
-    void ofTwoWithEqualLogsTheOneThatIsSickOrColdYields() {
-        trio.member(follower).group.isSecondChoice = true;
+    void ofTwoWithEqualLogsTheOneWithAHandicapYields() {
+        trio.member(follower).group.handicap = new Handicap(false, true, 0);
         trio.commit();
         trio.runSeconds(1);
         trio.host(leader).kill();

@@ -15,6 +15,9 @@ These were compared by reasoning, and only this one was measured. No log changes
 already kept two whole twins throughout. The shard's other pairs stay. With 400 pairs by Zipf's law, the nine beside the busiest have
 about 1% of the traffic.
 
+In `small` at 150,000 requests a second, on a crowded host, isolating the busiest shard took 12 s with no refusal. Its two processes went
+from 99% of a core each to 56% and 9%, and the other two from 98% and 2% to 78% and 50%. The first figures may include the end of warming up.
+
 ## A command, and not a detector
 
 The leader could watch each shard's rate. But clearing two processes loads the others, and in `small` uses up the spare. A rule that does

@@ -47,3 +47,16 @@ leader serves. In between the old partition refuses the accounts that moved, and
 460 seeds with growth passed at the first try. On real processes the first command took 37 s and the second never ended. A log that starts
 from a peer's snapshot begins with a hole, which its peers fill or declare trimmed, and these three had only the same hole. The simulator's
 segments are so small that it was trimmed away within a second. `GrowthTest` now runs with the usual sizes.
+
+A second bug took about 1,500 seeds, and a change of timing. A partition adopts only the latest venue, so one that had just been added
+could go from its own fork straight to its split, and never see the stage between. The mark was written when a partition *began* to be
+dividing, so this one wrote none: it gave up the accounts, and no lane was told. The mark now follows the count of partitions, and a new
+member stops if its state is divided at an entry without one. The command's start of three processes makes so short a gap unlikely,
+but a partition that is cut off or leaderless for that long would have met it.
+
+## On separate machines
+
+Thirteen noisy machines of one core, with TLS, 200,000 accounts and 15,000 requests a second: refusals for under 0.9 s, and no violation.
+Ten seconds earlier all accounts waited 0.8 s, for an election. The guess was that serving the snapshot had cost the leader its lead, and
+snapshots now come from followers only. But the notes put the election a second *before* the fetch, when the new members connected, and
+that leader had been called starved four times in the half minute before. So the cause is not shown.

@@ -23,6 +23,7 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +129,7 @@ final class Newcomer {
         boolean applied = state.position() == log.log.end();
         if (source == null && applied) {
             // Only the state can tell whether a log that was found on disk ends with the fork.
-            if (Objects.requireNonNull(state.venue()).ownership().partitions() > group.partition) {
+            if (isDivided(state)) {
                 return begin(split, log);
             }
             source = open(split, log);
@@ -142,6 +143,7 @@ final class Newcomer {
             return hopeless ? startAfresh(split, source.isTrimmed() ? source.position() : 0) : Outcome.WAITS;
         }
         copy(source, log, state);
+        Invariant.check(atFork || !isDivided(state), "the entry that divides a partition is marked for the lanes");
         long nowNanos = group.host.platform().nanos();
         if (nowNanos >= tickAt) {
             tickAt = nowNanos + Upkeep.TICK_NANOS / 2;
@@ -181,6 +183,10 @@ final class Newcomer {
         if (afterHole != null) {
             log.skipTo(new Cursor(afterHole, 0), () -> {});
         }
+    }
+
+    private boolean isDivided(AppliedState state) {
+        return Objects.requireNonNull(state.venue()).ownership().partitions() > group.partition;
     }
 
     private Upstream open(Split split, ReplicatedLog log) {

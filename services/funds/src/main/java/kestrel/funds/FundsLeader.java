@@ -191,10 +191,11 @@ final class FundsLeader implements Leadership {
         }
         List<Pair> known = current == null ? List.of() : current.listing().pairs();
         boolean wasPaused = state.isPaused();
-        boolean wasDividing = state.isDividing();
+        int partitionsBefore = current == null ? 0 : state.listing().partitions();
         recorder.configure(venue);
         freezer.follow(venue);
-        if (state.isDividing() && !wasDividing) {
+        // Versions can be skipped, so one split may follow straight on another.
+        if (state.isDividing() && state.listing().partitions() > partitionsBefore) {
             // The frame ends this leadership with the batch, so nothing that waits here outlasts the split.
             for (int lane = 0; lane < state.listing().lanes(); lane++) {
                 new SliceWriter(context.slice(lane)).fork(state.listing().partitions() - 1);

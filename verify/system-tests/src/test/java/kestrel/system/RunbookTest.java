@@ -46,10 +46,18 @@ class RunbookTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rolling-restart", "grow", "replace-machine", "set-aside", "add-partition", "hot-pair"})
+    @ValueSource(strings = {"rolling-restart", "grow", "replace-machine", "set-aside", "add-partition"})
     void tradingKeepsItsPromisesThrough(String runbook) {
         assertThat(succeed("chaos " + runbook + SHAPE + TRAFFIC + " --pairs 6 --outage 0.5 --seed 1 --json"))
                 .contains("\"violations\":0");
+    }
+
+    /** It takes two processes for the busy shard, and two for the rest. */
+    @Test
+    void tradingKeepsItsPromisesWhileAPairGetsRoom() {
+        assertThat(succeed(
+                        "chaos hot-pair --shards 2 --matching 3" + TRAFFIC + " --pairs 6 --outage 0.5 --seed 1 --json"))
+                .contains("\"violations\":0", "\"refused\":0");
     }
 
     @Test

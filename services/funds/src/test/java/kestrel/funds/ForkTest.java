@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Origin;
+import kestrel.protocol.Placement;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
@@ -14,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Ann moves to a new partition, which alone may now take her orders off the book. Bob stays. */
-class StrayOrdersTest {
+class ForkTest {
     private final FakeVenue venue = new FakeVenue(1, Limits.DEFAULT);
     private final FakeGroup group = venue.groups.getFirst();
 
@@ -40,6 +45,23 @@ class StrayOrdersTest {
         assertThat(group.machine()
                         .requestsInFlight(venue.listing.pairs().get(BTC_USD).shard()))
                 .isZero();
+    }
+
+    @Test
+    void aSecondSplitIsMarkedForTheLanesAlthoughTheEndOfTheFirstWasNeverSeen() {
+        assertThat(sealedFork(1)).isEqualTo(1);
+        Venue halved = FakeVenue.venue(5, venue.listing.withSplit(0));
+        Placement twice = halved.placement()
+                .with(new Split(1, 0, List.of(), 2).done(new Origin(1, 1, 0)))
+                .with(new Split(2, 0, List.of(), 4).forking(List.of()));
+        group.leadership.configure(halved.withPlacement(twice));
+
+        assertThat(sealedFork(2)).isEqualTo(2);
+    }
+
+    private int sealedFork(long seconds) {
+        return SliceReader.forkedPartition(
+                Decoder.of(group.seal(Stamp.at(seconds * 1_000_000), _ -> {}).getFirst()));
     }
 
     @Test

@@ -203,6 +203,10 @@ public final class Upstream {
             next.add(copy);
         }
         old.forEach(all::release);
+        // A twin that gateways have just turned to must not stay with the follower that feeds standbys and replays.
+        if (!copies.isEmpty() && !next.isEmpty() && !copies.getFirst().equals(next.getFirst())) {
+            reviewAt = 0;
+        }
         copies = next;
         stir();
     }

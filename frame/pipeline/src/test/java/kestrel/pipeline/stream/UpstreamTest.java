@@ -47,6 +47,25 @@ class UpstreamTest {
     }
 
     @Test
+    void movesAtOnceWhenAnotherCopyBecomesThePreferredOne() {
+        for (int phaseMillis = 0; phaseMillis < 500; phaseMillis += 100) {
+            Twins twins = new Twins(1);
+            twins.recordAndTake(10);
+            twins.rig.runMillis(1000 + phaseMillis);
+
+            twins.stream.useCopies(List.of("b", "a"));
+            twins.rig.world.host("tool").post(() -> {});
+            twins.rig.runMillis(10);
+            twins.rig.world.host("a").pause(Duration.ofSeconds(1));
+            twins.record(11);
+            twins.rig.world.host("b").post(() -> {});
+            twins.rig.runMillis(10);
+
+            assertThat(twins.taken).hasSize(11);
+        }
+    }
+
+    @Test
     void leavesACopyThatIsOnlySlowAndStaysAway() {
         Twins twins = new Twins(1);
         twins.recordAndTake(10);

@@ -322,7 +322,10 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             for (Wiring.Input input :
                     inputs(Math.max(inputCount, state.header().inputs().size()))) {
                 inputs.add(host.upstreams()
-                        .open(input.stream(), input.copies(), state.header().input(inputs.size())));
+                        .open(
+                                input.stream(),
+                                wiring.forCatchingUp(index, input.copies()),
+                                state.header().input(inputs.size())));
             }
             merge = new Merge(inputs, wiring.firstInput(index));
             if (!wiring.isSettlement(index)) {
@@ -335,7 +338,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         void followWiring() {
             List<Wiring.Input> wired = inputs(inputs.size());
             for (int i = 0; i < inputs.size(); i++) {
-                List<String> copies = wired.get(i).copies();
+                List<String> copies = live
+                        ? wired.get(i).copies()
+                        : wiring.forCatchingUp(index, wired.get(i).copies());
                 inputs.get(i).useCopies(awaited ? copies : wiring.forStandby(index, copies));
                 inputs.get(i).want(wired.get(i).stream());
                 inputs.get(i).slowTo(awaited ? 0 : wiring.standbyPaceNanos(index));
@@ -463,6 +468,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         private void checkLive() {
             if (inputsCaughtUp.cardinality() == inputs.size() && !output.isRegenerating()) {
                 live = true;
+                followWiring();
                 store.schedule.onLive();
                 if (output.regeneratedBytes() > 0) {
                     host.platform().reached(RarePath.OUTPUT_REGENERATED);

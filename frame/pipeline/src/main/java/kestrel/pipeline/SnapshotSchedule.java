@@ -99,7 +99,7 @@ final class SnapshotSchedule {
         replayBase = progress.replayBytes();
         pinnedBase = progress.pinnedBytes();
         takenAt = nowNanos;
-        scale = 0.6 + 0.4 * host.platform().random().nextDouble();
+        scale = 0.7 + 0.15 * host.platform().random().nextDouble();
     }
 
     /** The share of its limit that the replay or the pinned log has reached, whichever is larger. */
@@ -113,7 +113,8 @@ final class SnapshotSchedule {
         if (ofShard) {
             replay = Math.min(replay, (double) Math.max(tuning.get(Setting.SHARD_REPLAY_BYTES), state / 32));
         }
-        double pinned = Math.min(Math.max(tuning.get(Setting.SNAPSHOT_PINNED_BYTES), state), affordable);
+        // Settlement gets little of what it passes, but after a restart the shards must search all of that again.
+        double pinned = Math.min(Math.max(tuning.get(Setting.SNAPSHOT_PINNED_BYTES), state / 4), affordable);
         return Math.max((progress.replayBytes() - replayBase) / replay, (progress.pinnedBytes() - pinnedBase) / pinned)
                 / scale;
     }

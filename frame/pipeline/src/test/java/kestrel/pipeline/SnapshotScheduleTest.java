@@ -40,6 +40,13 @@ class SnapshotScheduleTest {
     }
 
     @Test
+    void aServiceThatTakesLittleOfItsUpstreamStillSnapshotsOnceItHasPassedAQuarterOfItsSize() {
+        SnapshotSchedule schedule = new SnapshotSchedule(host(Tuning.DEFAULT));
+
+        assertThat(schedule.owed(new Store.Progress(0, 256 << 20, 1 << 30))).isEqualTo(1);
+    }
+
+    @Test
     void aServiceThatIsCatchingUpPutsOffItsSnapshotForHalfAMinuteUnlessADiskIsShort() {
         Host host = host(Tuning.DEFAULT);
         SnapshotSchedule schedule = new SnapshotSchedule(host);

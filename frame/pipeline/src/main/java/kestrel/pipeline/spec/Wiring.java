@@ -107,6 +107,11 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         return isSettlement(index) || !hasOneFeeder() ? copies : copies.reversed();
     }
 
+    /** Shards must search their logs for a settlement that is catching up, which is left to the twins that no client waits for. */
+    public List<String> forCatchingUp(int index, List<String> copies) {
+        return isSettlement(index) && !spec.isSpread() ? copies.reversed() : copies;
+    }
+
     /** Each lane's twins, with the one first that the {@code turn}th consumer prefers. */
     public List<List<String>> laneCopies(int turn) {
         List<List<String>> lanes = venue.placement().twins().subList(0, shards() + 1);

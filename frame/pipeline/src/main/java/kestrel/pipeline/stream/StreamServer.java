@@ -24,12 +24,21 @@ import org.jspecify.annotations.Nullable;
 public final class StreamServer implements Agent {
     private static final int ENTRIES_PER_SEND = 1024;
 
+    /** Of a replay that no client waits for, in a process that clients do wait for. */
+    private static final int ENTRIES_BESIDE_CLIENTS = 256;
+
+    private static final long LONGEST_REST_NANOS = 5_000_000;
+
     private final Host host;
     private final Subscription.Scratch scratch =
             new Subscription.Scratch(new Entry(), new Encoder(), new ArrayDeque<>());
     private final Map<Link, Map<Integer, Subscription>> bySlot = new HashMap<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
     private int lastReplayed;
+
+    /** While clients wait for this process, it rests after each piece of a search for as long as that took. */
+    private long replayAt = Long.MIN_VALUE;
+
     private final Set<Source> awaited = Collections.newSetFromMap(new IdentityHashMap<>());
     private boolean anyEnded;
 
@@ -57,7 +66,7 @@ public final class StreamServer implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        int replayed = nextReplay(nowNanos);
+        int replayed = nowNanos < replayAt ? -1 : nextReplay(nowNanos);
         anyEnded = false;
         long deadline = serve(true, nowNanos, replayed);
         host.mesh().flush();
@@ -88,14 +97,34 @@ public final class StreamServer implements Agent {
         for (int i = 0; i < subscriptions.size(); i++) {
             Subscription subscription = subscriptions.get(i);
             if (subscription.isPrompt() == prompt) {
-                long due = i != replayed && subscription.wantsReplay(nowNanos)
-                        ? nowNanos
-                        : subscription.serve(nowNanos, ENTRIES_PER_SEND);
+                long due;
+                if (i == replayed) {
+                    due = replay(subscription, nowNanos);
+                } else if (subscription.wantsReplay(nowNanos)) {
+                    due = Math.max(nowNanos, replayAt);
+                } else {
+                    due = subscription.serve(nowNanos, ENTRIES_PER_SEND);
+                }
                 anyEnded |= subscription.isEnded();
                 deadline = Math.min(deadline, due);
             }
         }
         return deadline;
+    }
+
+    private long replay(Subscription subscription, long nowNanos) {
+        if (awaited.isEmpty() || subscription.isPrompt()) {
+            return subscription.serve(nowNanos, ENTRIES_PER_SEND);
+        }
+        if (!subscription.isSearch()) {
+            return subscription.serve(nowNanos, ENTRIES_BESIDE_CLIENTS);
+        }
+        // A thread that never sleeps loses its claim to go first, and on a full host takes turns with all others.
+        long startNanos = host.platform().nanos();
+        long due = subscription.serve(nowNanos, ENTRIES_PER_SEND);
+        long endNanos = host.platform().nanos();
+        replayAt = endNanos + Math.min(endNanos - startNanos, LONGEST_REST_NANOS);
+        return due;
     }
 
     public boolean isAwaited(Source source) {

@@ -20,7 +20,7 @@ final class Subscription {
     static final int LIVE = 1;
     static final int BUSY = 2;
     private static final int MESSAGE_BYTES = 64 * 1024;
-    private static final int SEARCHED_BYTES = 128 * 1024;
+    private static final int SEARCHED_BYTES = 32 * 1024;
     private static final int REPLAY_BYTES = 1 << 20;
     private static final int LINK_BACKLOG_BYTES = 2 << 20;
 
@@ -118,6 +118,11 @@ final class Subscription {
     /** Whether a client may be waiting for each entry. */
     boolean isPrompt() {
         return active && spec.paceNanos() == 0;
+    }
+
+    /** Whether a replay has to decode every entry. */
+    boolean isSearch() {
+        return spec.lane() == StreamSpec.TRADES;
     }
 
     Source source() {
@@ -229,7 +234,7 @@ final class Subscription {
         unproven = false;
         Entry entry = scratch.entry();
         // Old entries are decoded for their trades, and would hold up the process long before they filled a message.
-        long stop = spec.lane() == StreamSpec.TRADES ? Math.min(visible, position + SEARCHED_BYTES) : visible;
+        long stop = isSearch() ? Math.min(visible, position + SEARCHED_BYTES) : visible;
         for (int left = maxEntries; left > 0 && position < stop && entries.size() < MESSAGE_BYTES; left--) {
             // A block holds little for one lane, and a replay would wait a whole round of turns for the next.
             block = block.holds(position) ? block : log.cached(position);

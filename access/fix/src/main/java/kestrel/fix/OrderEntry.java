@@ -30,8 +30,14 @@ import org.jspecify.annotations.Nullable;
  * first.
  */
 final class OrderEntry {
-    /** Beyond this the connection is not read. */
-    private static final int MAX_UNDECIDED = 1 << 16;
+    /**
+     * Beyond this the connection is not read. It is enough for a million requests a second, and a longer backlog is better
+     * kept in the socket: here it would be copied by each collection, and the tape's appends would queue behind it in funds.
+     */
+    private static final int MAX_UNDECIDED = 1 << 13;
+
+    /** The same for those that wait for a shard, or were answered ahead of an undecided one. */
+    private static final int MAX_UNFINISHED = 1 << 16;
 
     private static final int MAX_MASS_ACCOUNTS = 1 << 14;
     /** Leaves a margin for the drift of the client's clock, and for the Logon's time on its way. */
@@ -68,8 +74,9 @@ final class OrderEntry {
 
     boolean hasRoom() {
         return !arming
-                && undecided.size() + store.answeredAhead() < MAX_UNDECIDED
-                && venue.client().outstanding() < MAX_UNDECIDED
+                && undecided.size() < MAX_UNDECIDED
+                && undecided.size() + store.answeredAhead() < MAX_UNFINISHED
+                && venue.client().outstanding() + undecided.size() < MAX_UNFINISHED
                 && statusRequests.hasRoom();
     }
 
@@ -194,7 +201,7 @@ final class OrderEntry {
     }
 
     private void place(Ticket ticket) {
-        if (!ticket.possDup && store.orders.size() >= OrderTable.MAX_ROWS - MAX_UNDECIDED * 2) {
+        if (!ticket.possDup && store.orders.size() >= OrderTable.MAX_ROWS - MAX_UNFINISHED * 2) {
             throw new Denied(Reason.TOO_MANY_ORDERS);
         }
         if (!cancelOnDisconnect.isMissing(ticket.account)) {

@@ -334,6 +334,33 @@ class SicknessTest {
     }
 
     @Test
+    void aDeathThatOtherPartitionsNoticeAtDifferentTimesMakesNoneOfThemSick() {
+        Floor floor = new Floor(2);
+        Machine dead = floor.cluster.holders(ServiceNames.funds(1)).getLast();
+        // The leader finds its connection closed, and its followers find only silence.
+        floor.members().stream()
+                .filter(member -> !member.leads())
+                .forEach(follower -> floor.world.network().cut(dead.host, follower.host));
+        dead.stop(false, Duration.ofSeconds(20));
+        floor.pass(5);
+
+        assertThat(floor.world.rarePaths()).doesNotContainKey(RarePath.FOUND_SICK);
+    }
+
+    @Test
+    void aLeaderThatIsCutFromAnotherPartitionHandsOver() {
+        Floor floor = new Floor(2);
+        Machine leader = floor.leader();
+        floor.cluster
+                .holders(ServiceNames.funds(1))
+                .forEach(other -> floor.world.network().cutBothWays(leader.host, other.host));
+
+        floor.within(CURE, () -> floor.members().stream().anyMatch(other -> other.leads() && !other.equals(leader)));
+        floor.pass(1);
+        floor.requireGoodService();
+    }
+
+    @Test
     void whileMostMembersAreSickTheLeadMovesEverMoreRarely() {
         Floor floor = new Floor(1);
         // Each leader is well for longer than would otherwise count as calm, and then the worst of the three.

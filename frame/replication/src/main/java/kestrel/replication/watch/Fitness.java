@@ -15,9 +15,22 @@ import org.jspecify.annotations.Nullable;
  */
 record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
     /** @param cause what is wrong with the member if this wait is too long */
-    record Wait(Sickness cause, long nanos) {}
+    record Wait(Sickness cause, long nanos, Weight weight) {
+        Wait(Sickness cause, long nanos) {
+            this(cause, nanos, Weight.USUAL);
+        }
+    }
+
+    enum Weight {
+        /** It is too new to count against the member, but already excuses the same wait in others. */
+        NONE,
+        USUAL,
+        /** Every request waits this long. */
+        HOLDS_UP_CLIENTS
+    }
 
     private static final Sickness[] CAUSES = Sickness.values();
+    private static final Weight[] WEIGHTS = Weight.values();
     /** Processors of one kind differ by less than this. */
     private static final double SLOWER_TIMES = 1.3;
 
@@ -40,31 +53,37 @@ record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
                 : null;
     }
 
-    /** The longest of the waits in which the other is clearly better. */
-    long longestFlawBeside(Fitness other, Yardstick usual) {
-        return waits.size() == other.waits.size() ? longest(longerThan(other, usual)) : 0;
+    /** Whether it keeps clients waiting this long where the other would not. */
+    boolean holdsUpClientsBeside(Fitness other, Yardstick usual, long nanos) {
+        return waits.size() == other.waits.size()
+                && longerThan(other, usual).stream()
+                        .anyMatch(wait -> wait.weight == Weight.HOLDS_UP_CLIENTS && wait.nanos > nanos);
     }
 
     /** Whether it lacks something altogether that the other has. No load explains that. */
     boolean isCutOffBeside(Fitness other, Yardstick usual) {
-        return longestFlawBeside(other, usual) == Yardstick.FOR_EVER;
+        return waits.size() == other.waits.size() && longest(longerThan(other, usual)) == Yardstick.FOR_EVER;
     }
 
     /** With that wait, which is the first for a link to funds, raised to at least this. */
     Fitness withFollowerWait(long nanos) {
         List<Wait> raised = new ArrayList<>(waits);
         int index = waits.stream().map(Wait::cause).toList().indexOf(Sickness.FUNDS_LINK);
-        raised.set(index, new Wait(Sickness.FUNDS_LINK, Math.max(nanos, waits.get(index).nanos)));
+        raised.set(
+                index, new Wait(Sickness.FUNDS_LINK, Math.max(nanos, waits.get(index).nanos), Weight.HOLDS_UP_CLIENTS));
         return new Fitness(raised, lateNanos, workNanos);
     }
 
     void write(Encoder out) {
-        out.list(waits, (wait, item) -> item.code(wait.cause).varint(wait.nanos));
+        out.list(waits, (wait, item) -> item.code(wait.cause).varint(wait.nanos).code(wait.weight));
         out.varint(lateNanos).varint(workNanos);
     }
 
     static Fitness read(Decoder in) {
-        return new Fitness(in.list(item -> new Wait(item.code(CAUSES), item.varint())), in.varint(), in.varint());
+        return new Fitness(
+                in.list(item -> new Wait(item.code(CAUSES), item.varint(), item.code(WEIGHTS))),
+                in.varint(),
+                in.varint());
     }
 
     private List<Wait> longerThan(Fitness other, Yardstick usual) {
@@ -73,7 +92,7 @@ record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
         for (int i = 0; i < waits.size(); i++) {
             // Starvation is what makes such a member late, so lateness cannot excuse it.
             Yardstick yardstick = waits.get(i).cause == Sickness.BUSY_PROCESSORS ? usual : excusing;
-            if (yardstick.isWorse(waits.get(i).nanos, other.waits.get(i).nanos)) {
+            if (waits.get(i).weight != Weight.NONE && yardstick.isWorse(waits.get(i).nanos, other.waits.get(i).nanos)) {
                 longer.add(waits.get(i));
             }
         }

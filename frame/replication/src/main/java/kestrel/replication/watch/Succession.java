@@ -79,7 +79,10 @@ final class Succession {
         Sickness flaw = own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, yardstick);
         if (flaw == Sickness.GATEWAY_LINK && gatewaysSilent) {
             suspicion.convict(flaw, nowNanos);
-        } else if (own != null && flaw != null && isGrave(own, flaw, better.getFirst())) {
+        } else if (own != null
+                && flaw != null
+                && own.holdsUpClientsBeside(better.getFirst().fitness, yardstick, group.timeoutNanos)) {
+            // Each moment adds to what the next leader must catch up on.
             suspicion.observeGrave(flaw, nowNanos);
         } else if (own != null) {
             suspicion.observe(flaw, nowNanos);
@@ -115,13 +118,6 @@ final class Succession {
                         rival.handicap,
                         false,
                         rival.heardAt);
-    }
-
-    /** Clients wait longer than a failover would take, and each moment adds to what the next leader must catch up on. */
-    private boolean isGrave(Fitness own, Sickness flaw, Rival better) {
-        // The followers commit without a leader's disk.
-        boolean holdsUpClients = flaw == Sickness.FUNDS_LINK || flaw == Sickness.GATEWAY_LINK;
-        return holdsUpClients && own.longestFlawBeside(better.fitness, yardstick) > group.timeoutNanos;
     }
 
     private void handOver(Fitness own, List<Rival> better, long nowNanos) {

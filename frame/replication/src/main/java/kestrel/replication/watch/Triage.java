@@ -16,6 +16,7 @@ import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Handicap;
 import kestrel.replication.watch.Fitness.Wait;
+import kestrel.replication.watch.Fitness.Weight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ public final class Triage {
     /** A new leader's probes queue behind what clients resend, longest on the gateway that has the most. */
     private static final long RESENDS_NANOS = 1_000_000_000;
 
+    /** One member may find a dead machine's connection closed this much sooner than another finds it silent. */
+    private static final long NOTICING_NANOS = 600_000_000;
+
     private final Group group;
     private final Leaders leaders;
     private final Consensus consensus;
@@ -39,6 +43,7 @@ public final class Triage {
     private final Probes probes;
     private final Succession succession;
     private final Map<String, Suspicion> suspicions = new HashMap<>();
+    private final Map<String, Long> reachedAt = new HashMap<>();
     private @Nullable Peers peers;
     private long floodedUntil;
     private long followedAt;
@@ -119,17 +124,24 @@ public final class Triage {
         waits.add(new Wait(Sickness.FULL_DISK, condition.isDiskFull() ? Yardstick.FOR_EVER : 0));
         waits.add(new Wait(Sickness.SLOW_DISK, condition.signs().diskNanos()));
         waits.add(new Wait(Sickness.BUSY_PROCESSORS, condition.signs().coreNanos()));
-        waits.add(new Wait(Sickness.FUNDS_LINK, quickest(known.followers(), nowNanos)));
+        waits.add(new Wait(Sickness.FUNDS_LINK, quickest(known.followers(), nowNanos), Weight.HOLDS_UP_CLIENTS));
         for (List<String> twins : known.venue().placement().twins()) {
             waits.add(new Wait(Sickness.SHARD_LINK, quickest(twins, nowNanos)));
         }
         // One gateway's trouble is cured by moving its clients.
         waits.add(new Wait(
-                Sickness.GATEWAY_LINK, Yardstick.median(known.gateways(), name -> probes.waitNanos(name, nowNanos))));
+                Sickness.GATEWAY_LINK,
+                Yardstick.median(known.gateways(), name -> probes.waitNanos(name, nowNanos)),
+                Weight.HOLDS_UP_CLIENTS));
         for (String member : known.foreigners()) {
             // Only a cut matters here: a slow link to one of many members is that member's trouble.
             boolean cut = probes.waitNanos(member, nowNanos) == Yardstick.FOR_EVER;
-            waits.add(new Wait(Sickness.FUNDS_LINK, cut ? Yardstick.FOR_EVER / 8 : 0));
+            if (!cut) {
+                reachedAt.put(member, nowNanos);
+            }
+            boolean lasts = nowNanos - reachedAt.getOrDefault(member, 0L) > NOTICING_NANOS;
+            waits.add(new Wait(
+                    Sickness.FUNDS_LINK, cut ? Yardstick.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE));
         }
         return waits;
     }

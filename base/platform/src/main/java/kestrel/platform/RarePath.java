@@ -26,5 +26,6 @@ public enum RarePath {
     LOG_FORKED,
     PARTITION_ADDED,
     SPLIT_CALLED_OFF,
-    SHARD_ISOLATED
+    SHARD_ISOLATED,
+    SHARD_HELPED
 }

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param defect a bug to act out, or null
  * @param tradesPerEntry the same throughout a cluster
+ * @param hastyHelper whether the helper thread is given shards however little waits
  */
-public record Quirks(@Nullable Defect defect, int tradesPerEntry) {
+public record Quirks(@Nullable Defect defect, int tradesPerEntry, boolean hastyHelper) {
     public Quirks(@Nullable Defect defect) {
-        this(defect, WorkBudget.TRADES_PER_ENTRY);
+        this(defect, WorkBudget.TRADES_PER_ENTRY, false);
     }
 }

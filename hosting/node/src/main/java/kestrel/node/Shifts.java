@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import kestrel.platform.RarePath;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.pipeline.DerivedService;
@@ -34,6 +35,7 @@ final class Shifts {
     private static final long PATIENCE_NANOS = 8_000_000;
 
     private final Host host;
+    private final boolean hasty;
     private final List<DerivedService> awaited = new ArrayList<>();
     private final List<DerivedService> standbys = new ArrayList<>();
     private final List<DerivedService> helped = new ArrayList<>();
@@ -46,8 +48,9 @@ final class Shifts {
     private int nextStandby;
     private long behindSinceNanos = Long.MAX_VALUE;
 
-    Shifts(Host host) {
+    Shifts(Host host, boolean hasty) {
         this.host = host;
+        this.hasty = hasty;
     }
 
     /** Settlement alone is as much work as many shards. */
@@ -93,7 +96,7 @@ final class Shifts {
         for (int i = 0; i < awaited.size(); i++) {
             applied += awaited.get(i).appliedBytes();
         }
-        busy = (applied - appliedAtReview) / ((nowNanos - reviewedNanos) / 1_000_000) >= BUSY_BYTES_PER_MILLI;
+        busy = hasty || (applied - appliedAtReview) / ((nowNanos - reviewedNanos) / 1_000_000) >= BUSY_BYTES_PER_MILLI;
         appliedAtReview = applied;
         reviewedNanos = nowNanos;
     }
@@ -119,7 +122,7 @@ final class Shifts {
             total += bytes;
             deadline = bytes >= LARGE_BYTES ? nowNanos : deadline;
         }
-        if (total < SHARED_FROM_BYTES) {
+        if (total < SHARED_FROM_BYTES && !hasty) {
             return deadline;
         }
         for (int i = 0; i < awaited.size(); i++) {
@@ -131,15 +134,16 @@ final class Shifts {
             }
         }
         if (loan.bytes() > 0) {
+            host.platform().reached(RarePath.SHARD_HELPED);
             loan.handOver(loan.bytes() < SMALL_BYTES ? Partner.Task.TRIVIAL : Partner.Task.LARGE);
         }
         return deadline;
     }
 
     /** The helper takes all of a shard that is far behind, so that the last output is served while it makes the next. */
-    private static boolean suitsHelper(long pieceBytes, long lentBytes, long totalBytes) {
+    private boolean suitsHelper(long pieceBytes, long lentBytes, long totalBytes) {
         return (lentBytes + pieceBytes) * 100 <= totalBytes * HELPER_PERCENT
-                || (lentBytes == 0 && pieceBytes >= LENT_ALONE_FROM_BYTES);
+                || (lentBytes == 0 && (hasty || pieceBytes >= LENT_ALONE_FROM_BYTES));
     }
 
     private long lendStandbys(Loan loan, long nowNanos) {

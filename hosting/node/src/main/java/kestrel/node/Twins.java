@@ -46,7 +46,7 @@ final class Twins implements Agent {
         this.leaders = leaders;
         this.archive = archive;
         this.quirks = quirks;
-        shifts = new Shifts(host);
+        shifts = new Shifts(host, quirks.hastyHelper());
         host.mesh().onCall(MessageType.OFFER_COPY, (question, answer) -> {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().flag(service != null && service.onOffer(question.text())));

@@ -36,6 +36,7 @@ final class Cluster {
     private final Map<String, Machine> byName = new HashMap<>();
     private final World world;
     private final int tradesPerEntry;
+    private final boolean hastyHelper;
 
     /** The cluster file that has every machine. */
     private ClusterSpec latest;
@@ -52,6 +53,8 @@ final class Cluster {
             case 1 -> 4;
             default -> WorkBudget.TRADES_PER_ENTRY;
         };
+        // No run has the load at which a helper thread would take shards by itself.
+        hastyHelper = Math.floorMod(blueprint.spec().id() >> 2, 4) == 0;
         latest = blueprint.spec();
         for (ProcessSpec process : latest.processes()) {
             Machine machine = addMachine(latest, process);
@@ -129,7 +132,7 @@ final class Cluster {
                 world,
                 process,
                 platform -> new Node(
-                        file, process.name(), platform, disk, archive, new Quirks(Defect.find(data), tradesPerEntry)),
+                        file, process.name(), platform, disk, archive, new Quirks(Defect.find(data), tradesPerEntry, hastyHelper)),
                 this::isBeyondRepair);
 
         machines.add(machine);

@@ -50,13 +50,16 @@ a settlement that takes only trades.
 Bursts set the p99 and are not held back, so only the median pays. `Cadence` had [spaced batches before](funds-threads.md#spacing-batches-out) and saved 6%. It left the machine's rounds and the clients'
 packets as small as they were. `Thrift` acts only where the leader does not poll, since a polling loop uses its core anyway. So a default cluster on a large host is not affected.
 
+**The target of 60% is missed.** `cb4fad6` was not run on that machine. Against its 8.1 cores on another Zen 3, 5.8 is about 70%. What remains: matching 1.5, the funds machines 1.1, the funds loops 1.1,
+gateways 0.8, snapshots 0.5 and log writers 0.4.
+
 ## Awaited shards side by side
 
 A helper thread takes up to 60% of what waits for a process's awaited shards. With three partitions answering 1.9 million a second, the three helpers used 0.6 of a core and the loops 1.5.
 That run was overloaded in funds, so **it does not show what the helper gains**.
 
 **Wrong guess:** that it would also shorten a burst. At 300,000 a second it sleeps on a cold core, and results near the p99 left the shards 0.3 to 0.7 ms later in a traced run. The slower standbys
-came in the same change, and were not ruled out. It now works only above a lasting 500,000 requests a second in one process (`602a6426`).
+came in the same change, and were not ruled out. It now works only above a lasting 500,000 requests a second in one process (`602a6426`), and in a quarter of the simulator's runs.
 
 ## The generator
 

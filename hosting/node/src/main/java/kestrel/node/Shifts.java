@@ -1,6 +1,5 @@
 package kestrel.node;
 
-import kestrel.platform.RarePath;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.pipeline.DerivedService;
@@ -8,6 +7,7 @@ import kestrel.pipeline.Host;
 import kestrel.pipeline.Piece;
 import kestrel.platform.Agent;
 import kestrel.platform.Partner;
+import kestrel.platform.RarePath;
 import org.jspecify.annotations.Nullable;
 
 /**

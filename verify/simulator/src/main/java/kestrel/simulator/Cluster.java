@@ -132,7 +132,12 @@ final class Cluster {
                 world,
                 process,
                 platform -> new Node(
-                        file, process.name(), platform, disk, archive, new Quirks(Defect.find(data), tradesPerEntry, hastyHelper)),
+                        file,
+                        process.name(),
+                        platform,
+                        disk,
+                        archive,
+                        new Quirks(Defect.find(data), tradesPerEntry, hastyHelper)),
                 this::isBeyondRepair);
 
         machines.add(machine);

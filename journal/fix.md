@@ -37,7 +37,7 @@ Either is fast enough, but the door shares a heap with the gateway's loop. At 10
 the 24 MiB young generation about 30 times a second, and each collection stops the binary protocol too. Artio was not
 measured: it keeps sequence numbers and messages on its own machine's disk, which is the state that a gateway must not have.
 
-Philadelphia builds and frames the messages, and at first parsed them too. Its session layer is not used: it answers every ResendRequest with a gap
+Philadelphia at first built, framed and parsed the messages; only its names for the tags remain. Its session layer was never used: it answers every ResendRequest with a gap
 fill, and sends heartbeats under numbers that no tape would hold. Reading its source also showed that the parser trusts
 BodyLength, negative ones included, that integers wrap, and that timestamps may not have microseconds. Hence `Framer` and
 `Fields`.
@@ -111,3 +111,36 @@ a session that was catching up took a second's worth before it sent anything.
 
 The simulator runs sessions with a limit of 512 bytes. Its first two seeds showed that a resend could itself be dropped, after which the gateway waited
 five seconds to ask again.
+
+## An order without the extra commit
+
+The ledger does not say which session placed an order, so after a gap only the tape tells a session's orders from others of the same account. The
+log must therefore never have an order without the tape's record of it, and 0.3.0 waited for that record's commit.
+
+| Option | Verdict |
+|---|---|
+| Send both at once, and learn lost ids from the client's resend | No. An engine that fills the gap never names them |
+| Put the session in each trade of the ledger | No. Bytes for every resting order, and a change of derived logs |
+| Have funds hold the orders until the tape has caught up | No. Two connections race, so most would wait, and be copied |
+| Rely on the order of one connection | Not enough. An append can fail, as when another gateway has taken the tape |
+| **One connection, and a condition before the orders** | Funds ends the attachment unless the tape is sealed that far, and the client resends as after a failover |
+
+It works within one log, so an order for another partition than the tape's still waits. At 100,000 a second, alternately on one 32-core host whose
+cores were kept waiting by other tenants, p50 / p99 were 15.4 / 47.7 and 3.3 / 10.2 ms with it (`9c07a5ee`), and 10.3 / 26.3 and 5.8 / 15.7 ms without (`1cc19e00`).
+Each first figure was its cluster's first run. That is too few runs, and too noisy, to put a size on the gain.
+
+## The session's thread, and its heap
+
+At saturation a message cost its session's thread about 12 µs on a crowded host. Building and framing through Philadelphia's message took a quarter, so `Wire`
+now writes bytes, and numbers go eight digits at a time. The rest of the profile is flat.
+
+The thread was not the limit that I took it for. Offered 300,000 a second on two gateways, FIX answered 197,000, with its threads at three quarters of a core. A
+gateway spent 1.1 s of 4 in collections: each session admitted 65,536 requests, and all of them were copied. A larger young generation alone made it worse, with
+pauses of up to 600 ms on a crowded host. A session now admits 8,192, and the rest waits in its socket.
+
+## A crowd
+
+With 10,000 connections a gateway collected five times a second, for 24 ms each. Without `Unsafe`, Netty makes a buffer object for each read and write; with it the
+gateway allocates 1.5 MB a second at 100,000 messages a second. On a crowded host one run never settled: it had 296,000 reconnects, and the gateways spent most of their time on
+catching up subscriptions. An impaired gateway drove all its clients to the other within 30 ms, so they now wait a random part of its pace. The next run, with both changes and cheaper
+catching up (`758ca099`), had 24 reconnects. Which change did that is not known.

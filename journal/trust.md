@@ -22,6 +22,9 @@ majority, the console and market data answer `not_ready`.
 | A deadline on every order | No. Bytes on the hot path, and clocks that must agree |
 | Fence the session until its client answers a notice, behind all that it had numbered | **Chosen.** Two words for each session, and no clock |
 
+Fencing all of the key's sessions was weighed later, and not built. A client that sets no timer need not know the notice, and would be refused for good. And an HTTP order
+that is delayed on its way to the gateway is in no session yet, so only its `valid_until` can stop it.
+
 A fence names one account, or all once several timers have fired, which bounds the state. Only a live client can notice, for one round trip.
 
 ## A key's orders

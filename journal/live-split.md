@@ -48,11 +48,16 @@ leader serves. In between the old partition refuses the accounts that moved, and
 from a peer's snapshot begins with a hole, which its peers fill or declare trimmed, and these three had only the same hole. The simulator's
 segments are so small that it was trimmed away within a second. `GrowthTest` now runs with the usual sizes.
 
-A second bug took about 1,500 seeds, and a change of timing. A partition adopts only the latest venue, so one that had just been added
+A second bug took about 1,400 seeds, and a change of timing. A partition adopts only the latest venue, so one that had just been added
 could go from its own fork straight to its split, and never see the stage between. The mark was written when a partition *began* to be
 dividing, so this one wrote none: it gave up the accounts, and no lane was told. The mark now follows the count of partitions, and a new
 member stops if its state is divided at an entry without one. The command's start of three processes makes so short a gap unlikely,
 but a partition that is cut off or leaderless for that long would have met it.
+
+## On one host
+
+One run with 2 million accounts at 60,000 requests a second, on a busy host: the command took 24 s, the accounts that moved were refused
+for 550 ms and waited at most 644 ms for a result, and the others were never refused and waited at most 104 ms.
 
 ## On separate machines
 

@@ -14,6 +14,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Funds](funds.md), [the order book](order-book.md), [settlement and the audit](settlement-and-audit.md) | How is each service built? |
 | [Time](time.md) | Whose clock counts? |
 | [Bounded work](bounded-work.md) | What stops one request from stalling the venue? |
+| [Overload](overload.md) | Who waits when too much arrives? |
 | [Sick machines](sick-machines.md) | How is a slow machine passed over? |
 | [The step of the rules](rules-step.md) | How do rules change while old logs still replay? |
 

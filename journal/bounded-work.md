@@ -78,10 +78,44 @@ bounds: gaps of 100 ms and more came even while the key was only resting its ord
 | `labelled-flood` | 0 | 43 | 46 | 47 |
 | `largest-calls` | 0 | 688 | 262 | 261 |
 
+## Pieces are not enough
+
+On 0.3.0 `giant-sweep` and `largest-calls` failed at full size. A trace of the leader showed why. A sweep ran as fast as funds could take its results, and
+each round held up to 192 KiB of those against 32 KiB of requests. A listing part of 4,096 rows did the same. So requests queued until they were [refused](overload.md).
+
+- **A rest.** A key has 100,000 possible trades on their way at most, and then waits as long as they took. A fixed rate would be wrong for some hardware.
+- **What counts.** The quantity alone would slow every maker whose lots are small, and charging afterwards lets thirty sweeps through in one message. Books in funds would cost every order.
+  A sample of 1,024 open orders costs none, and also covers crossing `gtc` orders, replaces and many small takers.
+- **Listings** copy an order only when it changes, and yield to queued requests. The index by account is a linked list, which never rehashes.
+- **A deep book's far levels** follow the depth as updates, read from the live book, so old subscribers need no change.
+
+### Requests against feedback
+
+| Bytes of requests : of feedback | Found |
+|---|---|
+| 1 : 6 (0.3.0) | The failures above. In `crash`, cancels' p99 was 70 ms |
+| 1 : 1 until feedback is 300 ms old (`b9d1f42f`) | Under a flood feedback stayed 300 ms behind, and balance reads with it |
+| 1 : 2 (`05bb5508`) | Cures the sweep. In `crash` the cancels' p99 was still 57 ms, of which `--stages` put 50 in the leader's queue. A byte of small trades over 2 million accounts probably costs far more than a byte of requests |
+| 2 : 1 while the queue is short and feedback under 200 ms old, else 1 : 2 | Kept. **Not timed on an idle host** |
+
+### Figures
+
+One run each on an idle 32-core EPYC, at 1 : 2, with 300,000 other requests a second. None had a refusal, an election or a violation. Longest waits, in ms:
+
+| `chaos` | Other shard | Same shard | Read |
+|---|---|---|---|
+| `giant-sweep --seed 501679506` | 23 | 101 | 20 |
+| `largest-calls --seed 521367699` | 147 | 484 | 107 |
+| `fan-out --accounts 200000` | 1,521 | 635 | 178 |
+
+With `--link-mbit 1000`, the limits of 4 GiB machines and 200,000 accounts, the eight other scenarios of one key also had none. That host was at 1.3 to 4 times its cores, and
+the waits on another shard, 118 to 1,712 ms, say little.
+
+Through `send --connections 8`, the ordinary day from the first request had p50 / p99 1.3 / 6.7 ms, of which up to 1.3 was the sender's lag. During sweeps, with reports, its loop took 157 ns an event,
+or 270 for makers outside the file, and its four writers 460 ns together. So it should take 6.4 or 3.7 million events a second. The highest rate seen was 3.9 million, over 20 ms.
+
 ## Still unbounded, or large
 
-- A mass cancel of 131,072 orders is one batch, and `openOrders` reads as many in one turn, since each must show one moment.
-- Many large `gtc` orders that cross a deep book, or many small takers, are not paced. The shard's other requests wait behind them.
-- A gateway writes an event once for each connection that follows its account, however many one key has.
-- A market feed starts with the whole depth in one message.
+- A mass cancel of 131,072 orders is one batch of 2.3 MB, and holds the leader for 20 to 70 ms. Pieces would need replicated state, and a count of removals that can fall.
+- Connections that catch up share a gateway's few feeds and its time, with no share for each key.
 - Entries that 0.2.0 logged replay whole.

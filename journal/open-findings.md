@@ -6,6 +6,9 @@
 
 ## Explained, and not fixed
 
+One key can still make other shards wait over 100 ms, though nobody is refused ([figures](bounded-work.md#pieces-are-not-enough)). `chaos largest-calls` gave 147 ms, as a mass cancel is one step.
+`chaos fan-out` gave 1.5 s. There the ordinary clients reconnect, and probably then compete for catch-up feeds with the key's returning connections.
+
 While one funds partition is down, a FIX session or a named WebSocket session cannot log on, even for other partitions' accounts, since it must first
 learn what became of its earlier requests. Nothing is matched for anyone: shards merge all partitions by stamp.
 

@@ -29,8 +29,8 @@ final class Backlog {
      * An entry of feedback cannot be divided, and a sweep's takes as long as thousands of requests. So the next round
      * takes requests in proportion.
      */
-    static long owedToRequests(long feedbackBytes, long ageMicros) {
-        return feedbackBytes * LARGE_BYTES / mostFeedbackBytes(ageMicros);
+    static long owedToRequests(long feedbackBytes, long ageMicros, long queuedBytes) {
+        return feedbackBytes * LARGE_BYTES / mostFeedbackBytes(ageMicros, queuedBytes);
     }
 
     /** Whether a round should leave out long replies. One in a few never does, so that they end even under a flood. */
@@ -39,15 +39,21 @@ final class Backlog {
     }
 
     /** How much feedback a round takes. The share grows with its age, or requests would outrun it under a flood. */
-    static long feedbackBytes(long ageMicros, boolean atLeisure) {
+    static long feedbackBytes(long ageMicros, long queuedBytes, boolean atLeisure) {
         long waits = ageMicros / FEEDBACK_PATIENCE_MICROS;
 
-        long overdue = Math.min(mostFeedbackBytes(ageMicros), REQUEST_BYTES * waits * waits);
+        long overdue = Math.min(mostFeedbackBytes(ageMicros, queuedBytes), REQUEST_BYTES * waits * waits);
         return Math.max(overdue, atLeisure ? 2 * SMALL_BYTES : 0);
     }
 
-    /** Twice a round's requests, which is more than most traffic causes, unless even that has not kept up. */
-    private static long mostFeedbackBytes(long ageMicros) {
+    /**
+     * A wave of trades yields to the requests, which clients wait for. In a flood feedback gets twice a round's requests,
+     * which is more than most traffic causes, and still more if that has not kept up.
+     */
+    private static long mostFeedbackBytes(long ageMicros, long queuedBytes) {
+        if (ageMicros < FEEDBACK_LOST_MICROS && queuedBytes <= Inbox.FLOOD_BYTES) {
+            return LARGE_BYTES / 2;
+        }
         return Math.clamp(2L * LARGE_BYTES * ageMicros / FEEDBACK_LOST_MICROS, 2L * LARGE_BYTES, FAR_BYTES);
     }
 

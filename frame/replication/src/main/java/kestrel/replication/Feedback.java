@@ -93,7 +93,7 @@ final class Feedback {
     }
 
     /** Gives the machine some of what has arrived. Returns true if more could be given at once. */
-    boolean take(Round round, long commitStamp, boolean atLeisure) {
+    boolean take(Round round, long commitStamp, long queuedBytes, boolean atLeisure) {
         long oldest = commitStamp;
         for (int source = 0; source < streams.length; source++) {
             // The ledger is behind by its own pace, which is no backlog.
@@ -101,7 +101,7 @@ final class Feedback {
             oldest = canTake(source, commitStamp) ? Math.min(oldest, streams[source].stamp() + lead) : oldest;
         }
         long ageMicros = Stamp.micros(commitStamp - oldest);
-        long bytes = Backlog.feedbackBytes(ageMicros, atLeisure);
+        long bytes = Backlog.feedbackBytes(ageMicros, queuedBytes, atLeisure);
         long bytesLeft = bytes;
         reducer.follow(listing);
         boolean more = false;
@@ -119,7 +119,7 @@ final class Feedback {
             }
             more |= canTake(source, commitStamp);
         }
-        owedBytes = Backlog.owedToRequests(bytes - bytesLeft, ageMicros);
+        owedBytes = Backlog.owedToRequests(bytes - bytesLeft, ageMicros, queuedBytes);
         report(round);
         return more;
     }

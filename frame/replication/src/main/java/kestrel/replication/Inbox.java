@@ -22,7 +22,7 @@ final class Inbox {
     static final long MAX_BYTES = 32 << 20;
 
     // A queue that stays this long for this time is a flood, and not a burst or the resends after a failover.
-    private static final long FLOOD_BYTES = 512 << 10;
+    static final long FLOOD_BYTES = 512 << 10;
     private static final long FLOOD_NANOS = 500_000_000;
 
     private final ArrayDeque<Encoder> pages = new ArrayDeque<>();

@@ -225,7 +225,7 @@ final class Sequencer {
         }
         takeRequests();
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
-        boolean more = feedback.take(filling, log.commitStamp(), atLeisure);
+        boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
         if (!filling.inputs.isEmpty() || (running.isEmpty() ? nowNanos >= workAt : nowNanos >= sealAt())) {
             workAt = nowNanos + WORK_NANOS;
             sendOff(true, nowNanos);

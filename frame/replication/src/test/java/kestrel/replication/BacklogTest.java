@@ -12,17 +12,27 @@ class BacklogTest {
     void requestsKeepUpWithTheEntriesOfASweep() {
         long ageMicros = 100_000;
 
-        assertThat(Backlog.feedbackBytes(ageMicros, false)).isLessThan(SWEEP_ENTRY_BYTES);
-        assertThat(Backlog.requestBytes(QUEUED_BYTES, Backlog.owedToRequests(SWEEP_ENTRY_BYTES, ageMicros)))
+        assertThat(Backlog.feedbackBytes(ageMicros, QUEUED_BYTES, false)).isLessThan(SWEEP_ENTRY_BYTES);
+        assertThat(Backlog.requestBytes(
+                        QUEUED_BYTES, Backlog.owedToRequests(SWEEP_ENTRY_BYTES, ageMicros, QUEUED_BYTES)))
                 .isEqualTo(SWEEP_ENTRY_BYTES / 2);
+    }
+
+    @Test
+    void aWaveOfTradesYieldsToAShortQueueUntilItIsFarBehind() {
+        long queuedBytes = 100_000;
+
+        assertThat(Backlog.feedbackBytes(50_000, queuedBytes, false)).isLessThan(Backlog.requestBytes(queuedBytes, 0));
+        assertThat(Backlog.feedbackBytes(250_000, queuedBytes, false))
+                .isGreaterThan(2 * Backlog.requestBytes(queuedBytes, 0));
     }
 
     @Test
     void aFloodOfRequestsCannotOutrunItsFeedback() {
         long ageMicros = 1_000_000;
-        long feedback = Backlog.feedbackBytes(ageMicros, false);
+        long feedback = Backlog.feedbackBytes(ageMicros, QUEUED_BYTES, false);
 
-        assertThat(Backlog.requestBytes(QUEUED_BYTES, Backlog.owedToRequests(feedback, ageMicros)))
+        assertThat(Backlog.requestBytes(QUEUED_BYTES, Backlog.owedToRequests(feedback, ageMicros, QUEUED_BYTES)))
                 .isLessThan(feedback / 5);
     }
 }

@@ -168,6 +168,13 @@ final class Calls {
             remove(call)
                     .completeExceptionally(
                             new ClientException(reason, "withdrawals are off until an operator opens the venue"));
+        } else if (reason == Reason.AT_CAPACITY && call.call instanceof Call.Transfers) {
+            // So does this, since accounts and balances are never closed.
+            remove(call)
+                    .completeExceptionally(
+                            new ClientException(
+                                    reason,
+                                    "funds has no room for another account or balance until it gets more memory or partitions"));
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;

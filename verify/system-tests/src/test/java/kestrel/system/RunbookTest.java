@@ -275,7 +275,8 @@ class RunbookTest {
 
         assertThat(Invocation.ofLine("deposit --batch many --dir " + dir + " --file " + deposits)
                         .err())
-                .contains("at_capacity");
+                .contains("at_capacity", "no room for another account")
+                .doesNotContain("timed_out");
         assertThat(succeed("audit --dir " + dir)).contains("audit passed").doesNotContain("funds-2");
     }
 

@@ -144,7 +144,7 @@ Letting a joining member vote was not an option, since the other two alone hold 
 The first guess was that the sick leader had marked a healthy follower out. That could happen, and was fixed, but the seed still failed.
 The third member had been out since the storm, and had caught up only 50 ms before the illness, so the other two were both needed. The
 simulator had seen every process live ten seconds earlier, when that member was a deposed leader that did not know it yet. It now wants every
-process live and every copy repaired at one instant. A bad link on one member while another is out still stops the partition.
+process live and every copy repaired at one instant. That hid a real fault, so it was undone once [that was fixed](failover.md#a-narrow-link-while-a-member-is-out).
 
 ## A question about a log that had been replaced
 

@@ -64,9 +64,10 @@ involved, **2.05 s after a machine frees memory**, and again every 2.1 s until a
 Timers on that machine were not held up. The guests have a balloon driver, and the kernel reports free pages to the host after a delay of 2 s, which fits. A process that deletes a snapshot or
 a segment every 10 s would give just the gap that was seen, but that last step is inferred and not observed. Nothing was changed for it.
 
-## Not improved
+## Not improved in 0.3.0
 
 The leader's death while a follower restarts (7.3 s on a starved host), and the whole cluster's power loss (8.6 s), are bound by loading state. Two of three members are then away.
+[Failover](failover.md) has what came after.
 
 ## Against the targets
 

@@ -77,7 +77,10 @@ final class Succession {
                         && own.flawBeside(rival.fitness, yardstick) != null)
                 .toList();
         Sickness flaw = own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, yardstick);
-        if (own != null && flaw != null && gatewaysSilent && own.holdsUpClientsBeside(better.getFirst().fitness, yardstick, 0)) {
+        if (own != null
+                && flaw != null
+                && gatewaysSilent
+                && own.holdsUpClientsBeside(better.getFirst().fitness, yardstick, 0)) {
             suspicion.convict(flaw, nowNanos);
         } else if (own != null
                 && flaw != null

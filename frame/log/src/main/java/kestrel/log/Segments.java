@@ -1,6 +1,7 @@
 package kestrel.log;
 
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -156,7 +157,8 @@ public final class Segments {
         try {
             return folder.disk().open(path(start));
         } catch (UncheckedIOException e) {
-            if (folder.disk().exists(path(start))) {
+            // A worker may have made the segment since, so its being there now proves nothing.
+            if (!(e.getCause() instanceof NoSuchFileException) && folder.disk().exists(path(start))) {
                 throw e;
             }
             return null;

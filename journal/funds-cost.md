@@ -78,9 +78,32 @@ group in each batch, as a share of the single thread after the third row above. 
 Routing takes another thread 0.17 by default. Each group's batches are smaller, so its costs for each run and each shard's entry weigh more, and
 ten makers do not divide evenly.
 
-So groups are the faster design, and the only one measured that could come near 3 million a second. They were not built. The prototype keeps no
-arrival order across groups, and gives each group its own copy of the sessions, throttles and shard tickets. The funds log and the snapshots name
-orders and balances by slot, so real groups need a new format for both, and a way to divide the tables of an existing venue.
+That prototype kept no arrival order across groups, and gave each group its own copy of the sessions, throttles and shard tickets. It promised twice the rate.
+
+### In a running cluster
+
+Commit `ba39f670` has groups that keep those rules. The deciding thread checks what needs no account, four threads check and change their accounts, and the deciding thread then logs and
+answers in arrival order. Feedback and a follower's replay are divided in the same way. Its shards wrote the same bytes as with one thread. By the wall clock, in batches of 500 on a lightly loaded Zen 5:
+
+| Share of one thread's time | Deciding | Feedback | Leader | Follower |
+|---|---|---|---|---|
+| `default`, threads that poll | 0.90 | 0.78 | 0.86 | 1.22 |
+| `default`, threads that sleep after 0.3 ms | 1.02 | 0.90 | 0.99 | 1.16 |
+| `heavy-trading`, threads that poll | 0.79 | 0.65 | 0.71 | 0.99 |
+
+On an idle 32-core Zen 3, against its parent commit. Single runs of 10 s, stopped before the closing checks:
+
+| | One thread | Groups |
+|---|---|---|
+| 300,000 a second: p50 / p99, ms; cores | 1.02 / 2.81; 8.9 | 0.98 / 2.94; 13.9 |
+| `heavy-trading`, offered 750,000: answered; cores | 511,000; 11.2 | 626,000; 21.3 |
+| `steady`, offered 1,400,000: answered; cores | 416,000; 8.4 | 1,015,000; 18.7 |
+
+The last row compares nothing: that commit's queue for overload collapsed, and one thread had answered 1.06 to 1.3 million before it. So groups bought a fifth more trades for
+twice the processor time, and nothing at the usual load. They were not kept.
+
+**Wrong guess:** that the first prototype's halving would survive. Sessions, codecs and tickets are a third of the work, and stay on one thread. Each request then crosses to another core and
+back, which on these hosts probably costs as much as the cache misses that it spreads. More partitions divide all of the work, and [can now be added without a stop](live-split.md).
 
 ## Stakes in the balance
 

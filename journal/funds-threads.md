@@ -46,7 +46,7 @@ The workers then took 15% of the cluster's processor time, two thirds of it in z
 | Decoding requests on another thread | The profile: 8% of deciding, and each request would cross between cores | Not built |
 | The whole machine on a partner thread (`bdad4b4`) | Below | Kept |
 | Feedback decoded on the loop | [Its entry](funds-cost.md) | Kept |
-| Account groups | [A prototype](funds-cost.md#account-groups), `57e3a69` | Faster, and not finished |
+| Account groups | [Two builds](funds-cost.md#account-groups), `57e3a69` and `ba39f670` | Little gain in a cluster, for twice the cores |
 | Matching ahead of the commit | The stages: it could hide 0.1 ms of the median and 0.3 to 0.5 of the p99 | Not built, since it needs an undo of the shard's log |
 
 The loop gives the machine *rounds*: a copy of some requests and feedback, how things stand, and perhaps a stamp to seal with. The machine shares nothing else, so
@@ -75,5 +75,4 @@ So the new design is quicker and **not cheaper**. A loop that is no longer satur
 
 ## What limits it now
 
-The machine's thread, at about 0.75 µs a request on Zen 3, and then the followers' at three quarters of that. Account groups are the next step.
-`Brake` and `Flood` are still two controllers for one problem.
+The machine's thread, at about 0.75 µs a request on Zen 3, and then the followers' at three quarters of that.

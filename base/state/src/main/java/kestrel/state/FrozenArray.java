@@ -45,14 +45,19 @@ final class FrozenArray {
         if (chunk >= chunks.length || chunk < sweptChunks || !LongArray.isWritten(chunks[chunk])) {
             return false;
         }
-        int previous = newest.getPlain(chunk);
-        if (previous == UndoLog.END) {
-            Arrays.fill(saved, (chunk << rowShift) / Long.SIZE, ((chunk + 1) << rowShift) / Long.SIZE, 0);
+        if (newest.getAcquire(chunk) != UndoLog.END && (saved[row / Long.SIZE] & 1L << row) != 0) {
+            return true;
         }
-        if ((saved[row / Long.SIZE] & 1L << row) == 0) {
-            saved[row / Long.SIZE] |= 1L << row;
-            newest.setRelease(chunk, undo.add(chunks[chunk], array.offset(row), array.width(), previous));
-            VarHandle.storeStoreFence();
+        synchronized (undo) {
+            int previous = newest.getPlain(chunk);
+            if (previous == UndoLog.END) {
+                Arrays.fill(saved, (chunk << rowShift) / Long.SIZE, ((chunk + 1) << rowShift) / Long.SIZE, 0);
+            }
+            if ((saved[row / Long.SIZE] & 1L << row) == 0) {
+                saved[row / Long.SIZE] |= 1L << row;
+                newest.setRelease(chunk, undo.add(chunks[chunk], array.offset(row), array.width(), previous));
+                VarHandle.storeStoreFence();
+            }
         }
         return true;
     }

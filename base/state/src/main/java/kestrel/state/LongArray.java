@@ -194,12 +194,13 @@ public final class LongArray {
 
     private long[] prepareToWrite(int row) {
         int chunk = row >>> rowShift;
-        boolean isNeeded = frozen != null && frozen.save(row);
+        FrozenArray capture = frozen;
+        boolean isNeeded = capture != null && capture.save(row);
         long[] words = allocated(chunk);
         if (!isNeeded) {
             writable[chunk] = words;
         }
-        if (frozen != null && frozen.isSwept()) {
+        if (capture != null && capture.isSwept()) {
             frozen = null;
         }
         return words;

@@ -15,7 +15,7 @@ public final class Lookahead {
 
     private static final int CAPACITY = 4 * GROUP;
 
-    private final RecordTable table;
+    private final Fetchable table;
     private final long[] homes = new long[CAPACITY];
     private final int[] slots = new int[2 * CAPACITY];
     private int keyCount;
@@ -24,7 +24,7 @@ public final class Lookahead {
     /** Keeps the compiler from dropping the loads. */
     long sum;
 
-    public Lookahead(RecordTable table) {
+    public Lookahead(Fetchable table) {
         this.table = table;
     }
 
@@ -36,7 +36,7 @@ public final class Lookahead {
 
     public void addSlot(int slot) {
         if (slotCount < CAPACITY) {
-            slots[slotCount++] = Integer.compareUnsigned(slot, table.slotLimit()) < 0 ? slot : NONE;
+            slots[slotCount++] = table.isGivenOut(slot) ? slot : NONE;
         }
     }
 

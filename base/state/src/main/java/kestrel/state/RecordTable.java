@@ -13,7 +13,7 @@ import kestrel.protocol.MalformedException;
  * <p>The index, which is the buckets and the records' links, looks random and would be most of a compressed snapshot.
  * So it is left out and built anew, and copies of a table may differ in it.
  */
-public final class RecordTable {
+public final class RecordTable extends Fetchable {
     /** No record has this slot. */
     public static final int NONE = 0;
 
@@ -69,6 +69,7 @@ public final class RecordTable {
     }
 
     /** Every record's slot is from 1 to just below this. */
+    @Override
     public int slotLimit() {
         return slotLimit;
     }
@@ -174,6 +175,7 @@ public final class RecordTable {
     }
 
     /** A key's <em>home</em>: the high half of its hash, and below that its bucket. It holds until the next insert. */
+    @Override
     long homeOf(long keyA, long keyB) {
         long hash = hash(keyA, keyB);
         int bucket = (int) hash & (highBit * 2 - 1);
@@ -181,23 +183,44 @@ public final class RecordTable {
         return (hash & ~NEXT_MASK) | (bucket - (highBit & (bucketCount - 1 - bucket) >> 31));
     }
 
+    @Override
     int bucketHolding(int slot) {
         return bucketIn(word(slot, LINK));
     }
 
     /** The record that a search would read first, or often NONE. Reads only the bucket. */
+    @Override
     int likelySlot(long home) {
         long[] words = buckets.read((int) home);
         int at = Buckets.offset((int) home);
         return Buckets.slot(words, at, Buckets.firstEntry(Buckets.matches(words[at], home)));
     }
 
+    @Override
     long touchBuckets(long[] homes, int count) {
         return buckets.touch(homes, count);
     }
 
+    @Override
     long touchRecords(int[] slots, int count) {
         return records.touch(slots, count);
+    }
+
+    @Override
+    boolean isGivenOut(int slot) {
+        return Integer.compareUnsigned(slot, slotLimit) < 0;
+    }
+
+    long touchBucket(int bucket) {
+        long[] words = buckets.read(bucket);
+        int at = Buckets.offset(bucket);
+        return words[at] + words[at + Buckets.WORDS - 1];
+    }
+
+    long touchRecord(int slot) {
+        long[] words = records.readCovered(slot);
+        int at = records.offset(slot);
+        return words[at] + words[at + FIELDS] + words[at + records.width() - 1];
     }
 
     void salt(long salt) {

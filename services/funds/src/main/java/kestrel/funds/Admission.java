@@ -110,6 +110,14 @@ final class Admission {
         return fault != null || request.isPlain() ? fault : TermsCheck.faultInOptions(request);
     }
 
+    /** Whether only its account could still keep the request from being accepted. The prototype does not pace takers. */
+    boolean isRoutine(Attachment from, Request request) {
+        Pair pair = state.pair(request.pair);
+        return request.tif != TimeInForce.FOK || !from.throttle.isInDebt(Throttle.Kind.ORDER)
+                ? state.restrictions.against(request, pair) == null
+                        && refusal(from.throttle, request, pair.shard()) == null
+                : false;
+    }
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */
     Verdict decide(Attachment from, Request request, boolean pastBarrier) {
         if (!request.isPlain()) {

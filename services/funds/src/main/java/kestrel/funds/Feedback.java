@@ -32,7 +32,78 @@ final class Feedback {
         this.prefetch = new Prefetch(state);
     }
 
+    private Feedback[] parts = {};
+    private final int[] places = new int[4096];
+    private int count;
+    private int made;
+
     void take(Decoder effects) {
+        if (effects.remaining() < Crew.LEAST_STEPS * 44 || !recorder.allowsGroups()) {
+            takeAlone(effects);
+            return;
+        }
+        if (parts.length == 0) {
+            parts = new Feedback[4];
+            java.util.Arrays.setAll(
+                    parts, _ -> new Feedback(state, new Recorder(recorder), reversals, barriers, sessions));
+        }
+        effect.wrap(effects.array());
+        for (Feedback part : parts) {
+            part.effect.wrap(effects.array());
+        }
+        int end = effects.offset() + effects.remaining();
+        for (int at = effects.offset(), gathered = 0; at < end; ) {
+            int place = at;
+            at = effect.moveTo(at);
+            Effect.Kind kind = effect.kind();
+            Feedback to = switch (kind) {
+                case END, RELEASE, REPLACE_END, FILL, POSTING ->
+                    parts[kestrel.state.GroupedTable.groupOf(effect.account())];
+                default -> this;
+            };
+            to.places[to.count++] = place;
+            if (++gathered == places.length
+                    || at == end
+                    || kind == Effect.Kind.LEDGER_END
+                    || kind == Effect.Kind.OPERATION) {
+                if (gathered >= Crew.LEAST_STEPS) {
+                    state.inGroups(group -> parts[group].makePlaced(true));
+                    state.addTallies();
+                }
+                for (Feedback part : parts) {
+                    part.makePlaced(false);
+                    recorder.take(part.recorder);
+                }
+                makePlaced(false);
+                gathered = 0;
+            }
+        }
+    }
+
+    /** Beside other threads it stops at a fill that would open a balance. */
+    private void makePlaced(boolean beside) {
+        while (made < count) {
+            int limit = Math.min(count, made + Lookahead.GROUP);
+            for (int i = made; i < limit; i++) {
+                effect.moveTo(places[i]);
+                gather();
+            }
+            prefetch.fetch();
+            for (; made < limit; made++) {
+                effect.moveTo(places[made]);
+                if (beside
+                        && effect.kind() == Effect.Kind.FILL
+                        && state.balances.find(effect.account(), effect.subject()) == NONE) {
+                    return;
+                }
+                make();
+            }
+        }
+        count = 0;
+        made = 0;
+    }
+
+    private void takeAlone(Decoder effects) {
         effect.wrap(effects.array());
         int end = effects.offset() + effects.remaining();
         for (int first = effects.offset(); first < end; ) {

@@ -74,6 +74,12 @@ public final class FundsState {
     final Deadlines expiries;
 
     private final Memory memory;
+    private final Crew crew = new Crew();
+    /** By group, what it has to add to each lane's checksum, and then to each asset's fees. */
+    private final long[][] tallies = new long[4][4096];
+
+    private boolean inGroups;
+    private int[] feeSlots = {};
     private @Nullable Venue venue;
     private Pair[] pairs = {};
     private int[] nameCodes = {};
@@ -235,6 +241,71 @@ public final class FundsState {
         };
     }
 
+    boolean allowsGroups() {
+        return notes.size() == 0 && shares.isEmpty() && listing().partitions() == 1;
+    }
+
+    void inGroups(java.util.function.IntConsumer task) {
+        int assets = listing().assets().size();
+        if (feeSlots.length != assets) {
+            feeSlots = new int[assets];
+            Arrays.setAll(feeSlots, balances::openForFees);
+        }
+        orders.allocate();
+        inGroups = true;
+        crew.run(task);
+        inGroups = false;
+    }
+
+    void addTallies() {
+        for (long[] tally : tallies) {
+            for (int shard = 0; shard < listing().shards(); shard++) {
+                if (tally[shard] != 0) {
+                    lanes.addChecksum(shard, tally[shard]);
+                    tally[shard] = 0;
+                }
+            }
+            for (int asset = 0; asset < feeSlots.length; asset++) {
+                if (tally[2048 + asset] != 0) {
+                    balances.earn(feeSlots[asset], tally[2048 + asset]);
+                    tally[2048 + asset] = 0;
+                }
+            }
+        }
+    }
+
+    private void addUnsettled(int shard, int balance, long units) {
+        if (inGroups) {
+            tallies[kestrel.state.GroupedTable.groupOf(balances.account(balance))][shard] +=
+                    Lanes.weigh(balance, units);
+        } else {
+            lanes.addUnsettled(shard, balance, units);
+        }
+    }
+
+    /** The part of accepting a plain request that changes its account. */
+    int reserve(Request request, int subject, long ticket) {
+        if (request.action == Action.NEW) {
+            balances.lock(subject, request.locked);
+            return orders.add(
+                    request,
+                    subject,
+                    pair(request.pair).shard(),
+                    ticket,
+                    keyNumbers.ofSession(Sessions.slotOf(request.session)));
+        }
+        if (subject != NONE) {
+            balances.lock(orders.balance(subject), request.locked);
+            orders.startReplace(subject, request);
+        }
+        return NONE;
+    }
+
+    long acceptReserved(Request request) {
+        sessions.remember(Sessions.slotOf(request.session), request.number, Sessions.accepted(request.locked));
+        return lanes.send(pair(request.pair).shard());
+    }
+
     /** Returns the slot of a new order. */
     int accept(Request request, int subject) {
         int shard = pair(request.pair).shard();
@@ -304,9 +375,14 @@ public final class FundsState {
         long paid = pair.paid(side, price, lots);
         orders.fill(order, lots);
         balances.pay(balance, paid);
-        lanes.addUnsettled(pair.shard(), balance, -paid);
+        addUnsettled(pair.shard(), balance, -paid);
         earn(pair.shard(), balances.open(account, pair.receivedAsset(side)), pair.received(side, price, lots) - fee);
-        if (fee != 0 && owns(Listing.FEE_ACCOUNT)) {
+        if (inGroups) {
+            long[] tally = tallies[kestrel.state.GroupedTable.groupOf(account)];
+            int asset = pair.receivedAsset(side);
+            tally[2048 + asset] += fee;
+            tally[pair.shard()] += Lanes.weigh(feeSlots[asset], fee);
+        } else if (fee != 0 && owns(Listing.FEE_ACCOUNT)) {
             collectFee(pair.shard(), pair.receivedAsset(side), fee);
         }
     }
@@ -377,7 +453,7 @@ public final class FundsState {
 
     void settle(int shard, int balance, long units) {
         balances.settle(balance, units);
-        lanes.addUnsettled(shard, balance, -units);
+        addUnsettled(shard, balance, -units);
     }
 
     void transfer(int batch, long account, int asset, long units) {
@@ -460,6 +536,6 @@ public final class FundsState {
 
     private void earn(int shard, int balance, long units) {
         balances.earn(balance, units);
-        lanes.addUnsettled(shard, balance, units);
+        addUnsettled(shard, balance, units);
     }
 }

@@ -38,6 +38,10 @@ final class OrderShares {
         return allows(keyTag, NOTES, size, limit);
     }
 
+    boolean isEmpty() {
+        return keys.size() == 0;
+    }
+
     void charge(int order, long keyTag, boolean noted) {
         int key = keys.findOrInsert(keyTag, 0);
         keys.add(key, ORDERS, 1);

@@ -46,6 +46,29 @@ public final class Recorder {
         this.body = context.body();
     }
 
+    Recorder(Recorder whole) {
+        finder = whole.finder;
+        state = whole.state;
+        context = whole.context;
+        body = new Encoder(4096);
+    }
+
+    void take(Recorder part) {
+        body.raw(part.body);
+        part.body.clear();
+    }
+
+    boolean allowsGroups() {
+        return finder.isIdle() && state.allowsGroups();
+    }
+
+    long acceptReserved(Request request) {
+        int shard = state.pair(request.pair).shard();
+        body.u8(Change.FIRST_SHARD_CODE + shard);
+        slice(shard).request(request);
+        return state.acceptReserved(request);
+    }
+
     void onSeal() {
         runEnd = NO_RUN;
         resultStamp = 0;

@@ -29,7 +29,89 @@ final class Replayer {
 
     private static final int MAX_DENIED = 1 << 24;
 
+    private static final int MOST = 2048;
     private final FundsState state;
+    private final Group[] groups = new Group[4];
+    private final int[] starts = new int[MOST];
+    private final long[] tickets = new long[MOST];
+    private final long[] pending = new long[2048];
+    /** For each change, its group and its place there, or -1. */
+    private final int[] places = new int[MOST];
+
+    private boolean routine = true;
+
+    private final class Group {
+        final int[] indexes = new int[MOST];
+        final Prefetch ahead = new Prefetch(state);
+        int size;
+        int made;
+
+        void run() {
+            while (made < size) {
+                int limit = Math.min(size, made + Lookahead.GROUP);
+                for (int i = made; i < limit; i++) {
+                    gather(indexes[i], ahead);
+                }
+                ahead.fetch();
+                for (int i = made; i < limit; i++) {
+                    if (!make(indexes[i])) {
+                        made = i;
+                        return;
+                    }
+                }
+                made = limit;
+            }
+        }
+
+        private boolean make(int index) {
+            int at = starts[index];
+            int order = (int) numbers[at];
+            switch (changes[index]) {
+                case ACCEPTED -> state.reserve(requests[at], state.subjectOf(requests[at]), tickets[index]);
+                case FILLED -> {
+                    if (state.balances.find(
+                                    state.orders.account(order),
+                                    state.pairOf(order).receivedAsset(state.orders.side(order)))
+                            == 0) {
+                        return false;
+                    }
+                    state.fill(order, numbers[at + 1], numbers[at + 2], numbers[at + 3]);
+                }
+                case RELEASED -> state.release(order, numbers[at + 1]);
+                case ENDED -> state.end(order, state.usualRelease(order));
+                case ENDED_RELEASING -> state.end(order, numbers[at + 1]);
+                case REPLACE_ENDED ->
+                    state.orders.endReplace(order, numbers[at + 1] != 0, numbers[at + 2], numbers[at + 3]);
+                default -> state.endOrphanedReplace(order, (int) numbers[at + 1], numbers[at + 2]);
+            }
+            return true;
+        }
+    }
+
+    private void place(int group, int start) {
+        starts[changeCount] = start;
+        places[changeCount] = group < 0 ? -1 : groups[group].size << 2 | group;
+        if (group >= 0) {
+            groups[group].indexes[groups[group].size++] = changeCount;
+        }
+    }
+
+    private void gather(int index, Prefetch into) {
+        int first = starts[index];
+        switch (changes[index]) {
+            case ACCEPTED -> into.acceptance(requests[first]);
+            case TRANSFERRED -> into.transfer(numbers[first + 1], (int) numbers[first + 2]);
+            case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> into.order((int) numbers[first]);
+            case FILLED -> into.filledOrder((int) numbers[first]);
+            case POSTED -> into.balance((int) numbers[first + 1]);
+            default -> {}
+        }
+    }
+
+    private boolean isMade(int index) {
+        return places[index] >= 0 && places[index] >> 2 < groups[places[index] & 3].made;
+    }
+
     private final Prefetch prefetch;
     private final List<SliceReader> slices = new ArrayList<>();
     /** By lane, for those that the batch at hand has used. */
@@ -38,10 +120,9 @@ final class Replayer {
     private long resultStamp;
 
     // The group. Each change takes its numbers, and an accepted one its request, from the front of what is left.
-    private final Change[] changes = new Change[Lookahead.GROUP];
-    private final long[] numbers = new long[Lookahead.GROUP * Change.MAX_NUMBERS];
-    private final Request[] requests =
-            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
+    private final Change[] changes = new Change[MOST];
+    private final long[] numbers = new long[MOST * Change.MAX_NUMBERS];
+    private final Request[] requests = Stream.generate(Request::new).limit(MOST).toArray(Request[]::new);
     private int changeCount;
     private int numberAt;
     private int requestAt;
@@ -49,6 +130,7 @@ final class Replayer {
     Replayer(FundsState state) {
         this.state = state;
         this.prefetch = new Prefetch(state);
+        Arrays.setAll(groups, _ -> new Group());
     }
 
     static Venue readVenue(Decoder in) {
@@ -116,8 +198,10 @@ final class Replayer {
         while (slice.next(request) != LaneRecord.REQUEST) {
             Invariant.check(slice.hasNext(), "a batch's slices follow its body");
         }
+        routine &= request.isPlain() && request.action != kestrel.protocol.Action.REMOVE;
+        tickets[changeCount] = state.lanes.sent(shard) + ++pending[shard];
+        place(request.cancels() ? -1 : kestrel.state.GroupedTable.groupOf(request.account), requestAt - 1);
         changes[changeCount++] = Change.ACCEPTED;
-        prefetch.acceptance(request);
     }
 
     private void readTransfers(Batch batch, int transferBatch, int count) {
@@ -127,12 +211,13 @@ final class Replayer {
             }
             SliceReader slice = slice(batch, state.listing().transferLane());
             Invariant.check(slice.next() == LaneRecord.TRANSFER, "a batch's slices follow its body");
+            routine = false;
+            place(-1, numberAt);
             changes[changeCount++] = Change.TRANSFERRED;
             numbers[numberAt++] = transferBatch;
             numbers[numberAt++] = slice.transfer.account;
             numbers[numberAt++] = slice.transfer.asset;
             numbers[numberAt++] = slice.transfer.units;
-            prefetch.transfer(slice.transfer.account, slice.transfer.asset);
         }
     }
 
@@ -141,24 +226,58 @@ final class Replayer {
         for (int i = 0; i < change.numbers; i++) {
             numbers[numberAt++] = in.varint();
         }
-        changes[changeCount++] = change;
         switch (change) {
-            case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
-            case REQUEST_FINISHED -> prefetch.receipt((int) numbers[first]);
-            case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
-            case FILLED -> prefetch.filledOrder((int) numbers[first]);
-            case POSTED -> prefetch.balance((int) numbers[first + 1]);
-            default -> {}
+            case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED, FILLED -> place((int) numbers[first] & 3, first);
+            case ORPHANED_REPLACE_ENDED -> {
+                boolean known = state.balances.size() >= numbers[first + 1];
+                routine &= known;
+                place(
+                        known
+                                ? kestrel.state.GroupedTable.groupOf(state.balances.account((int) numbers[first + 1]))
+                                : -1,
+                        first);
+            }
+            case POSTED, RESULTS_APPLIED, FORGOTTEN, DENIED, LEDGER_APPLIED -> place(-1, first);
+            default -> {
+                routine = false;
+                place(-1, first);
+            }
+        }
+        changes[changeCount++] = change;
+        if (change == Change.LEDGER_APPLIED) {
+            flush();
         }
     }
 
     private void flush() {
-        prefetch.fetch();
-        numberAt = 0;
-        requestAt = 0;
-        for (int i = 0; i < changeCount; i++) {
-            make(changes[i]);
+        if (routine && changeCount >= Crew.LEAST_STEPS && state.allowsGroups()) {
+            state.inGroups(group -> groups[group].run());
+            state.addTallies();
         }
+        for (int first = 0; first < changeCount; first += Lookahead.GROUP) {
+            int limit = Math.min(changeCount, first + Lookahead.GROUP);
+            for (int i = first; i < limit; i++) {
+                if (!isMade(i)) {
+                    gather(i, prefetch);
+                }
+            }
+            prefetch.fetch();
+            for (int i = first; i < limit; i++) {
+                numberAt = starts[i];
+                requestAt = starts[i];
+                if (!isMade(i)) {
+                    make(changes[i]);
+                } else if (changes[i] == Change.ACCEPTED) {
+                    state.acceptReserved(requests[requestAt]);
+                }
+            }
+        }
+        for (Group group : groups) {
+            group.size = 0;
+            group.made = 0;
+        }
+        Arrays.fill(pending, 0, 64, 0);
+        routine = true;
         changeCount = 0;
         numberAt = 0;
         requestAt = 0;

@@ -74,6 +74,9 @@ public final class RequestQueues {
         this.capacity = capacity;
     }
 
+    boolean isClear(Attachment from, long account) {
+        return from.hold == null && (queues.isEmpty() || queues.get(account) == null);
+    }
     /** Takes a valid request that has no answer yet. It is copied if it must wait. */
     void submit(Attachment from, Request request) {
         Hold hold = from.hold;

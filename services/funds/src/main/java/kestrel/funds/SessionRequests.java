@@ -14,7 +14,6 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
 import kestrel.protocol.funds.RequestRun;
-import kestrel.state.Lookahead;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +29,13 @@ public final class SessionRequests {
     private final Capacity capacity;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
     private final RequestRun reader = new RequestRun();
-    private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
+    private final Run[] runs =
+            Stream.generate(Run::new).limit(Reservations.CAPACITY).toArray(Run[]::new);
     private final Request[] group =
-            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
+            Stream.generate(Request::new).limit(Reservations.CAPACITY).toArray(Request[]::new);
     private final Prefetch prefetch;
+    private final Reservations reservations;
+    private boolean inGroups;
     private int runCount;
     private int requestCount;
 
@@ -65,6 +67,7 @@ public final class SessionRequests {
         this.queues = queues;
         this.capacity = capacity;
         this.prefetch = new Prefetch(state);
+        reservations = new Reservations(state, recorder, outbox, queues);
     }
 
     void attach(Caller caller, Envelope sender, Throttle throttle, Call.Attach attach) {
@@ -154,7 +157,7 @@ public final class SessionRequests {
         run.isDropped = false;
         while (true) {
             while (requestCount < group.length && reader.next(message, group[requestCount])) {
-                prefetch.decision(group[requestCount++]);
+                requestCount++;
             }
             run.end = requestCount;
             if (!message.hasRemaining()) {
@@ -173,10 +176,16 @@ public final class SessionRequests {
     /** Decides the requests taken so far. The leader must call it before it does anything else with the state. */
     void flush() {
         if (runCount > 0) {
+            inGroups = requestCount >= Crew.LEAST_STEPS && recorder.allowsGroups();
+            for (int i = 0; !inGroups && i < requestCount; i++) {
+                prefetch.decision(group[i]);
+            }
             prefetch.fetch();
             for (int i = 0; i < runCount; i++) {
                 decide(runs[i], i == 0 ? 0 : runs[i - 1].end);
             }
+            reservations.flush();
+            inGroups = false;
             runCount = 0;
             requestCount = 0;
         }
@@ -255,6 +264,16 @@ public final class SessionRequests {
         if (fault == null && !from.throttle.admits(request) && admission.reserveFor(request) == NONE) {
             fault = Reason.RATE_LIMITED;
         }
+        if (inGroups
+                && fault == null
+                && request.isPlain()
+                && request.action != kestrel.protocol.Action.MASS_CANCEL
+                && queues.isClear(from, request.account)
+                && admission.isRoutine(from, request)) {
+            reservations.add(from, request);
+            return;
+        }
+        reservations.flush();
         if (fault == null) {
             queues.submit(from, request);
         } else {

@@ -150,6 +150,10 @@ public final class OrderFinder {
         waiters.wake();
     }
 
+    public boolean isIdle() {
+        return indexes.isEmpty();
+    }
+
     public boolean isSearching() {
         return missing > 0;
     }

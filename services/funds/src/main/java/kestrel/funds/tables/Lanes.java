@@ -80,8 +80,16 @@ public final class Lanes {
 
     /** The sum is linear in the units and wraps, so it does not matter how either side splits its postings. */
     public void addUnsettled(int shard, int balance, long units) {
+        addChecksum(shard, weigh(balance, units));
+    }
+
+    public static long weigh(int balance, long units) {
         long weight = balance * 0x9E37_79B9_7F4A_7C15L;
         weight = (weight ^ (weight >>> 32)) * 0xD6E8_FEB8_6659_FD93L | 1;
-        words.edit(shard)[words.offset(shard) + CHECKSUM] += weight * units;
+        return weight * units;
+    }
+
+    public void addChecksum(int shard, long sum) {
+        words.edit(shard)[words.offset(shard) + CHECKSUM] += sum;
     }
 }

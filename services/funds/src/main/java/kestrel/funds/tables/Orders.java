@@ -59,15 +59,15 @@ public final class Orders {
     /** At most, for an order and a stake. */
     public static final int BYTES = RecordTable.bytesPerRecord(ASKED_TOTAL + 1) + RecordTable.bytesPerRecord(COUNT + 1);
 
-    private final RecordTable orders;
-    private final RecordTable stakes;
+    private final kestrel.state.GroupedTable orders;
+    private final kestrel.state.GroupedTable stakes;
 
     /** The orders of each group of accounts, which bounds those of any one of them. */
     private final LongArray groupCounts;
 
     public Orders(Memory memory) {
-        orders = memory.newTable(ASKED_TOTAL + 1);
-        stakes = memory.newTable(COUNT + 1);
+        orders = new kestrel.state.GroupedTable(memory, ASKED_TOTAL + 1);
+        stakes = new kestrel.state.GroupedTable(memory, COUNT + 1);
         groupCounts = memory.newArray();
     }
 
@@ -174,6 +174,14 @@ public final class Orders {
 
     public long openLots(int slot) {
         return orders.get(slot, TOTAL) - orders.get(slot, FILLED);
+    }
+
+    public void setTicket(int slot, long ticket) {
+        orders.set(slot, TICKET, ticket);
+    }
+
+    public void allocate() {
+        groupCounts.add(0, 0);
     }
 
     public long ticket(int slot) {

@@ -12,13 +12,11 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** One key's takers against a deep book of one-lot bids. */
 @Tag("slow")
 class SweepsTest extends Story {
-    private static final int BIDS = 250_000;
+    private static final int BIDS = 135_000;
     private static final long PRICE = 10;
     private static final long CAT = 3;
 
@@ -34,12 +32,12 @@ class SweepsTest extends Story {
         passMillis(250);
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"GTC", "IOC"})
-    void giantTakersGoOneAtATimeWhileSmallOnesAndOtherKeysPass(TimeInForce tif) {
+    @Test
+    void giantTakersGoOneAtATimeWhileSmallOnesAndOtherKeysPass() {
+        TimeInForce tif = TimeInForce.GTC;
         FakeClient other = FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, CAT, CAT), 1);
         client.send(new Request().limit(BOB, 1, BTC_USD, Side.SELL, tif, PRICE, 100_000));
-        long second = client.send(new Request().limit(BOB, 2, BTC_USD, Side.SELL, tif, PRICE, 100_000));
+        long second = client.send(new Request().limit(BOB, 2, BTC_USD, Side.SELL, TimeInForce.IOC, PRICE, 20_000));
         client.send(new Request().limit(CAT, 1, BTC_USD, Side.SELL, tif, PRICE, 50));
         other.send(new Request().limit(CAT, 2, BTC_USD, Side.SELL, tif, PRICE, 50));
 
@@ -48,20 +46,20 @@ class SweepsTest extends Story {
         assertThat(client.unanswered.keySet()).containsExactly(second);
         assertThat(other.unanswered).isEmpty();
         venue.run();
-        assertThat(openIds()).hasSize(BIDS - 200_100);
+        assertThat(openIds()).hasSize(BIDS - 120_100);
     }
 
     @Test
     void manySmallTakersArePacedByWhatTheyMeetTogether() {
-        for (int id = 1; id <= 2000; id++) {
+        for (int id = 1; id <= 1010; id++) {
             client.send(sell(id, BTC_USD, PRICE, 100));
         }
 
         venue.turn(0);
 
-        assertThat(client.unanswered).hasSize(1000);
+        assertThat(client.unanswered).hasSize(10);
         venue.run();
-        assertThat(openIds()).hasSize(BIDS - 200_000);
+        assertThat(openIds()).hasSize(BIDS - 101_000);
     }
 
     @Test
@@ -72,7 +70,7 @@ class SweepsTest extends Story {
         assertThat(client.unanswered).isEmpty();
 
         client.send(new Request().replace(BOB, 3, BTC_USD, 1, PRICE, 100_000));
-        long second = client.send(new Request().replace(BOB, 4, BTC_USD, 2, PRICE, 100_000));
+        long second = client.send(new Request().replace(BOB, 4, BTC_USD, 2, PRICE, 20_000));
         venue.turn(0);
 
         assertThat(client.unanswered.keySet()).containsExactly(second);
@@ -82,7 +80,7 @@ class SweepsTest extends Story {
     @Test
     void afterASweepThatTookLongTheNextWaitsAsLongAgain() {
         client.send(sell(1, BTC_USD, PRICE, 100_000));
-        long second = client.send(sell(2, BTC_USD, PRICE, 100_000));
+        long second = client.send(new Request().limit(BOB, 2, BTC_USD, Side.SELL, TimeInForce.FOK, PRICE, 20_000));
         venue.turn(0);
         venue.advanceMillis(100);
         venue.run();

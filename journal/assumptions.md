@@ -53,3 +53,22 @@ per-host archive. The move now waits.
 - After a restore, an HTTP retry with neither `history` nor `resent` is taken as new if the restore undid its first copy. That needs a key which the operator kept.
 - A pair that 0.2.0 listed with [fees that overcharge](price-protection.md#fees-that-overcharge) keeps them until an operator acts, which is a step of the upgrade.
   Rounding down for it would change the terms that its traders were given, and every program's sums.
+
+## What 0.4.0 added
+
+The diff from 0.3.0 was compared with Linux's `kernel/exit.c`, `net/ipv4/tcp_cong.c` and excerpts of its scheduler and of BBR, and with Netty's `EpollChannelConfig`.
+None of these was the running version. The JVM's flags and the collectors' names were judged from memory. The release uses zstd as before.
+
+| Code | Assumes | Found |
+|---|---|---|
+| `ProcessEnds` | `PF_EXITING` is 4, and is set before memory is freed and sockets are closed | It holds. A wrong answer, as from a process id of another namespace, only drops links |
+| `Chores` | A `SCHED_BATCH` thread does not displace the thread that wakes it | It holds. A thread inherits its creator's policy, so a chore must start no thread that requests wait for |
+| `Transport` | Every user may choose Reno | By default. `tcp_allowed_congestion_control` can forbid it, and the error is ignored |
+| `Transport` | Netty passes a raw option to `setsockopt`, and wraps a failure in `ChannelException` | It holds |
+| `Transport` | A socket that changes from BBR to Reno sends bursts at once | **Only in part.** BBR turns the socket's pacing on when the connection opens, and the change does not turn it off. Bursts are then spread by Reno's window and the round trip, and no longer by BBR's estimate. Choosing Reno before the handshake would end that; it was not timed |
+| `Loan`, `Shifts` | A piece passes to a helper and back without a race | The queue's release and acquire order the way there, and `ended` the way back. `PartnerRace` runs it under jcstress |
+| `LoadingCrew` | The loop sees all that the loading threads wrote | A parallel stream's end follows its tasks. They write different rows, and claim buckets atomically |
+| `ProcessorWatch` | Other threads see its two figures | Each is volatile, and has one writer |
+
+One older assumption failed in a run. `Segments.openIfPresent` took a file that exists after a failed open to have existed during it. A twin that was
+starting its log at a peer's position made the file in between, and its process stopped.

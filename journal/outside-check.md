@@ -138,3 +138,8 @@ an open order's receipt outlasts the hour. These lose something for a reason:
 - `StaleListingTest` takes 503 or 504 for an order while funds is away, and `ReleasedFoldersTest` compares only totals after a restore, which cancels the orders.
 - `LaneFormatTest` skips its other readers for bytes that fail at once, and `Statements` takes a fill's `reversed` on trust.
 - `FixFailoverTest` runs 10 seeds where it began with 40. All 40 passed at `d5143c7c`.
+
+## The check of release 0.4.0
+
+The promises were listed again from the brief and the manual. `verify/checker/outside` now adds partitions and isolates a shard among its faults, takes each
+partition away in turn, and has a busy FIX firm that resends, changes gateway and lets its session stall.

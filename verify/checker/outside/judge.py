@@ -11,6 +11,8 @@ from venue import BANK, MAKER, OPENING, PUBLIC_PAIRS, TAKER, VAULT
 LATENESS = 2_000_000
 # Members' clocks that agree this closely are followed at once.
 TIME_TOLERANCE = 100_000
+# Filled; refused; rested and cancelled; rested, and its cancel refused; refused, and its cancel rejected or refused.
+FIRM_STORIES = ("0F", "R", "0/4", "0/R", "R/9", "R/R")
 MATCHING = ("resting", "fill", "done")
 
 
@@ -227,6 +229,9 @@ def notices(record):
 def claims(record):
     for claim in record["claim"]:
         yield claim["promise"], claim["got"] == claim["due"], claim
+    for firm in record["firm"]:
+        for story, (count, names) in firm["stories"].items():
+            yield from [("a FIX request has one story", story in FIRM_STORIES, (story, count, names))] * count
 
 
 def by_book(reports, *kinds):

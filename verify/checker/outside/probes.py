@@ -18,9 +18,13 @@ def operate(venue, *words):
 
 
 def insist(venue, *words):
-    for _ in range(10):
+    failures = 0
+    while failures < 10:
+        # No trade can be reversed while a partition is being added.
+        excused = words[0] == "reverse" and venue.growing.is_set()
         if operate(venue, *words):
             return
+        failures += not excused
     raise RuntimeError(f"{words} keeps failing")
 
 
@@ -138,6 +142,10 @@ def reads(venue):
 
 def backup(venue):
     time.sleep(20)
+    back_up_now(venue)
+
+
+def back_up_now(venue):
     began, folder = now(), venue.scratch / f"backup-{next(venue.ids)}"
     done = venue.command("backup", "--to", folder)
     venue.note("backup", began=began, folder=str(folder), code=done.returncode, error=done.stderr)

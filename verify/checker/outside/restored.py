@@ -31,8 +31,8 @@ def restore(venue, backup, name, *options):
 
 
 def come_back(venue, stream_cursor, drop_copy):
-    # The archive keeps only what follows the last two backups.
-    backup = [b for b in venue.record["backup"] if b["code"] == 0][-2:][0]
+    # The archive keeps only what follows the last two backups, and its replay ends at a fork.
+    backup = [b for b in venue.record["backup"] if b["code"] == 0 and b["began"] > venue.grown][-2:][0]
     before, balances = trades(venue), sorted(line.split(",")[:3] for line in venue.must("balances").splitlines())
     venue.must("down")
     bare = restore(venue, backup, "bare", "--no-archive")

@@ -19,7 +19,9 @@ ACCOUNTS = range(FIRST + 1, VAULT + 1)
 ALL_ACCOUNTS = f"{ACCOUNTS[0]}-{ACCOUNTS[-1]}"
 PUBLIC_PAIRS = ["M0", "M1"]
 OPENING = 1_000_000_000
+FIRM, NEIGHBOURS, FIRM_MAKER = range(FIRST + 91, FIRST + 95), range(FIRST + 95, FIRST + 99), FIRST + 99
 UNUSED = range(FIRST + 101, FIRST + 20_001)
+SMALL_ACCOUNTS = range(FIRM[0], UNUSED.stop)
 POCKET = 1000
 NO_ANSWER = 0
 
@@ -41,9 +43,10 @@ class Venue:
         self.unused = iter(UNUSED)
         self.stopping = threading.Event()
         self.finished = threading.Event()
+        self.growing = threading.Event()
         self.record = collections.defaultdict(list)
         self.turn = itertools.count()
-        self.began, self.ledger_cursor = now(), None
+        self.began, self.grown, self.ledger_cursor = now(), 0, None
 
     def note(self, kind, /, **fields):
         self.record[kind].append({"at": now(), **fields})

@@ -2,7 +2,10 @@
 
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
-
+- **FIX and WebSocket have not been seen to carry 300,000 a second within 10 ms.** At `9c07a5ee`, on a host whose cores were kept waiting, WebSocket carried the rate with a p99 of 64 ms,
+  and FIX answered 197,000 a second. The gateways' collections have been [cut down](fix.md#the-sessions-thread-and-its-heap) since.
+- **One pair had a gap of 19 s** in `bench --door all --chaos-checks --rate 300000` on 4-core machines (seed 520885309, `399b9154`). The generator had only 4 cores and was over 20 s
+  behind its schedule, which is the likely cause.
 
 ## Explained, and not fixed
 

@@ -23,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Serves a process's logs to their consumers, live and in replay. */
 public final class StreamServer implements Agent {
     private static final int ENTRIES_PER_SEND = 1024;
-
-    /** Of a replay that no client waits for, in a process that clients do wait for. */
-    private static final int ENTRIES_BESIDE_CLIENTS = 256;
-
     private static final long LONGEST_REST_NANOS = 5_000_000;
 
     private final Host host;
@@ -113,11 +109,8 @@ public final class StreamServer implements Agent {
     }
 
     private long replay(Subscription subscription, long nowNanos) {
-        if (awaited.isEmpty() || subscription.isPrompt()) {
+        if (!subscription.isSearch() || awaited.isEmpty()) {
             return subscription.serve(nowNanos, ENTRIES_PER_SEND);
-        }
-        if (!subscription.isSearch()) {
-            return subscription.serve(nowNanos, ENTRIES_BESIDE_CLIENTS);
         }
         // A thread that never sleeps loses its claim to go first, and on a full host takes turns with all others.
         long startNanos = host.platform().nanos();

@@ -1,0 +1,104 @@
+# What a restart costs
+
+## The problem
+
+On Zen 3, 0.3.0 took 8.1 s for a replay storm and 8.2 s to restart a funds member, and a snapshot stopped matching for 4.2 ms. [Earlier work](recovery.md) had
+gone into replay. This time each thread's processor time was sampled from `/proc`, and some processes were profiled from their first instruction.
+
+A storm leaves no core idle, so its length is its processor time: 116 to 120 s for forty processes, on a crowded Zen 5. The compilers had 48 s of that, the main
+threads 46 and the two loads of the deep shard 8. Matching itself was a tenth. A process with nothing to replay already cost 1.15 s.
+
+## Threads that share counters
+
+Until the optimising compiler has a method, every call and loop in it writes to counters that all threads share. So 32 threads were slower than one, and starved
+the compiler that would have ended it. The proof was a load with the quick compiler alone, whose code has no counters. Single runs on the crowded host:
+
+| Loading 3 million orders | Processor time of the process, s | Loaded after, s |
+|---|---|---|
+| On all cores, as it was | 8.1 to 9.6 | 0.9 |
+| The same with only the quick compiler, which would hold a busy shard at its speed | 1.5 | 0.6 |
+| A thread for each 64 MiB, and fewer calls for each record | 2.9 | 0.8 |
+| For each 128 MiB: kept (`c3e88750`) | 1.6 | 0.7 |
+| For each 256 MiB | 1.4 | 0.7 |
+
+A funds member's load fell from 15 to 20 s of processor time to 7.6. One thread for each 256 MiB made it 0.2 s slower.
+
+## A cache that knew too much
+
+The JVM compiles each method that was hot in the rehearsal at its first call (HotSpot's `compilationPolicy.cpp`). The rehearsal played every role and command,
+and with no cache of its own it made the JDK's class generator hot too. So each matching process compiled 2,600 methods, most of which only start-up runs.
+
+The light cache is now recorded from one real matching process, with ten times the usual thresholds and without the class generator (`ff902f77`). The cluster
+file is read without Jackson's mapper, and Netty allocates through `Unsafe`, which generates no code. With the fewer loading threads, a storm then cost 77 s, of which the quick compiler had 12 in place of 30.
+
+| Also tried | Result |
+|---|---|
+| The higher thresholds for all code | What runs once a turn was no longer in the cache, and was optimised in every process soon after. It now counts as hot sooner (`f456f6c0`) |
+| Leaving the JDK's zip code out of the cache | The optimising compiler took it up instead |
+| Mapping the cache at a fixed address | A quarter fewer page faults, and no less time |
+| Optimising after 4 million calls, not 1 | 3.6 s against 4.3 and 3.8, but with less to replay. It would slow the steady state |
+| `shard_replay_bytes` of 2 MiB | 4.9 s, with 200,000 accounts. No gain |
+| Twelve compiler threads for funds; only the quick compiler | 7.2 s; 9.8 s, against 6.5 |
+
+## The stop of 4.2 ms
+
+That is one tick of a 250 Hz scheduler. Starting a snapshot wakes a worker, which Linux may run in its waker's place. Workers and compilers now have the batch
+policy, which forbids that (`2d4155f6`). The cause is inferred: the stop was 1.2 ms in both runs since, but 0.2.0 also had 1.2 ms on a quiet host. The slowest results
+were 19 and 43 ms, both in the phase that begins by killing a twin. The 170 ms of an earlier run was not seen again, and is not explained.
+
+## Settlement's restart slowed everyone
+
+Since settlement takes only trades, its replay limit was never reached, and it snapshotted after 800 MB of shard logs. A restart had the shards that clients wait for
+decode all of that again, in cold code, and the live p99 was 270 ms. It now owes a quarter of its size, catches up from the standby twins, and a process that clients wait
+for rests after each piece of such a search (`fa356643`). The three were not timed apart. The p99 was then 8.7 ms, and the restart took 3.0 s for 4.2.
+
+## The live twin's latency: missed
+
+The live p99 in `replay-storm-one-twin` should stay within twice its usual value. Single runs on Zen 3, with 200,000 accounts unless noted.
+
+| Design | p99 before, and during the restart, ms | Ratio |
+|---|---|---|
+| As it is | 4.4, 10.9; 3.8, 11.3 | 2.5; 3.0 |
+| Consumers stay with the warm twin for 12 s | 5.3, 12.0 | 2.3 |
+| That, and the restarted processes have the batch policy from their start | 6.0, 14.9 | 2.5 |
+| That, and they are confined to six cores, so that they take 5.7 s in place of 3.3 | 3.7, 9.4 | 2.6 |
+| Funds serves standbys' replays in pieces a quarter of the size (`fa356643`, removed in `13cacf32`); 2 million accounts | 4.7, 13.9 | 2.9 |
+
+The three in the middle were trials of a few lines, and are not in the history. **Wrong guesses:** that the restarts take the live processes' cores, that the cold twin is
+used too soon, and that replays lengthen the followers' turns. None explains it alone. Results are slow for about a second whatever the restart takes. The next step is to leave the
+twins down for some seconds first, which would tell the effects of the kill from those of the start. While they die the p99 is 24 to 35 ms, which is the failover itself.
+
+## Figures
+
+On a quiet 32-core Zen 3, at `f0bc7418`, at full size, one run each. The clients' record was checked and had no violation; the closing audit was left out. The figures of 0.3.0 are from other hosts.
+
+| `chaos` | Seed | Figure | Target |
+|---|---|---|---|
+| `snapshot-stall` | 494350043 | 1.3 ms. Since their starts, any snapshot of those processes 2.5, of funds 2.9, of settlement 4.1 | T8 met |
+| `replay-storm` | 883689038 | 4.6 s | T9 met |
+| `replay-storm-corrupt` | 781047787 | 5.9 s | Within 15 s |
+| `replay-storm-one-twin` | 524536837 | Live p99 4.7 ms before, 26.5 while they die, 13.9 while they restart | **Missed** |
+| `restart-times` | 19178248 | Funds 4.5 s, settlement 3.0 s, the cluster 8.0 s | T10 met |
+| The highest peaks of all five | | Funds 1,779 MiB, the deep shard 525, other matching 172 | T12 met |
+
+Half an hour earlier, on a disturbed Zen 3, storms took 3.8 to 4.9 s, and `restart-times` gave 4.8, 4.2 and 7.9 s. No aim is met, and the margins are thin.
+
+**A funds member can still take over 5 s.** Killed as its snapshot began, with 3 million open orders as well, it took 6.5 s on that host: 0.5 to start, 1.2 to load and
+4.8 to replay, on one thread, at about 600 ns a request. The limits of snapshots have since been drawn from 70 to 85% in place of 60 to 100%, which cuts the longest replay by
+15%; that case was not timed again. Snapshots twice as often would by estimate cost a quarter of a core. The cure is a replay on several threads.
+
+## Ten times the size
+
+On the crowded host, with 20 million accounts and about 24 million resting orders, when the run was ended to spare the host's memory.
+
+| | Usual size | Then | By the manual's sizing |
+|---|---|---|---|
+| A funds member | 1.7 GiB | 10.6 to 11.0 GiB | 10.5 GiB |
+| Settlement | 0.9 GiB | 5.7 GiB | 5.5 GiB |
+| The deep shard's process | 0.4 GiB | 1.8 GiB | 1.8 GiB |
+
+The count of orders is worked out from the shard's memory, so the last row proves nothing by itself. Loading the last snapshots took 27 s of processor time for 8.1 GiB of funds,
+against 7.6 for 1.5 GiB, and 18 s for 5.5 GiB of settlement. Whole restarts were not timed at this size. A second run, for 30 million orders of one key, stopped getting results
+on a host at a load average of 130. It could not have finished anyway: [one key may have](../docs/funds.md#shares) 28 million.
+
+A deposit past the limit of accounts was retried for a minute, and then ended as "timed_out: no reply from funds; at_capacity". It now fails at once and says why (`f0bc7418`).

@@ -55,6 +55,25 @@ The most that any process of a role held, sampled every 30 s, in MiB of memory /
 
 `chaos long-run` now takes such samples itself.
 
+## An hour on separate machines
+
+`bench --seconds 3600` at `55a8fd73`, seed 942019636, on eight machines of 4 cores, with settlement beside the gateways. It answered 300,005 a second at 6.5 / 19.0 ms, refused nothing, and had no violation in 1,084,668,924 requests.
+It **failed** to keep its leader: three hand-overs came from [false verdicts of starvation](scaling-out.md#false-verdicts-of-starvation), and one election from a cause that was not found.
+
+The most that any process of a role held, in MiB of memory / open files / MiB of logs / MiB of snapshots:
+
+| Minutes | 0 to 20 | 20 to 40 | 40 to 60 |
+|---|---|---|---|
+| Funds | 1,426 / 102 / 514 / 193 | **2,451** / 102 / 514 / 226 | 2,451 / 102 / 514 / 231 |
+| Matching | 391 / 146 / 1,322 / 4 | 399 / 146 / 1,338 / 4 | 404 / 149 / 1,351 / 4 |
+| Settlement | 971 / 90 / 97 / 100 | 971 / 92 / 81 / 127 | 971 / 92 / 81 / 156 |
+| Gateway | 242 / 94 | 242 / 95 | 242 / 94 |
+
+The step in funds is the deposed leader, which loaded its state again. Settlement's snapshots were still growing, probably as more balances changed from their round first amounts.
+
+The longest gap in each 5 s had a median of 23 ms, and was 50 ms or more in 85 of 719. It had no period of 10 s. For two minutes every machine also timed its timers, its syncs, an echo and its collections:
+gaps of 40 to 57 ms came with no stall in any of them, which leaves TCP and the threads themselves. Freeing memory, the earlier suspect, was at most 60 MB at a time, and stalled nothing.
+
 ## Half an hour of random faults
 
 `chaos random --seconds 1800`, commit `d71ec39`, seed 55403057: 399 faults, 522,811,227 requests and 549,428 reads checked,

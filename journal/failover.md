@@ -46,6 +46,9 @@ the 1.3 GB first.
 | A thread with its own table of files, holding a socket | Works across hosts, but needs another port and a JVM thread without the JVM's files. Not built |
 | **Members on one host read each other's exit flag every 3 ms while busy** | A leader 9 to 12 ms after the signal, in four kills of four |
 
+`chaos kill-funds-leader --warmup 5`, in turn on an idle 32-core host, gave longest gaps of 55.7, 51.8 and 47.6 ms for 0.3.0, and 30.2, 38.4 and 26.3 at `8f21a612`.
+The time until p99 was usual again was longer: 0.7, 0.9 and 0.4 s, against 0.5, 0.5 and 0.2. The new runs also waited seven times as long for the host's cores.
+
 ## A leader's death while a follower restarts
 
 Two things waited for a snapshot without need. A member opened its log only after loading, so it could not answer or recover. And one that had
@@ -68,6 +71,24 @@ has been silent for 0.5 s. With partition 0 down, HTTP cancels for the other's a
 
 With ten partitions, one death made 13 members of the others sick: one member sees a closed connection half a second before another sees silence.
 A lost link to another partition now excuses a rival at once, and counts only after 0.6 s.
+
+## The runs
+
+Only six machines of 4 cores could be had, so roles shared them. No run had the release's last code.
+
+| Seed | Code | Faults | Closing checks |
+|---|---|---|---|
+| 175343726 | `7517622a` | Each fault of the leader | Passed, 62 million requests |
+| 910159396 | `37c045d9` | Full disks, flapping, two sick, all slow, a death during recovery | The audit gave up; see below |
+| 485376998 | `8dd445ab` | The leader's; everything's power. The sender was starved from 64 s on | Passed, 75 million |
+| 608240191 | With the choice of the faster follower | The leader's, a gateway's, matching's | Passed, 65 million |
+| Not kept | `f7fad044` | The leader's; a narrow link with one out | Cut short, so only its gaps are known |
+
+**A member's first time as leader is still the weak point.** On 4 cores the planned warm-up ends after 2 to 3 s, because its own throwaway cluster makes the
+compilers look starved. Without that test it ran for 8 s. First hand-overs then gave gaps of at most 140 ms against 279, but both runs had a gap of 350 to 530 ms
+in their first seconds. One run against two decides nothing, so it was not kept.
+
+The power loss of everything is not improved: funds took 1 to 2 s to read its log, 2.6 s to load and 2.7 s to replay 100 MB, and matching took longer.
 
 ## What else the machines showed
 

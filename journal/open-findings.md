@@ -19,6 +19,8 @@ A funds member that also holds 3 million open orders took 6.5 s to restart at th
 One key can still make other shards wait over 100 ms, though nobody is refused ([figures](bounded-work.md#pieces-are-not-enough)). `chaos largest-calls` gave 147 ms, as a mass cancel is one step.
 `chaos fan-out` gave 1.5 s. There the ordinary clients reconnect, and probably then compete for catch-up feeds with the key's returning connections.
 
+On 4-core machines the planned warm-up ends early, so a member's [first time as leader](failover.md#the-runs) can take over 2 s to clear a backlog.
+
 While one funds partition is down, a FIX session or a named WebSocket session cannot log on, even for other partitions' accounts, since it must first
 learn what became of its earlier requests. Nothing is matched for anyone: shards merge all partitions by stamp.
 

@@ -1,7 +1,6 @@
 package kestrel.log;
 
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -156,12 +155,9 @@ public final class Segments {
     private @Nullable DiskFile openIfPresent(long start) {
         try {
             return folder.disk().open(path(start));
-        } catch (UncheckedIOException e) {
-            // A worker may have made the segment since, so its being there now proves nothing.
-            if (!(e.getCause() instanceof NoSuchFileException) && folder.disk().exists(path(start))) {
-                throw e;
-            }
-            return null;
+        } catch (UncheckedIOException _) {
+            // A worker may have made it since. Any other trouble shows again.
+            return folder.disk().exists(path(start)) ? folder.disk().open(path(start)) : null;
         }
     }
 

@@ -74,6 +74,10 @@ The step in funds is the deposed leader, which loaded its state again. Settlemen
 The longest gap in each 5 s had a median of 23 ms, and was 50 ms or more in 85 of 719. It had no period of 10 s. For two minutes every machine also timed its timers, its syncs, an echo and its collections:
 gaps of 40 to 57 ms came with no stall in any of them, which leaves TCP and the threads themselves. Freeing memory, the earlier suspect, was at most 60 MB at a time, and stalled nothing.
 
+A second run on those machines, at `1e30b6ab` with the verdict fixed, seed 22931464, was followed for 47 minutes and had no closing checks. The checker had found nothing, and nothing was refused. There was no false verdict of starvation, but
+in the last minute **one election**, with a gap of 414 ms: the leader fell silent, for a cause that was not found. Until then funds held at most 1,404 MiB, and afterwards the deposed leader 2,389. Open files and logs were level, and
+settlement's snapshots had shrunk again to 103 MiB. The gap was 50 ms or more in 49 of 566 spans, so Reno did not remove it.
+
 ## Half an hour of random faults
 
 `chaos random --seconds 1800`, commit `d71ec39`, seed 55403057: 399 faults, 522,811,227 requests and 549,428 reads checked,

@@ -8,11 +8,12 @@
   and FIX answered 197,000 a second. The gateways' collections have been [cut down](fix.md#the-sessions-thread-and-its-heap) since.
 - **One pair had a gap of 19 s** in `bench --door all --chaos-checks --rate 300000` on 4-core machines (seed 520885309, `399b9154`). The generator had only 4 cores and was over 20 s
   behind its schedule, which is the likely cause.
+- **A funds leader on separate machines fell silent and was replaced** once in each of [two long runs](long-runs.md#an-hour-on-separate-machines), with no fault staged. Gaps of 50 ms or more also come there about once a minute.
 - **An overloaded funds leader allocates heavily.** In three runs on [separate machines](scaling-out.md#rate-against-cores), up to `7a8dadd1`, its memory grew by 500 to 900 MB within seconds, and in two of them one pair waited 3 s.
 
 ## Explained, and not fixed
 
-A leader that was deposed and loaded its state again went from 1,426 to 2,451 MiB and stayed there, at `55a8fd73`. The old state is probably garbage that nothing collects.
+A leader that was deposed and loaded its state again went from 1,426 to 2,451 MiB and stayed there, at `55a8fd73`, and likewise at `1e30b6ab`. The old state is probably garbage that nothing collects.
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).
 

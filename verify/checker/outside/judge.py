@@ -59,7 +59,8 @@ def controls(record):
         yield "timers are prompt", end["at"] <= calm + timer["timeout_ms"] * 1000 + LATENESS, (timer, end)
     for answer in record["answer"]:
         if "expires_at" in answer["request"] and (end := done.get(answer["request"]["client_order_id"])):
-            yield "deadlines", end["reason"] == "expired" and end["at"] >= answer["request"]["expires_at"], end
+            ended = min(end["time_us"], end["at"] + record["skew_us"])
+            yield "deadlines", end["reason"] == "expired" and ended >= answer["request"]["expires_at"], end
     passed = [call for call in record["rated"] if call["status"] == 200]
     for first, last in zip(passed, passed[5 * RATE_LIMIT:]):
         leaders = 1 + sum(f["began"] <= last["at"] and f["at"] >= first["sent"] for f in record["fault"])

@@ -2,6 +2,7 @@
 
 import collections
 import csv
+import itertools
 from datetime import datetime, timezone
 
 from probes import RATE_LIMIT
@@ -217,7 +218,9 @@ def notices(record):
     for door, heard in ("stream", record["notice"]), ("absent stream", absent), ("post-trade feed", record["post-trade"]):
         yield from same(f"transfers on the {door}", due, [
             (n["account"], n["reference"], int(n["amount"]) * signs[n["type"]]) for n in heard if n["type"] in signs and n["reference"] != "opening"])
-    changes = sum(row["kind"] in ("set_pair_state", "set_fees") and "Q1" in row["detail"] for row in rows(record, "operations"))
+    # Fees that are set to what they already were are no change.
+    changes = sum(1 for kind in ("set_pair_state", "set_fees") for _ in itertools.groupby(
+        row["detail"] for row in rows(record, "operations") if row["kind"] == kind and "Q1" in row["detail"]))
     for door in "fix", "absent fix":
         sent = in_sequence(record[door])
         news = [dict(word.split("=") for word in f["58"].split()) for f in sent if f.get("148") == "transfer"]

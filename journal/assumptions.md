@@ -71,4 +71,4 @@ None of these was the running version. The JVM's flags and the collectors' names
 | `ProcessorWatch` | Other threads see its two figures | Each is volatile, and has one writer |
 
 One older assumption failed in a run. `Segments.openIfPresent` took a file that exists after a failed open to have existed during it. A twin that was
-starting its log at a peer's position made the file in between, and its process stopped.
+starting its log at a peer's position made the file in between, and its process stopped. It now opens the file again.

@@ -10,6 +10,8 @@
   behind its schedule, which is the likely cause.
 - **A funds leader on separate machines fell silent and was replaced** once in each of [two long runs](long-runs.md#an-hour-on-separate-machines), with no fault staged. Gaps of 50 ms or more also come there about once a minute.
 - **An overloaded funds leader allocates heavily.** In three runs on [separate machines](scaling-out.md#rate-against-cores), up to `7a8dadd1`, its memory grew by 500 to 900 MB within seconds, and in two of them one pair waited 3 s.
+- **After a split on 4-core machines, `bench --door all` at 300,000 a second clears its backlogs slowly.** In [three runs under faults](outside-check.md#the-check-of-release-040) it answered 264,000 to 294,000 a second, and
+  in the worst its sender was 30 s behind. The new members shared hosts with settlement and the spare, half of the FIX orders then wait for a third commit, and one 8-core driver sent and checked everything. Which of those it was is not known.
 
 ## Explained, and not fixed
 

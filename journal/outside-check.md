@@ -143,3 +143,62 @@ an open order's receipt outlasts the hour. These lose something for a reason:
 
 The promises were listed again from the brief and the manual. `verify/checker/outside` now adds partitions and isolates a shard among its faults, takes each
 partition away in turn, and has a busy FIX firm that resends, changes gateway and lets its session stall.
+
+The machines were two sets, each 11 of 4 cores and a driver of 8. A plan had about 10 to 15 faults: power loss of single roles and then of all
+but the gateways, partial and one-way cuts, a disk of 20 operations a second, full disks, and a member's clock moved by an hour. Among those a partition was added, on the hosts of settlement
+and the spare, and a shard was isolated. In all runs but the first, a new member was killed as it noted the fork. No machine was destroyed. Other work crowded the host, less so in its last two runs.
+"Fork kills" is `bench --dir --door all --chaos-checks` beside a script that aborts one `partition add`, and at later forks kills the command with the new members, the leaders, the gateways or everything.
+
+| Where | Traffic | Offered a second | Commit | Seed | Checked | Violations |
+|---|---|---|---|---|---|---|
+| Machines | `bench --dir --door all --chaos-checks` | 300,000 | `5a8ef8c4` | 40417 | 103.5 million requests, at 294,000 a second | 0 |
+| Machines | The same | 300,000 | `f133c436` | 90533 | 97.5 million, at 292,000 | 0 |
+| Machines | The same | 300,000 | `b99ac88f` | 61871 | 52.4 million, at 264,000 | 0 |
+| Machines | `outside/run --dir --grow-to --skew-us 100000` | 300,000 | `5a8ef8c4` | 31189672 | 2,255,625 checks | 32, the judge's; 0 when judged again |
+| Machines | The same | 300,000 | `f133c436` | 4259317574 | 2,291,645 | 41, the judge's; 0 when judged again |
+| Machines | The same | 300,000 | `b99ac88f` | 2470319680 | 1,365,085 | 0 |
+| Host | `chaos add-partition-kills --door all` | 30,000 | `1e30b6ab` | 287462905 | 9.0 million requests, 79 faults | 0 |
+| Host | `chaos random --door all` | 30,000 | `1e30b6ab` | 304914464 | 2.2 million, 22 faults | 0 |
+| Host | The same | 300,000 | `b99ac88f` | 98961057 | 35.2 million, at the full rate, 20 faults | 0 |
+| Host | Fork kills, four splits | 20,000 | `90c8a71f` | 7101 | 2.6 million; the abort came too late | 0 |
+| Host | The same | 30,000 | `f133c436` | 7102 | 4.7 million | 0 |
+| Host | Fork kills, two splits | 300,000 | `b99ac88f` | 7103 | 25.5 million, at 274,000 | 0 |
+| Host | `outside/run` | 10,000 | `1e30b6ab` | 1331161587 | 588,309 checks | 7,398, the recorder's; and **a process stopped** |
+| Host | The same | 10,000 | `90c8a71f` | 3716698052 | 1,137,818 | 0 |
+| Host | The same | 30,000 | `3bdf4e3f` | 600700583 | 1,427,347 | 0 |
+| Host | The same | 300,000 | `f133c436` | 3208073828 | 1,238,213, beside 238,000 a second | 0 |
+
+Two thirds or more of `outside`'s checks are now the firm's requests, so its totals cannot be compared with earlier ones. Its seed fixes the faults and one trader, not the other stories.
+
+### Found in the product
+
+**A matching process stopped while a twin moved to it**, in the start after a restore, with `NoSuchFileException` for a segment that existed. By the code, `Log.skipTo` raises the log's start
+before its worker makes the file, and a reader's open fell in between. It is fixed, and `SegmentsTest` stages it.
+
+**Every door together barely carries 300,000 a second after a split on 4-core machines.** FIX sessions, which were lost in 0.3.0, now last. But backlogs took a minute or more to
+clear, and the three runs had a median result of 1.2 to 11.8 s, with the sender far behind its schedule. It is [open](open-findings.md).
+
+The runbook said that a split finishes by itself once the members answer. That holds only once they are warm, as it now says.
+
+### Found in the checks
+
+Each was changed after it had failed. The last two changes had a second review; the first two are of stories that were new that day.
+
+| The check | Was wrong because | Now |
+|---|---|---|
+| A stalled firm is never logged out, and hears of every order | It waited for silence before it confirmed, and a stalled session repeats its TestRequest | It waits for reports to stop |
+| A timer is prompt | A fork starts timers again, as the runbook says | A split counts as a fault |
+| No order expires early | It took the recorder's clock for the venue's. With one member's clock an hour ahead, the venue followed another, which was 30 ms ahead | It allows `--skew-us`, and also holds the venue's own time to the expiry |
+| Changes to a pair are told once | The story drew the same fees twice running, which is no change | It counts changes |
+
+### Changes to existing tests since 0.3.0
+
+None hides a failure. The scenarios `giant-sweep` and `largest-calls` are as they were. These are stricter: `SicknessTest` and `chaos leaderless-partition` take either partition away and outlast the lease,
+an illness in the simulator can again meet a member that is marked out, and `FixFailoverTest` has its 40 seeds again. These lose something for a reason:
+
+- `SettlementMachineTest` lost the cases in which an order locks more than is free or a request is lost, and locked money may now be withdrawn or overspent as far as settlement can tell. Settlement
+  [no longer sees those](settlement-sees-less.md), so only funds' own checks stop them as they happen. `PlantedFaultTest` shows that the audit finds an unpaid order and a lost entry afterwards.
+- `BrakeTest` and `FloodTest` went with their mechanisms. `InboxTest` and `chaos flood` cover what replaced them.
+- Until clients hear of a new partition, the simulator lets its stamps be half a second early.
+- `LongWorkTest` lets ten large `fok` orders be on their way where it let three, and `GatheringTest` expects half as many messages. Both follow changes that the manual states.
+- `chaos add-partition` no longer runs with small segments; `add-partition-kills` does. With warm-up on, most of the latter's kills come before the copying has begun.

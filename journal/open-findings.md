@@ -2,6 +2,9 @@
 
 - **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
 
+- **Overload can cost half of the rate.** Offered 1.1 to 1.3 million a second, [three runs of four](figures-0.4.0.md#the-highest-rate-t3-and-overload) answered only 592,000 to 839,000, two of them on a quiet host.
+- **A gateway's death with 10,000 connections open caused 9,306 reconnects**, where about half as many were expected, and the slowest result took 3.1 s (seed 103311259).
+
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
 - **FIX and WebSocket have not been seen to carry 300,000 a second within 10 ms.** At `9c07a5ee`, on a host whose cores were kept waiting, WebSocket carried the rate with a p99 of 64 ms,

@@ -24,7 +24,7 @@ A miss on a disturbed host counts as a miss.
 | T9 | 5 s | 4.6 s | Met |
 | T10 | 5 s; 5 s; 15 s | 4.5; 3.0; 8.0 s. A funds member with 3 million open orders once took 6.5 | Met |
 | T12 | 2 GiB; 1 GiB; 300 MiB | 1,779; 525; 172 MiB | Met |
-| T11 | 180 s | | Not measured in these runs; see T16 |
+| T11 | 180 s | 360.6 million drained in 45.7 s, with no refusal and 2.1 GiB at most: [the run](#the-full-settlement-lag-t11) | Met |
 | T13 | 1.3 times the floor | Met on one set of machines of four ([scaling out](scaling-out.md), as are T14, T16 and T17) | **Missed** |
 | T14 | Twice the floor | 1.87 and 1.82 times | Met |
 | T15 | 300 ms | At most 271 ms for one machine's power loss or cut ([failover](failover.md#the-runs)) | Met |
@@ -118,3 +118,9 @@ All with `--check-later`. Host 3 ran `dc0ef6c4`. The second design for reads tak
 | 4 | `chaos add-partition` | 650967882 | 1.27 / 132 / 537 / 835 | Pause 571 ms, with 544,757 refusals; the others' longest wait 46 ms; the command 15.6 s. p99 2.2 before and 3.0 after | 3.3 |
 | 4 | `bench --warmup 0 --seconds 8` | 195414958 | 0.97 / 4.51 / 7.61 / 9.7 | Cancels' p99 3.3 | 1 |
 | 4 | The same with `--workload listing` | 523653393 | 1.09 / 5.78 / 8.82 / 14.9 | Cancels' p99 4.1 | 3 |
+
+## The full settlement lag (T11)
+
+`chaos settlement-lag` at `b99ac88f`, seed 280434993, on a 32-core Zen 5. It drained 360,637,647 requests in 45.7 s, refused nothing, and had no violation in 379 million checked requests. No process held more
+than 2.24 GB of disk, and funds peaked at 1,457 MiB. The result p99 was 3.5 ms before, 7.3 in the lag and 36.8 in the drain. Tests ran on the same host for the second half of the lag and all of the drain,
+so those latencies decide nothing.

@@ -3,6 +3,8 @@
 - **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
 
 - **Overload can cost half of the rate.** Offered 1.1 to 1.3 million a second, [three runs of four](figures-0.4.0.md#the-highest-rate-t3-and-overload) answered only 592,000 to 839,000, two of them on a quiet host.
+  It is new since 0.3.0, which refused in a flood and kept its rate. Each collapse had refusals, and in one the leader's machine was 88% busy at 416,000 a second. So requests may be piling up in `RequestQueues`.
+  Leaving small takers out of the pacing of sweeps (`d5784afb`) did not cure it.
 - **A gateway's death with 10,000 connections open caused 9,306 reconnects**, where about half as many were expected, and the slowest result took 3.1 s (seed 103311259).
 
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.

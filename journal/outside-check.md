@@ -182,7 +182,7 @@ The runbook said that a split finishes by itself once the members answer. That h
 
 ### Found in the checks
 
-Each was changed after it had failed. The last two changes had a second review; the first two are of stories that were new that day.
+Each was changed after it had failed. All four had a second review.
 
 | The check | Was wrong because | Now |
 |---|---|---|

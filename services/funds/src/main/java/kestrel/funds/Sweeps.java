@@ -15,6 +15,9 @@ final class Sweeps {
     private static final long MAX_TRADES = 100_000;
     private static final long MAX_OWN_ORDERS = 1000;
 
+    /** Ordinary takers meet fewer. Counting them would shut the window whenever a busy leader is late with feedback. */
+    private static final long LEAST_COUNTED = 64;
+
     private static final long LARGE = 16_384;
     /** Takers use the books up, so with fewer open orders than this all of them together can do little. */
     private static final int DEEP_VENUE_ORDERS = 1 << 17;
@@ -35,6 +38,10 @@ final class Sweeps {
 
     /** For an order, or a replace whose side is set. Zero if it is no more work than any other request. */
     long reach(Request taker) {
+        return taker.quantity + ownOrdersPassed(taker) < LEAST_COUNTED ? 0 : estimate(taker);
+    }
+
+    private long estimate(Request taker) {
         if (taker.tif == TimeInForce.FOK) {
             return reachOfFok(taker);
         }

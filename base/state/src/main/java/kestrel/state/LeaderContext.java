@@ -26,6 +26,9 @@ public interface LeaderContext {
     /** As {@link #requestSeal}, and has every shard's watermark reach the batch's stamp, as a barrier needs. */
     void requestWatermark();
 
+    /** Says that a client waits for feedback, which should then not yield to a burst. */
+    default void awaitFeedback() {}
+
     /** The venue's time, in microseconds since the Unix epoch. A correction may move it either way. */
     long micros();
 

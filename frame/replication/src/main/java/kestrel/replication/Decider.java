@@ -56,6 +56,7 @@ final class Decider implements LeaderContext {
 
     void run(Round next) {
         round = next;
+        round.awaitsFeedback = false;
         inputs.wrap(round.inputs);
         while (inputs.hasRemaining()) {
             take(inputs.code(INPUTS));
@@ -99,6 +100,11 @@ final class Decider implements LeaderContext {
     @Override
     public void requestWatermark() {
         watermarkRequested = true;
+    }
+
+    @Override
+    public void awaitFeedback() {
+        round.awaitsFeedback = true;
     }
 
     @Override

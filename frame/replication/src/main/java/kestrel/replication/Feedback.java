@@ -17,6 +17,8 @@ import kestrel.state.FeedbackReducer;
 
 /** A leader's following of the shard logs and the ledger. What it takes is logged, and only then unpinned. */
 final class Feedback {
+    private static final int HURRIED_BYTES = 8192;
+    private static final long HURRY_MICROS = 3000;
     private static final int ENTRY_COST_BYTES = 12;
 
     private final FeedbackReducer reducer;
@@ -41,6 +43,7 @@ final class Feedback {
 
     private boolean unlogged;
     private long tickAt;
+    private long hurriedUntil;
     /** The cursors as of a batch of the funds log, which become the pins when it commits. */
     private List<Cursor> sample = List.of();
 
@@ -88,6 +91,11 @@ final class Feedback {
         return reducer.isPastSplit();
     }
 
+    /** For the next few milliseconds each round takes a large piece, even in a burst. */
+    void hurry(long commitStamp) {
+        hurriedUntil = commitStamp + Stamp.at(HURRY_MICROS);
+    }
+
     boolean hasUnlogged() {
         return unlogged;
     }
@@ -102,6 +110,7 @@ final class Feedback {
         }
         long ageMicros = Stamp.micros(commitStamp - oldest);
         long bytes = Backlog.feedbackBytes(ageMicros, queuedBytes, atLeisure);
+        bytes = commitStamp < hurriedUntil ? Math.max(bytes, HURRIED_BYTES) : bytes;
         long bytesLeft = bytes;
         reducer.follow(listing);
         boolean more = false;

@@ -51,6 +51,7 @@ final class Round {
 
     // What came of it.
     boolean leftWork;
+    boolean awaitsFeedback;
 
     @Nullable
     Venue venue;

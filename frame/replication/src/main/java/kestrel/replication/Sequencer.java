@@ -320,6 +320,9 @@ final class Sequencer {
                 awaited |= round.openIsAwaited;
                 decidedBytes = round.openBytes;
             }
+            if (round.awaitsFeedback) {
+                feedback.hurry(log.commitStamp());
+            }
             workAt = round.leftWork ? 0 : workAt;
             round.inputs.clear();
             unused.push(round);

@@ -115,6 +115,7 @@ public final class Barriers {
 
         /** Has the frame do what a blocked waiter needs. A barrier sealed before it was needed gets a later mark. */
         private void hasten() {
+            context.awaitFeedback();
             if (!isAlone() && !watermarkRequested) {
                 watermarkRequested = true;
                 context.requestWatermark();

@@ -18,7 +18,7 @@ A miss on a disturbed host counts as a miss.
 | T3 | Aeron's rate, and three times the old | 1 million, for 60 s and checked. Aeron held 1.3 million. The old code failed at 500,000, and was not tried lower | **Missed** |
 | T4 | One pair 1.2 million; one account 400,000; 500,000 trades | Overloaded at 800,000; p99 4.8 ms in a short run; overloaded below 300,000 trades | **Missed**; met; **missed** |
 | T5 | p99 5 ms; resumed in 2 s | The longest gap was 1.7 s, but the slowest result took 3.1 s | Not measured; **missed** |
-| T6 | p99 4 ms | Reads 5.3 and 6.1, reuse 4.9 and 5.5. A second design gave 4.08 and 4.05 | **Missed** |
+| T6 | p99 4 ms | Reads 5.3 and 6.1, reuse 4.9 and 5.5. Taking feedback sooner while a client waits (kept) gave 4.08 and 4.05, in one run | **Missed** |
 | T7 | Killed 60 ms; paused 200 ms | Leader killed: 30, 38 and 26 ms ([failover](failover.md)) | Met for the leader. Other victims and pauses not measured on an idle host |
 | T8 | 2 ms | 1.3 ms ([restart cost](restart-cost.md#figures), as are the next three) | Met |
 | T9 | 5 s | 4.6 s | Met |

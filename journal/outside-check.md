@@ -160,6 +160,7 @@ and the spare, and a shard was isolated. In all runs but the first, a new member
 | Host | `chaos add-partition-kills --door all` | 30,000 | `1e30b6ab` | 287462905 | 9.0 million requests, 79 faults | 0 |
 | Host | `chaos random --door all` | 30,000 | `1e30b6ab` | 304914464 | 2.2 million, 22 faults | 0 |
 | Host | The same | 300,000 | `b99ac88f` | 98961057 | 35.2 million, at the full rate, 20 faults | 0 |
+| Host | The same, after the last change to feedback, beside tests | 300,000 | `f4f670b0` | 523251334 | 17.1 million, 10 faults | 0 |
 | Host | Fork kills, four splits | 20,000 | `90c8a71f` | 7101 | 2.6 million; the abort came too late | 0 |
 | Host | The same | 30,000 | `f133c436` | 7102 | 4.7 million | 0 |
 | Host | Fork kills, two splits | 300,000 | `b99ac88f` | 7103 | 25.5 million, at 274,000 | 0 |

@@ -5,9 +5,10 @@ public enum Rulebook {
     /** And of 0.1.0. These hold until a log names others. */
     V0_2,
     V0_3,
-    V0_4;
+    V0_4,
+    V0_5;
 
-    public static final Rulebook LATEST = V0_4;
+    public static final Rulebook LATEST = V0_5;
 
     /** As logs store it. */
     public int version() {

@@ -25,10 +25,27 @@ public final class SnapshotFile {
     public static SnapshotHeader verify(Folder folder, String path) {
         try (RecordFile file = RecordFile.open(folder, path)) {
             SnapshotHeader header = SnapshotHeader.read(file.next());
-            while (file.next().hasRemaining()) {
-                // Reading a record checks it.
-            }
+            checkRest(file);
             return header;
+        }
+    }
+
+    /** Whether it exists and every checksum holds, whatever the records say. */
+    static boolean isIntact(Folder folder, String path) {
+        if (!folder.disk().exists(path)) {
+            return false;
+        }
+        try (RecordFile file = RecordFile.open(folder, path)) {
+            checkRest(file);
+            return true;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    private static void checkRest(RecordFile file) {
+        while (file.next().hasRemaining()) {
+            // Reading a record checks it.
         }
     }
 

@@ -148,7 +148,12 @@ public final class Snapshots {
         }
     }
 
+    /** A file whose checksums hold is as it was written, so what cannot be read in it is another release's. */
     private void drop(long number, MalformedException cause) {
+        if (SnapshotFile.isIntact(folder, path(number))) {
+            throw new ForeignDataException(
+                    path(number) + " is intact, but this release cannot read it: " + cause.getMessage());
+        }
         kept = kept.stream().filter(snapshot -> snapshot.number() != number).toList();
         folder.disk().delete(path(number));
         onDamage.accept("dropped the damaged snapshot " + path(number) + ": " + cause.getMessage());

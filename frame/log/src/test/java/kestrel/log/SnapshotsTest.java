@@ -91,6 +91,24 @@ class SnapshotsTest {
     }
 
     @Test
+    void anIntactSnapshotThatCannotBeReadIsKeptThoughNoVersionSaysWhy() {
+        take(1);
+
+        assertThatThrownBy(() -> open().loadNewest(
+                                _ -> new StateMachine() {
+                                    @Override
+                                    public void save(Encoder out) {}
+
+                                    @Override
+                                    public void load(Decoder in) {}
+                                },
+                                _ -> {}))
+                .isInstanceOf(ForeignDataException.class)
+                .hasMessageContaining("is intact, but this release cannot read it");
+        assertThat(loadedVersion()).isEqualTo(1);
+    }
+
+    @Test
     void aCancelledSnapshotNeverCountsAndFreesTheWriter() {
         ManualWorker worker = new ManualWorker();
         SnapshotWriter writer = new SnapshotWriter(worker);

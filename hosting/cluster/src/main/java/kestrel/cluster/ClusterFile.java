@@ -45,7 +45,7 @@ public record ClusterFile(
     }
 
     static ClusterFile read(Path file) {
-        return TomlFile.read(file, toml -> {
+        return TomlFile.read(file, FolderVersion.CURRENT, toml -> {
             toml.only("version", "id", "test", "spin", "tls", "shards", "tuning", "process");
             Tuning tuning = Tuning.DEFAULT;
             TomlFile settings = toml.table("tuning");
@@ -83,7 +83,7 @@ public record ClusterFile(
                 shards = %s
 
                 [tuning]
-                """.formatted(TomlFile.VERSION, id, test, spin, tls, shards));
+                """.formatted(FolderVersion.CURRENT, id, test, spin, tls, shards));
         tuning.overrides().forEach((key, value) -> toml.append(Words.of(key) + " = " + value + "\n"));
         for (ProcessSpec member : members) {
             toml.append("\n[[process]]\nname = \"" + member.name() + "\"\n");

@@ -216,10 +216,17 @@ public final class ClusterFolder {
         return (file.tls() ? "https://" : "http://") + host + ":" + endpoint.port();
     }
 
-    /** Claims a process's name and data for this JVM. */
+    /** Claims a process's name and data for this JVM, and the folder for this release. */
     public ProcessLock lock(String name) {
         createRunFolder();
-        return ProcessLock.acquire(lockFile(name), dataDir(name).toString());
+        ProcessLock lock = ProcessLock.acquire(lockFile(name), dataDir(name).toString());
+        try {
+            FolderVersion.raise(path.resolve(CLUSTER_FILE));
+        } catch (CommandException e) {
+            lock.close();
+            throw e;
+        }
+        return lock;
     }
 
     void createRunFolder() {

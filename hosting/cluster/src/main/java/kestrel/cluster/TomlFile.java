@@ -25,11 +25,16 @@ final class TomlFile {
     }
 
     static <T> T read(Path file, Function<TomlFile, T> reader) {
+        return read(file, VERSION, reader);
+    }
+
+    /** Takes every version up to {@code newest}. */
+    static <T> T read(Path file, int newest, Function<TomlFile, T> reader) {
         try {
             TomlFile toml = parse(Files.readString(file));
-            if (toml.number("version") != VERSION) {
+            if (toml.number("version") < 1 || toml.number("version") > newest) {
                 throw new CommandException(
-                        "it has version " + toml.number("version") + ", and this build reads " + VERSION);
+                        "it has version " + toml.number("version") + ", and this build reads up to " + newest);
             }
             return reader.apply(toml);
         } catch (IOException e) {

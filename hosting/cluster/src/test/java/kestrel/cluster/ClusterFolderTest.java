@@ -66,10 +66,27 @@ class ClusterFolderTest {
         create(path);
         Path file = path.resolve("cluster.toml");
         String good = Files.readString(file);
-        Files.writeString(file, good.replace("version = 1", "version = 2"));
-        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageContaining("version 2");
+        Files.writeString(file, good.replace("version = 2", "version = 3"));
+        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageContaining("version 3");
         Files.writeString(file, good.replace("spin =", "spinn ="));
         assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageEndingWith("unknown key spinn");
+    }
+
+    /** Every release up to 0.4.0 refuses a cluster file whose version is not 1. */
+    @Test
+    void aProcessShutsEarlierReleasesOutBeforeItTouchesItsData(@TempDir Path path) throws IOException {
+        create(path);
+        Path file = path.resolve("cluster.toml");
+        String released =
+                "# Zürich, version = 1\r\n" + Files.readString(file).replace("version = 2", "version=1 # ours");
+        Files.writeString(file, released);
+
+        ClusterFolder folder = ClusterFolder.open(path);
+        assertThat(file).hasContent(released);
+
+        folder.lock("funds-0").close();
+        assertThat(Files.readString(file)).isEqualTo(released.replace("version=1", "version=2"));
+        assertThat(ClusterFolder.open(path).file()).isEqualTo(folder.file());
     }
 
     @Test

@@ -1,0 +1,50 @@
+package kestrel.cluster;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The version in {@code cluster.toml}, which every release reads before it touches any data. It stands for all that the
+ * folder holds, so a release that stores anything new raises it.
+ */
+final class FolderVersion {
+    static final int CURRENT = 2;
+
+    private static final Pattern LINE = Pattern.compile("(?m)^[ \\t]*[\"']?version[\"']?[ \\t]*=[ \\t]*([1-9])\\b");
+
+    private FolderVersion() {}
+
+    /**
+     * Shuts earlier releases out, durably. One byte changes in place, so that the operator's comments stay, and processes
+     * that start together need no lock.
+     */
+    static void raise(Path file) {
+        String current = String.valueOf(CURRENT);
+        String goal = "set version = " + current + " in";
+        try {
+            // Each byte is one character, so an index is an offset.
+            Matcher line = LINE.matcher(Files.readString(file, ISO_8859_1));
+            if (!line.find()) {
+                throw new CommandException("cannot " + goal + " " + file + "; do it by hand");
+            }
+            boolean older = Integer.parseInt(line.group(1)) < CURRENT;
+            try (FileChannel channel =
+                    FileChannel.open(file, older ? StandardOpenOption.WRITE : StandardOpenOption.READ)) {
+                if (older) {
+                    channel.write(ISO_8859_1.encode(current), line.start(1));
+                }
+                // Another process may have raised it, and not yet synced.
+                channel.force(true);
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot(goal, file, e);
+        }
+    }
+}

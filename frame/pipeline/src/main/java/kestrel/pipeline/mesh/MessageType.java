@@ -77,5 +77,7 @@ public enum MessageType {
     /** Asks a process when it passed on a sample of batches, and has it go on noting that or stop. */
     STAGE_MARKS,
     /** Between all funds members, while a partition is being added: how far the sender has got. */
-    SPLIT_REPORT
+    SPLIT_REPORT,
+    /** Asks a funds member for the stamp of its last entry, committed or not. Zero unless it has recovered. */
+    ASK_LAST_STAMP
 }

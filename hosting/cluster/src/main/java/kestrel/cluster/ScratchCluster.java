@@ -4,12 +4,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import kestrel.protocol.Listing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A test cluster in a temporary folder, not yet started. It is killed and deleted on closing, and also if this JVM is
  * interrupted.
  */
 public final class ScratchCluster implements AutoCloseable {
+    /** A system property for tests: a folder in which each cluster is made, and leaves its processes' notes. */
+    public static final String NOTES_PROPERTY = "kestrel.scratchNotes";
+
+    private final @Nullable String notes = System.getProperty(NOTES_PROPERTY);
     private final Cluster cluster;
     private final Thread hook = new Thread(this::destroy);
     private boolean keep;
@@ -18,7 +23,9 @@ public final class ScratchCluster implements AutoCloseable {
     public ScratchCluster(ClusterPlan plan, Listing listing) {
         Path path;
         try {
-            path = Files.createTempDirectory("kestrel-");
+            path = notes == null
+                    ? Files.createTempDirectory("kestrel-")
+                    : Files.createTempDirectory(Path.of(notes), "kestrel-");
         } catch (IOException e) {
             throw CommandException.cannot("create", "a temporary folder", e);
         }
@@ -55,7 +62,8 @@ public final class ScratchCluster implements AutoCloseable {
         if (keep) {
             Progress.say("the cluster's files are kept in " + cluster.folder().path());
         } else {
-            ClusterFolder.deleteTree(cluster.folder().path());
+            Path path = cluster.folder().path();
+            ClusterFolder.deleteTree(notes == null ? path : path.resolve("data"));
         }
     }
 }

@@ -152,14 +152,22 @@ public final class Doors implements AutoCloseable {
 
     @Override
     public void close() {
-        for (Running running : threads) {
+        // By index: until the acceptor, which is first, has ended, a connection may start another thread.
+        for (int i = 0; i < threads.size(); i++) {
+            Running running = threads.get(i);
             running.thread.call(() -> {
                 running.loop.closeChannels();
                 return true;
             });
             running.thread.close();
         }
-        marketData().close();
+        MarketData used;
+        synchronized (this) {
+            used = marketData;
+        }
+        if (used != null) {
+            used.close();
+        }
     }
 
     Running startThread(String threadName) {

@@ -67,12 +67,27 @@ public final class LoopThread implements AutoCloseable {
         return ended.minimalCompletionStage();
     }
 
-    /** Stops the loop, and waits for it unless called from it. Throws what made it fail, unless a wait already has. */
+    /** Stops the loop, and waits for its thread unless called from it. Throws what made it fail, unless a wait already has. */
     @Override
     public void close() {
         loop.stop();
         if (!Thread.currentThread().equals(thread)) {
+            awaitThread();
             Futures.join(failureTold ? ended.exceptionally(_ -> null) : ended);
+        }
+    }
+
+    private void awaitThread() {
+        boolean interrupted = false;
+        while (thread.isAlive()) {
+            try {
+                thread.join();
+            } catch (InterruptedException _) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
         }
     }
 }

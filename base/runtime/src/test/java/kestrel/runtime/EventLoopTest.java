@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import kestrel.platform.Agent;
 import kestrel.platform.Worker;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,16 @@ class EventLoopTest {
                 LoopThread.start("background", EventLoop.Options.defaults(), _ -> _ -> Integer.parseInt("x"));
         thread.ended().handle((_, _) -> true).toCompletableFuture().join();
         assertThatThrownBy(thread::close).isInstanceOf(NumberFormatException.class);
+    }
+
+    @Test
+    void closingABackgroundLoopWaitsForItsThread() {
+        LoopThread loop = LoopThread.start("background", EventLoop.Options.defaults(), _ -> _ -> Agent.IDLE);
+        Thread thread = loop.call(Thread::currentThread);
+        // The last thing that the thread does, after the loop has ended.
+        var _ = loop.ended().thenRun(() -> LockSupport.parkNanos(200_000_000));
+        loop.close();
+        assertThat(thread.isAlive()).isFalse();
     }
 
     @Test

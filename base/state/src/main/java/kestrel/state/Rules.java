@@ -50,6 +50,11 @@ public final class Rules {
         return reach(Rulebook.V0_4);
     }
 
+    /** A shard ends what has expired before each piece of a request that was cut short. */
+    public boolean expireBetweenPieces() {
+        return reach(Rulebook.V0_5);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

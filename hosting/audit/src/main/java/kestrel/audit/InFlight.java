@@ -70,9 +70,9 @@ final class InFlight {
         Balance after = new Balance(
                 balance.account(),
                 balance.asset(),
-                Math.addExact(balance.available(), changes.get(slot, AVAILABLE)),
-                Math.addExact(balance.locked(), changes.get(slot, LOCKED)),
-                Math.subtractExact(balance.unsettled(), changes.get(slot, UNSETTLED)));
+                balance.available() + changes.get(slot, AVAILABLE),
+                balance.locked() + changes.get(slot, LOCKED),
+                balance.unsettled() - changes.get(slot, UNSETTLED));
         changes.remove(slot);
         return after;
     }
@@ -157,7 +157,9 @@ final class InFlight {
 
     private void add(FundsReplay funds, long account, int asset, int field, long units) {
         if (units != 0 && listing.partitionOf(account) == funds.partition()) {
-            changes.add(changes.findOrInsert(account, asset), field, units);
+            // One holding can change hands any number of times, so the sums wrap. What they lead to fits.
+            int slot = changes.findOrInsert(account, asset);
+            changes.set(slot, field, changes.get(slot, field) + units);
         }
     }
 }

@@ -62,7 +62,8 @@ final class Netting {
         }
     }
 
+    /** The sum is subtracted later, so its negative must fit too. */
     private static boolean fits(long a, long b) {
-        return ((a ^ (a + b)) & (b ^ (a + b))) >= 0;
+        return ((a ^ (a + b)) & (b ^ (a + b))) >= 0 && a + b != Long.MIN_VALUE;
     }
 }

@@ -65,14 +65,21 @@ final class FakeVenue {
     private long nowNanos;
 
     FakeVenue(int partitions, Limits limits) {
-        listing = new Listing(
+        this(
                 partitions,
-                SHARDS,
-                List.of(new Asset(USD, "USD", 2), new Asset(BTC, "BTC", 8), new Asset(ETH, "ETH", 8)),
+                limits,
                 List.of(
                         new Pair(BTC_USD, "BTC-USD", BTC, USD, 1, 1, 0, 0, 1000, 0),
                         new Pair(ETH_USD, "ETH-USD", ETH, USD, 10, 1, 10, 25, 1000, 1),
                         new Pair(2, "ETH-BTC", ETH, BTC, 3, 1, 0, 10_000, 1000, 0)));
+    }
+
+    FakeVenue(int partitions, Limits limits, List<Pair> pairs) {
+        listing = new Listing(
+                partitions,
+                SHARDS,
+                List.of(new Asset(USD, "USD", 2), new Asset(BTC, "BTC", 8), new Asset(ETH, "ETH", 8)),
+                pairs);
         for (int shard = 0; shard < SHARDS; shard++) {
             shards.add(new MatchingMachine(new Memory()));
             shardLogs.add(new ArrayList<>());

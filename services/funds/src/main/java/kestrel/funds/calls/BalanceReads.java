@@ -84,11 +84,11 @@ public final class BalanceReads {
     }
 
     private Reply balancesOf(Call.ReadBalances call) {
-        if (state.awaitsReversal(call.account(), call.account())) {
+        int account = state.balances.findAccount(call.account());
+        if (state.awaitsReversal(call.account(), call.account()) || !state.balances.fits(account)) {
             return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
         }
         List<Balance> rows = new ArrayList<>();
-        int account = state.balances.findAccount(call.account());
         if (account != NONE) {
             state.balances.forEachOf(account, rows::add);
         }
@@ -104,6 +104,9 @@ public final class BalanceReads {
         int slot = Math.max(1, call.cursor());
         for (int seen = 0; slot < limit && seen < PAGE && rows.size() < PAGE; slot++, seen++) {
             if (caller.covers(state.balances.accountAt(slot)) && state.owns(state.balances.accountAt(slot))) {
+                if (!state.balances.fits(slot)) {
+                    return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
+                }
                 state.balances.forEachOf(slot, rows::add);
             }
         }

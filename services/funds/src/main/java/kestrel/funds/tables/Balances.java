@@ -29,6 +29,7 @@ public final class Balances {
     private final RecordTable balances;
     private final RecordTable accounts;
     private final LongArray netDeposits;
+    private final Carries carries;
 
     /** By asset, as far as they have been used. It is no part of the state. */
     private int[] feeSlots = {};
@@ -37,6 +38,7 @@ public final class Balances {
         balances = memory.newTable(NEXT + 1);
         accounts = memory.newTable(FIRST_BALANCE + 1);
         netDeposits = memory.newArray();
+        carries = new Carries(memory);
     }
 
     public Lookahead lookahead() {
@@ -89,7 +91,11 @@ public final class Balances {
     }
 
     public long withdrawable(int slot) {
-        return slot == NONE ? 0 : available(slot) - Math.max(0, balances.get(slot, UNSETTLED));
+        long carry = carries.of(slot, UNSETTLED);
+        if (slot == NONE || carry > 0) {
+            return 0;
+        }
+        return available(slot) - (carry < 0 ? 0 : Math.max(0, balances.get(slot, UNSETTLED)));
     }
 
     public long netDeposits(int asset) {
@@ -127,7 +133,7 @@ public final class Balances {
     }
 
     public void settle(int slot, long units) {
-        balances.add(slot, UNSETTLED, -units);
+        balances.set(slot, UNSETTLED, carries.add(slot, UNSETTLED, balances.get(slot, UNSETTLED), -units));
     }
 
     public void transfer(long account, int asset, long units) {
@@ -148,6 +154,18 @@ public final class Balances {
         return accounts.keyA(accountSlot);
     }
 
+    /** Whether every figure of the account fits in 64 bits, as it does once results and settlement have caught up. */
+    public boolean fits(int accountSlot) {
+        for (int slot = (int) accounts.get(accountSlot, FIRST_BALANCE); slot != NONE; slot = next(slot)) {
+            if ((carries.of(slot, LOCKED) | carries.of(slot, UNSETTLED)) != 0
+                    || available(slot) + balances.get(slot, LOCKED) < 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Gives the low 64 bits of figures that do not {@linkplain #fits fit}. */
     public void forEachOf(int accountSlot, Consumer<Balance> consumer) {
         for (int slot = (int) accounts.get(accountSlot, FIRST_BALANCE); slot != NONE; slot = next(slot)) {
             consumer.accept(new Balance(
@@ -200,12 +218,14 @@ public final class Balances {
         long[] words = balances.edit(slot);
         int at = balances.offset(slot);
         long available = Math.addExact(words[at + AVAILABLE], availableBy);
-        long locked = Math.addExact(words[at + LOCKED], lockedBy);
-        Invariant.check(slot != NONE && (available | locked) >= 0, "no balance or lock is negative");
+        long locked = carries.add(slot, LOCKED, words[at + LOCKED], lockedBy);
+        Invariant.check(
+                slot != NONE && available >= 0 && (locked >= 0 || carries.of(slot, LOCKED) > 0),
+                "no balance or lock is negative");
         words[at + AVAILABLE] = available;
         words[at + LOCKED] = locked;
         if (unsettledBy != 0) {
-            words[at + UNSETTLED] = Math.addExact(words[at + UNSETTLED], unsettledBy);
+            words[at + UNSETTLED] = carries.add(slot, UNSETTLED, words[at + UNSETTLED], unsettledBy);
         }
     }
 }

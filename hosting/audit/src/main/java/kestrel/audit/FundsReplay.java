@@ -24,6 +24,9 @@ record FundsReplay(int partition, FundsMachine machine, FeedbackCursors feedback
                 SnapshotHeader::input,
                 memory -> new FundsMachine(memory, partition))) {
             FeedbackCursors feedback = new FeedbackCursors(replay.state.header().inputs());
+            replay.state
+                    .machine()
+                    .checkRevocations(found -> findings.add(ServiceNames.funds(partition) + ": " + found));
             BatchReader batch = new BatchReader();
             while (replay.stored.next()) {
                 long stamp = replay.stored.stamp();

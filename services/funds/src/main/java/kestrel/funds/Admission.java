@@ -87,6 +87,15 @@ final class Admission {
         return true;
     }
 
+    /** For a request that has waited since its key's rights were checked. Answers it if they have gone. */
+    boolean rejectIfRevoked(Attachment from, Request request) {
+        boolean revoked = state.restrictions.isRevoked(from.caller.keyTag());
+        if (revoked) {
+            deny(from, request, Reason.FORBIDDEN);
+        }
+        return revoked;
+    }
+
     /** What is wrong with the request whatever the balances and books hold, or null. */
     @Nullable
     Reason fault(Envelope sender, Request request) {

@@ -194,6 +194,7 @@ final class FundsLeader implements Leadership {
         int partitionsBefore = current == null ? 0 : state.listing().partitions();
         recorder.configure(venue);
         freezer.follow(venue);
+        waiters.wake();
         // Versions can be skipped, so one split may follow straight on another.
         if (state.isDividing() && state.listing().partitions() > partitionsBefore) {
             // The frame ends this leadership with the batch, so nothing that waits here outlasts the split.

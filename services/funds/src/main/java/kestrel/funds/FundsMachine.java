@@ -82,6 +82,15 @@ public final class FundsMachine implements ReplicatedMachine {
         }
     }
 
+    FundsState state() {
+        return state;
+    }
+
+    /** Has each later {@link #apply} tell of what its batch accepted from a revoked key. */
+    public void checkRevocations(Consumer<String> violations) {
+        replayer.check(new RevocationCheck(state, violations));
+    }
+
     public void forEachBalance(Consumer<Balance> consumer) {
         for (int slot = 1; slot < state.balances.accountSlotLimit(); slot++) {
             if (state.owns(state.balances.accountAt(slot))) {

@@ -35,6 +35,7 @@ final class Replayer {
     /** By lane, for those that the batch at hand has used. */
     private @Nullable SliceReader[] startedSlices = {};
 
+    private @Nullable RevocationCheck revocations;
     private long resultStamp;
 
     // The group. Each change takes its numbers, and an accepted one its request, from the front of what is left.
@@ -57,6 +58,10 @@ final class Replayer {
             throw new UnknownFormatException("the funds state", version, Change.FORMAT_VERSION);
         }
         return Venue.read(in);
+    }
+
+    void check(RevocationCheck check) {
+        revocations = check;
     }
 
     void apply(Batch batch) {
@@ -88,8 +93,11 @@ final class Replayer {
             }
             case CHUNK_STARTED -> {
                 flush();
-                state.batches.open(in.text(), in.text());
-                in.skip(in.count()); // The operator's key is logged for the record only.
+                int transfers = state.batches.open(in.text(), in.text());
+                String keyId = in.text();
+                if (revocations != null) {
+                    revocations.onChunk(transfers, keyId);
+                }
             }
             case OPERATED -> {
                 flush();
@@ -170,10 +178,7 @@ final class Replayer {
             case CLOSED -> state.sessions.close(count());
             case EVICTED -> state.sessions.evict(count());
             case FORGOTTEN -> state.sessions.forget(count(), number());
-            case ACCEPTED -> {
-                Request request = requests[requestAt++];
-                state.accept(request, state.subjectOf(request));
-            }
+            case ACCEPTED -> accept(requests[requestAt++]);
             case DENIED -> deny(count(), number(), reason(), count());
             case RESERVE_USED -> state.orders.useReserve(count());
             case FILLED -> state.fill(count(), number(), number(), number());
@@ -193,12 +198,12 @@ final class Replayer {
             }
             case POSTED -> state.settle(count(), count(), Decoder.unzigzag(number()));
             case LEDGER_APPLIED -> state.lanes.settle(count(), count());
-            case TRANSFERRED -> state.transfer(count(), number(), count(), number());
+            case TRANSFERRED -> transfer(count(), number(), count(), number());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
             case REVERSAL_ENDED -> state.endReversal(number() != 0);
             case DECIDED -> state.decisions.remember(number(), number(), number());
 
-            case MASS_CANCELLED -> state.sessions.remember(count(), number(), Sessions.accepted(count()));
+            case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
             case RECEIPT_KEPT ->
                 state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
             case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
@@ -224,6 +229,27 @@ final class Replayer {
             case RULES_BEGUN -> state.rules.begin(Rulebook.named(number()));
             case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED ->
                 throw Invariant.broken(change + " is made as it is read");
+        }
+    }
+
+    private void accept(Request request) {
+        state.accept(request, state.subjectOf(request));
+        if (revocations != null) {
+            revocations.onAccepted(request);
+        }
+    }
+
+    private void transfer(int batch, long account, int asset, long units) {
+        state.transfer(batch, account, asset, units);
+        if (revocations != null) {
+            revocations.onTransfer(batch, account);
+        }
+    }
+
+    private void answerMassCancel(int session, long number, int removals) {
+        state.sessions.remember(session, number, Sessions.accepted(removals));
+        if (revocations != null) {
+            revocations.onMassCancel(session);
         }
     }
 

@@ -156,9 +156,11 @@ public final class RequestQueues {
         return new Waiting(from, request, barriers.openBatch(), waiters.deadline(), ++lastSerial);
     }
 
-    /** False if its sender has gone, if it was answered meanwhile through a second copy, or if it is cut off. */
+    /** False if its sender has gone, if it was answered meanwhile through a second copy, or if it is revoked or cut off. */
     private boolean isUndecided(Waiting waiting) {
-        if (waiting.from.ended || admission.repeatAnswer(waiting.from, waiting.request)) {
+        if (waiting.from.ended
+                || admission.repeatAnswer(waiting.from, waiting.request)
+                || admission.rejectIfRevoked(waiting.from, waiting.request)) {
             return false;
         }
         boolean cutOff = !waiting.request.cancels() && waiting.serial <= cutoffs.get(waiting.request.account);

@@ -85,6 +85,10 @@ final class FakeGroup implements LeaderContext {
         return leader.machine;
     }
 
+    FundsMachine follower() {
+        return follower.machine;
+    }
+
     void feed(Consumer<FeedbackReducer> entries) {
         FeedbackReducer reducer = leader.machine.newReducer();
         entries.accept(reducer);

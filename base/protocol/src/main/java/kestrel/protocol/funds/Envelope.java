@@ -73,6 +73,10 @@ public final class Envelope {
         return envelope.keyTag();
     }
 
+    public static long keyTagOf(String keyId) {
+        return keyTagOf(new Key(keyId, "", Key.Access.READ, 0, 0));
+    }
+
     /** The key's id as 64 bits (FNV-1a), which scope session ids. Operators choose key ids, and clients do not. */
     public long keyTag() {
         return keyTag;

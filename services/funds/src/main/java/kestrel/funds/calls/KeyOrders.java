@@ -68,7 +68,7 @@ public final class KeyOrders {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
             return;
         }
-        long keyTag = Envelope.keyTagOf(new Key(call.keyId(), "", Key.Access.READ, 0, 0));
+        long keyTag = Envelope.keyTagOf(call.keyId());
         dropWaiting.accept(keyTag);
         waiters.add(new Sweep() {
             private final int number = state.keyNumbers.of(keyTag);
@@ -76,8 +76,9 @@ public final class KeyOrders {
 
             @Override
             public boolean advance() {
-                if (state.isDividing()) {
-                    outbox.fail(caller, call.callId(), Reason.SHARD_RECOVERING);
+                boolean revoked = state.restrictions.isRevoked(caller.keyTag());
+                if (revoked || state.isDividing()) {
+                    outbox.fail(caller, call.callId(), revoked ? Reason.FORBIDDEN : Reason.SHARD_RECOVERING);
                     return true;
                 }
                 boolean done = number == NONE || super.advance();

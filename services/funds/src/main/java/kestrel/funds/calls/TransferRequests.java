@@ -150,6 +150,10 @@ public final class TransferRequests {
         /** Null until it has ended. */
         @Nullable
         Reply advance() {
+            // The call fails, and not its row, which would use up the batch's id.
+            if (state.restrictions.isRevoked(caller.keyTag())) {
+                return new Reply.Failed(call.callId(), Reason.FORBIDDEN);
+            }
             Reason failure = batch == NONE ? start() : null;
             while (failure == null && rowsDone() < call.rows().size()) {
                 if (!waiters.spend(1)) {

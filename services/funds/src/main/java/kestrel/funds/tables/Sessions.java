@@ -94,6 +94,10 @@ public final class Sessions {
         return sessions.find(keyTag, id);
     }
 
+    public long keyTag(int slot) {
+        return sessions.keyA(slot);
+    }
+
     public long epoch(int slot) {
         return sessions.get(slot, EPOCH);
     }

@@ -36,6 +36,11 @@ public interface Partner {
         }
 
         @Override
+        public boolean isIdle() {
+            return true;
+        }
+
+        @Override
         public void drain() {}
     };
 
@@ -47,6 +52,9 @@ public interface Partner {
 
     /** Once this is true, the caller sees all that the task did. */
     boolean hasEnded(long ticket);
+
+    /** Whether every task has ended. */
+    boolean isIdle();
 
     /** Blocks until every task has ended. */
     void drain();

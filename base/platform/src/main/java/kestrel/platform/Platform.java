@@ -6,9 +6,12 @@ import java.util.random.RandomGenerator;
  * Everything outside a process that its code may touch. A real machine and the simulator both implement it.
  *
  * <p>One thread runs a process. Each turn it delivers network and {@link Worker} callbacks, calls {@link Agent#step},
- * and flushes the connections.
+ * and flushes the connections. The tasks of workers and partners may use only what says so.
  */
 public interface Platform {
+    /** Throws on any thread but the process's, so that a stray call stops the process before it can garble anything. */
+    void requireOwnThread();
+
     /** A monotonic clock that starts near zero. */
     long nanos();
 
@@ -30,7 +33,7 @@ public interface Platform {
     /** {@link Partner#NONE} on a host with too few cores. */
     Partner newPartner(String name);
 
-    /** The most that the heap may hold. It never changes. */
+    /** The most that the heap may hold. It never changes, and any thread may ask. */
     long heapBytes();
 
     /** Says that about this much is going to be allocated at once. It may block, and any thread may call it. */

@@ -148,6 +148,13 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public void requireOwnThread() {
+        if (!netty.inEventLoop()) {
+            throw new WrongThreadException(Thread.currentThread().getName() + " uses what belongs to a loop's thread");
+        }
+    }
+
+    @Override
     public long nanos() {
         return System.nanoTime() - startNanos;
     }

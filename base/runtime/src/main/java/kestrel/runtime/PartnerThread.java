@@ -40,6 +40,7 @@ final class PartnerThread implements Partner, Poller {
 
     @Override
     public long run(Task kind, Runnable task) {
+        loop.requireOwnThread();
         boolean brief = kind == Task.TRIVIAL || (kind == Task.SMALL && !ownsCore);
         Runnable timed = kind == Task.BACKGROUND ? task : () -> runTimed(task);
         if (brief && hasEnded(started)) {
@@ -60,6 +61,11 @@ final class PartnerThread implements Partner, Poller {
     @Override
     public boolean hasEnded(long ticket) {
         return ended.getAcquire() >= ticket;
+    }
+
+    @Override
+    public boolean isIdle() {
+        return hasEnded(started);
     }
 
     @Override

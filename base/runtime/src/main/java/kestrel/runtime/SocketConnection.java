@@ -75,6 +75,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
+        loop.requireOwnThread();
         Objects.checkFromIndexSize(offset, length, bytes.length);
         if (state != State.OPEN) {
             return;
@@ -95,6 +96,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void flush() {
+        loop.requireOwnThread();
         if (filling != null
                 && (leastGapNanos == 0 || unwrittenBytes >= FULL_PACKET_BYTES || loop.nanos() >= dueNanos)) {
             write();
@@ -147,6 +149,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void pauseReading(boolean pause) {
+        loop.requireOwnThread();
         paused = pause;
         if (channel != null && state != State.CLOSED) {
             channel.config().setAutoRead(!pause);
@@ -155,6 +158,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void close() {
+        loop.requireOwnThread();
         if (state != State.CLOSED) {
             write();
             release();

@@ -133,6 +133,7 @@ final class SocketNetwork implements Network {
     }
 
     private void listen(Address address, Acceptor acceptor) {
+        loop.requireOwnThread();
         if (acceptor.tls != null && !acceptor.tls.canListen()) {
             throw cannotListen(address, new IOException("TLS needs a certificate and its key"));
         }
@@ -159,6 +160,7 @@ final class SocketNetwork implements Network {
     }
 
     private Connection connect(Address address, Connection.Listener listener, @Nullable TlsContext tls) {
+        loop.requireOwnThread();
         SocketConnection connection = new SocketConnection(
                 loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.dial(buffers, address));
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {

@@ -81,6 +81,7 @@ final class SocketThread {
 
         @Override
         public void send(byte[] bytes, int offset, int length) {
+            home.requireOwnThread();
             if (!closed) {
                 bytesWithCourier += length;
                 outward.frame(far, bytes, offset, length);
@@ -89,6 +90,7 @@ final class SocketThread {
 
         @Override
         public void flush() {
+            home.requireOwnThread();
             outward.dispatch();
         }
 
@@ -104,11 +106,13 @@ final class SocketThread {
 
         @Override
         public void pauseReading(boolean paused) {
+            home.requireOwnThread();
             outward.task(() -> far.socket().pauseReading(paused));
         }
 
         @Override
         public void close() {
+            home.requireOwnThread();
             closed = true;
             outward.task(() -> far.socket().close());
         }

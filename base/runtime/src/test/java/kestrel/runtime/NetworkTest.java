@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import kestrel.platform.Address;
@@ -181,6 +182,24 @@ class NetworkTest {
         runUntil(() -> !client.closes.isEmpty());
         assertThat(client.opened).isNull();
         assertThat(client.closes).singleElement().asString().contains("refused");
+    }
+
+    @Test
+    void anotherThreadIsRefusedBeforeItSendsAnything() {
+        connect();
+        Connection connection = client.connection();
+
+        for (Runnable stray : List.<Runnable>of(
+                () -> connection.send(new byte[] {1}, 0, 1),
+                connection::flush,
+                connection::close,
+                () -> loop.network().connect(address, new End()))) {
+            assertThatThrownBy(CompletableFuture.runAsync(stray)::join).hasCauseInstanceOf(WrongThreadException.class);
+        }
+
+        connection.send(new byte[] {2}, 0, 1);
+        runUntil(() -> !server.frames.isEmpty());
+        assertThat(server.frames).containsExactly(new byte[] {2});
     }
 
     @Test

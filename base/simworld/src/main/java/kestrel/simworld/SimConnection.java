@@ -66,6 +66,7 @@ final class SimConnection implements Connection {
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
+        process.requireOwnThread();
         if (!open) {
             return;
         }
@@ -80,6 +81,7 @@ final class SimConnection implements Connection {
 
     @Override
     public void flush() {
+        process.requireOwnThread();
         if (queued.isEmpty() || heldBack) {
             return;
         }
@@ -127,12 +129,14 @@ final class SimConnection implements Connection {
 
     @Override
     public void pauseReading(boolean paused) {
+        process.requireOwnThread();
         readingPaused = paused;
         readLater();
     }
 
     @Override
     public void close() {
+        process.requireOwnThread();
         if (!closed) {
             write();
             abandon(true);

@@ -6,12 +6,14 @@ import kestrel.platform.Worker;
 
 /** Runs each task at once or some time later, at random. */
 final class SimPartner implements Partner {
+    private final SimProcess process;
     private final Worker thread;
     private final SplittableRandom random;
     private long started;
     private long ended;
 
-    SimPartner(Worker thread, SplittableRandom random) {
+    SimPartner(SimProcess process, Worker thread, SplittableRandom random) {
+        this.process = process;
         this.thread = thread;
         this.random = random;
     }
@@ -28,7 +30,7 @@ final class SimPartner implements Partner {
             ended++;
         };
         if (ended == started && kind != Task.BACKGROUND && random.nextBoolean()) {
-            counted.run();
+            process.runAsTask(counted);
         } else {
             thread.submit(counted, () -> {});
         }
@@ -38,6 +40,11 @@ final class SimPartner implements Partner {
     @Override
     public boolean hasEnded(long ticket) {
         return ended >= ticket;
+    }
+
+    @Override
+    public boolean isIdle() {
+        return hasEnded(started);
     }
 
     @Override

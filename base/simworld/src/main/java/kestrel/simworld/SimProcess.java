@@ -39,6 +39,7 @@ final class SimProcess implements Platform, Network {
     private Agent agent = _ -> Agent.IDLE;
     private boolean alive = true;
     private boolean inTurn;
+    private boolean inTask;
     private long turnAtNanos = Long.MAX_VALUE;
     private long busyUntilNanos;
     private long pausedUntilNanos;
@@ -52,17 +53,27 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
+    public void requireOwnThread() {
+        if (inTask) {
+            throw new WrongThreadException("a task of a worker or a partner uses what belongs to the process's thread");
+        }
+    }
+
+    @Override
     public long nanos() {
+        requireOwnThread();
         return host.clockNanos() - startNanos;
     }
 
     @Override
     public long wallMicros() {
+        requireOwnThread();
         return host.wallMicros();
     }
 
     @Override
     public RandomGenerator random() {
+        requireOwnThread();
         return random;
     }
 
@@ -73,12 +84,13 @@ final class SimProcess implements Platform, Network {
 
     @Override
     public Worker newWorker(String name) {
+        requireOwnThread();
         return new SimWorker(world, this, timing);
     }
 
     @Override
     public Partner newPartner(String name) {
-        return timing.nextInt(4) == 0 ? Partner.NONE : new SimPartner(newWorker(name), timing);
+        return timing.nextInt(4) == 0 ? Partner.NONE : new SimPartner(this, newWorker(name), timing);
     }
 
     @Override
@@ -103,21 +115,25 @@ final class SimProcess implements Platform, Network {
 
     @Override
     public void note(String message) {
+        requireOwnThread();
         world.note(host.name(), message);
     }
 
     @Override
     public void reached(RarePath path) {
+        requireOwnThread();
         world.reached(path);
     }
 
     @Override
     public void listen(Address address, Supplier<Connection.Listener> listeners) {
+        requireOwnThread();
         world.network().listen(this, address, listeners);
     }
 
     @Override
     public Connection connect(Address address, Connection.Listener listener) {
+        requireOwnThread();
         return world.network().connect(this, address, listener);
     }
 
@@ -178,6 +194,17 @@ final class SimProcess implements Platform, Network {
         alive = false;
         callbacks.clear();
         List.copyOf(connections).forEach(connection -> connection.abandon(peersHear));
+    }
+
+    /** Runs what another thread might on a real machine. */
+    void runAsTask(Runnable task) {
+        boolean wasInTask = inTask;
+        inTask = true;
+        try {
+            task.run();
+        } finally {
+            inTask = wasInTask;
+        }
     }
 
     /** Runs the process's code, and ends the process if that throws. */

@@ -32,6 +32,7 @@ final class SimWorker implements Worker {
 
     @Override
     public <T> void submit(Supplier<T> task, Consumer<T> done) {
+        process.requireOwnThread();
         tasks.add(() -> {
             T result = task.get();
             return () -> done.accept(result);
@@ -82,7 +83,7 @@ final class SimWorker implements Worker {
     }
 
     private void runOne() {
-        finished.add(tasks.remove().get());
+        process.runAsTask(() -> finished.add(tasks.remove().get()));
     }
 
     private void report() {

@@ -8,6 +8,7 @@ import java.util.List;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
+import kestrel.platform.Partner;
 import kestrel.platform.Platform;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,28 @@ class WorldTest {
         talk.world.runFor(SECOND);
         assertThat(host.isRunning()).isFalse();
         assertThat(host.disk().list("")).containsExactly("a");
+    }
+
+    @Test
+    void aTaskThatTouchesThePlatformStopsItsProcessWhereverItRuns() {
+        for (int i = 0; i < 20; i++) {
+            Host host = talk.world.host("stray-" + i);
+            List<RuntimeException> causes = new ArrayList<>();
+            host.onCrash(causes::add);
+            host.tryStart(platform -> {
+                Runnable dial = () -> platform.network().connect(ADDRESS, new Recorder(new ArrayList<>()));
+                Partner partner = platform.newPartner("machine");
+                if (partner.hasThread()) {
+                    partner.run(Partner.Task.SMALL, dial);
+                } else {
+                    platform.newWorker("files").submit(dial, () -> {});
+                }
+                return _ -> Agent.IDLE;
+            });
+            talk.world.runFor(SECOND);
+
+            assertThat(causes).singleElement().isInstanceOf(WrongThreadException.class);
+        }
     }
 
     private static final class Conversation {

@@ -13,7 +13,10 @@ import kestrel.protocol.operate.RetireBatch;
 import kestrel.state.RetiredBatches;
 import org.jspecify.annotations.Nullable;
 
-/** Searches the ledger for a retired batch of transfers. It keeps to one settlement twin until that fails it. */
+/**
+ * Searches the ledger for a retired batch of transfers, on the process's thread. It keeps to one settlement twin until that
+ * fails it.
+ */
 public final class BatchFinder implements RetiredBatches {
     private static final long NOTE_GAP_NANOS = 60_000_000_000L;
 

@@ -131,6 +131,8 @@ public final class Snapshots {
             // committed.
             deleteAll();
             log.deleteAll();
+            // A snapshot beside no log at all means that the log has been lost.
+            Log.beginAt(log, Cursor.START);
             add(folder.file(REPLACEMENT));
         }
     }

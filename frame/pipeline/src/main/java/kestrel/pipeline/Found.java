@@ -1,6 +1,8 @@
 package kestrel.pipeline;
 
 import java.util.List;
+import java.util.Objects;
+import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogEnd;
@@ -21,6 +23,9 @@ final class Found {
     /** The newest snapshot's header, if there is one. */
     final @Nullable SnapshotHeader newest;
 
+    /** Whether there is a snapshot, and no trace of the log that it was taken of. */
+    final boolean hasLostLog;
+
     private volatile @Nullable LogEnd read;
 
     Found(Snapshots snapshots, Segments segments, LogOptions options) {
@@ -29,6 +34,15 @@ final class Found {
         this.options = options;
         List<Snapshots.Kept> kept = snapshots.kept();
         newest = kept.isEmpty() ? null : kept.getLast().header();
+        hasLostLog = newest != null
+                && segments.starts().stream().map(segments::startCursor).allMatch(Objects::isNull)
+                && !holds(newest.output());
+    }
+
+    private boolean holds(Cursor cursor) {
+        Block block = new Block(0);
+        return segments.read(cursor.position(), cursor.position(), 0, block)
+                && block.chainAt(cursor.position()) == cursor.chain();
     }
 
     /** Reads the log after the newest snapshot, on any worker. */

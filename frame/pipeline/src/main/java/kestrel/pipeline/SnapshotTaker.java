@@ -6,6 +6,7 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.SnapshotWriter;
 import kestrel.log.Snapshots;
+import kestrel.state.Invariant;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,7 @@ final class SnapshotTaker<M extends StateMachine> {
     }
 
     void cancel() {
+        Invariant.check(owner.isAtRest(), "a snapshot is cancelled only while no other thread has the machine");
         schedule.leaveQueue();
         if (job != null) {
             job.cancel();

@@ -3,6 +3,7 @@ package kestrel.pipeline;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import kestrel.log.Archive;
@@ -68,12 +69,25 @@ public final class Store<M extends StateMachine> {
         /** The state for a log that was opened first. */
         default void onLoaded(Restored<M> state) {}
 
+        /** Whether the log holds choices, which nothing upstream can regenerate. */
+        default boolean holdsChoices() {
+            return false;
+        }
+
+        /** A snapshot was found with none of its log. A new log, which looks whole, is begun once this returns. */
+        default void onLogLost() {}
+
         /** The log and the state are about to be replaced. */
         void onClosing();
 
         /** The state as of now, or null if it cannot be captured now. */
         @Nullable
         Restored<M> state();
+
+        /** False while another thread may be changing the state. */
+        default boolean isAtRest() {
+            return true;
+        }
 
         Progress progress();
 
@@ -203,7 +217,10 @@ public final class Store<M extends StateMachine> {
         return archiver == null ? due : Math.min(due, archiver.scrub(nowNanos, log));
     }
 
-    /** Starts afresh from another copy's newest snapshot, if it is one that the test accepts. Call it until it has. */
+    /**
+     * Starts afresh from another copy's newest snapshot, if the test accepts it until it has all come. Call it until it has.
+     * A log of choices that goes on from the snapshot is kept.
+     */
     public void replaceWith(Predicate<SnapshotHeader> useful) {
         replaceFrom(owner.peers(), service, useful);
     }
@@ -215,14 +232,23 @@ public final class Store<M extends StateMachine> {
         }
         fetching = true;
         Link peer = host.mesh().link(peers.get(fetches++ % peers.size()));
+        AtomicReference<SnapshotHeader> offered = new AtomicReference<>();
+        boolean mayKeepLog = owner.holdsChoices() && theirService.equals(service);
         new SnapshotFetch(
                         peer,
                         theirService,
                         host.snapshotWorker,
                         snapshotFolder,
                         snapshotFolder.file(FETCHING),
-                        header -> !closed && useful.test(header),
-                        fetched -> onFetched(fetched, peer))
+                        header -> {
+                            offered.set(header);
+                            return !closed && useful.test(header);
+                        },
+                        // The owner may have caught up while the file was being checked.
+                        fetched -> onFetched(
+                                fetched && !closed && useful.test(offered.get()) ? offered.get() : null,
+                                peer,
+                                mayKeepLog))
                 .start(SnapshotFetch.NEWEST);
     }
 
@@ -432,6 +458,9 @@ public final class Store<M extends StateMachine> {
             if (closed) {
                 return;
             }
+            if (found.hasLostLog) {
+                owner.onLogLost();
+            }
             host.readWorker.submit(() -> readLog(found), () -> useLogFirst(found));
             // An owner that has its log may fetch another snapshot, which must wait for this one to be read.
             Worker worker = owner.opensLogFirst() ? host.snapshotWorker : loader;
@@ -540,24 +569,38 @@ public final class Store<M extends StateMachine> {
         schedule.restart(host.platform().nanos(), owner.progress());
     }
 
-    private void onFetched(boolean fetched, Link peer) {
+    private void onFetched(@Nullable SnapshotHeader fetched, Link peer, boolean mayKeepLog) {
         Snapshots old = snapshots;
-        if (!fetched || closed || old == null) {
+        if (fetched == null || old == null) {
             fetching = false;
             fetchAt = host.platform().nanos() + FETCH_RETRY_NANOS;
             return;
         }
         host.platform().reached(RarePath.COPIED_FROM_PEER);
-        host.platform().note(service + " starts afresh from the snapshot of " + peer.peer());
         shut();
         snapshots = null;
         needsSnapshot = false;
 
-        host.snapshotWorker.submit(() -> old.replaceAll(snapshotFolder.file(FETCHING), logFolder), () -> {
+        host.snapshotWorker.submit(() -> install(old, fetched.output(), mayKeepLog), keptLog -> {
+            host.platform()
+                    .note(service + (keptLog ? " keeps its log, and takes" : " starts afresh from")
+                            + " the snapshot of " + peer.peer());
             if (!closed) {
                 recover();
             }
         });
+    }
+
+    /** Returns whether the log was kept. Commits may rest on this copy of what follows the snapshot. */
+    private boolean install(Snapshots files, Cursor fetched, boolean mayKeepLog) {
+        boolean keepsLog = mayKeepLog
+                && new Segments(logFolder).readAfter(fetched, Long.MAX_VALUE, options.blockBytes(), new Block(0));
+        if (keepsLog) {
+            files.add(snapshotFolder.file(FETCHING));
+        } else {
+            files.replaceAll(snapshotFolder.file(FETCHING), logFolder);
+        }
+        return keepsLog;
     }
 
     private void shut() {

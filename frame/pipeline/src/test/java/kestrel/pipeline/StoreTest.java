@@ -157,6 +157,7 @@ class StoreTest {
 
         Tape restarted = rig.tape("a", "tape");
         assertThat(restarted.store().needsSnapshot()).isFalse();
+        assertThat(restarted.lostLog).isFalse();
         assertThat(restarted.visible()).isEqualTo(end);
     }
 

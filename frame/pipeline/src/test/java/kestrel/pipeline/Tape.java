@@ -46,6 +46,9 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     /** Where the log was opened, and then where the state came from, if they came apart. */
     final List<Long> openings = new ArrayList<>();
 
+    boolean lostLog;
+    boolean snapshots = true;
+
     Tape(Mesh mesh, Disk disk, String service) {
         this.mesh = mesh;
         mesh.listen();
@@ -127,6 +130,16 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     }
 
     @Override
+    public boolean holdsChoices() {
+        return opensLogFirst();
+    }
+
+    @Override
+    public void onLogLost() {
+        lostLog = true;
+    }
+
+    @Override
     public void onLogOpened(Log opened, SnapshotHeader from) {
         log = opened;
         openings.add(from.output().position());
@@ -144,7 +157,7 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     @Override
     public @Nullable Restored<Stateless> state() {
-        if (log == null) {
+        if (log == null || !snapshots) {
             return null;
         }
         SnapshotHeader header = new SnapshotHeader(new Cursor(log.end(), log.endChain()), lastStamp, List.of(), 0);

@@ -24,6 +24,7 @@ import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.QuorumView;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
+import kestrel.platform.Partner;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -144,6 +145,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 sequencer.onLinkClosed(link);
             }
         });
+    }
+
+    /** Runs the funds machine. */
+    public Partner partner() {
+        return group.partner;
     }
 
     public boolean leads() {
@@ -283,6 +289,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
+    public String deadEnd() {
+        String cause = consensus.deadEnd();
+        return cause == null ? "" : store.service() + " stays down: " + cause;
+    }
+
+    @Override
     public boolean isBusy() {
         // A member that is still replaying has long turns, and feeding shards would slow both them and it.
         return !couldServe() || triage.shouldNotFeed();
@@ -316,6 +328,16 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
+    public boolean holdsChoices() {
+        return true;
+    }
+
+    @Override
+    public void onLogLost() {
+        consensus.onLogLost();
+    }
+
+    @Override
     public void onOpened(Log opened, Restored<ReplicatedMachine> restored) {
         onLogOpened(opened, restored.header());
         onLoaded(restored);
@@ -342,7 +364,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         }
         consensus.close();
         log = null;
-        state = null;
+        dropState();
+    }
+
+    @Override
+    public boolean isAtRest() {
+        return group.partner.isIdle();
     }
 
     @Override
@@ -427,7 +454,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         if (!state.apply(log.log, limit, bytes)) {
             long stuckAt = store.repairableFrom();
             if (state.position() < stuckAt) {
-                store.replaceWith(header -> header.output().position() >= stuckAt);
+                store.replaceWith(header -> state != null
+                        && state.position() < stuckAt
+                        && header.output().position() >= stuckAt);
             } else if (state.position() < log.commit()) {
                 store.suspectDamage();
             } else {
@@ -569,9 +598,15 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         if (state != null && state.givenUpTo() > position) {
             group.reached(RarePath.STATE_RELOADED);
             group.note("entries that it had applied did not commit; loading its state again");
-            state = null;
+            dropState();
             store.reloadState(this::onLoaded);
         }
+    }
+
+    /** The store then cancels its snapshot, which changes the machine's memory. */
+    private void dropState() {
+        group.partner.drain();
+        state = null;
     }
 
     private void stopSequencing() {

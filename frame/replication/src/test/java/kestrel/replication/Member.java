@@ -7,6 +7,7 @@ import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
+import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Mesh;
@@ -39,15 +40,17 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     public final Group group;
     final Consensus consensus;
     private final Mesh mesh;
+    private final Host host;
     private final Store<Stateless> store;
     private @Nullable ReplicatedLog log;
     private int entriesWanted;
     private boolean couldServe = true;
+    private boolean snapshots;
 
     Member(Mesh mesh, Disk disk) {
         this.mesh = mesh;
         mesh.listen();
-        Host host = new Host(mesh, disk);
+        host = new Host(mesh, disk);
         group = new Group(host, 0);
         store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
         consensus = new Consensus(group, store, () -> {}, () -> couldServe);
@@ -65,6 +68,20 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     /** As one whose machine is still being loaded. */
     public void stopServing() {
         couldServe = false;
+    }
+
+    /** Takes a snapshot once all of its log has committed. Call it until it returns true. */
+    public boolean snapshot() {
+        snapshots = true;
+        store.ensureSnapshot(_ -> false);
+        return !group.host
+                .folder(Store.snapshotPath(SERVICE))
+                .numbers(".snapshot")
+                .isEmpty();
+    }
+
+    public @Nullable String deadEnd() {
+        return consensus.deadEnd();
     }
 
     /** Appends an entry in its next turn as leader. */
@@ -86,7 +103,8 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
             deadline = Math.min(deadline, leader.replicate(nowNanos));
             log().log.flush();
         }
-        return LongStream.of(store.step(nowNanos), mesh.step(nowNanos)).reduce(deadline, Math::min);
+        return LongStream.of(store.step(nowNanos), host.snapshot(nowNanos), mesh.step(nowNanos))
+                .reduce(deadline, Math::min);
     }
 
     @Override
@@ -106,13 +124,26 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     }
 
     @Override
+    public void onLogLost() {
+        consensus.onLogLost();
+    }
+
+    @Override
     public void onClosing() {
         throw new AssertionError("a log that is never trimmed is never replaced");
     }
 
     @Override
     public @Nullable Restored<Stateless> state() {
-        return null;
+        if (!snapshots || log().commit() < log().log.end()) {
+            return null;
+        }
+        SnapshotHeader header = new SnapshotHeader(
+                log().commitCursor(),
+                log().commitStamp(),
+                List.of(),
+                log().tail().epoch());
+        return new Restored<>(new Stateless(), new Memory(), header);
     }
 
     @Override

@@ -2,10 +2,10 @@ package kestrel.cluster;
 
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -162,13 +162,14 @@ public final class Cluster implements AutoCloseable {
                 .toList();
     }
 
-    /** One twin at a dead end may yet be helped by the other. */
+    /** One copy at a dead end may yet be helped by another. */
     private static void requireWayOut(List<ProcessState> states) {
-        Set<String> stuck = new HashSet<>();
+        Map<String, String> stuck = new HashMap<>();
         for (ProcessState state : states) {
             for (ServiceStatus service : state.deadEnds()) {
-                if (!stuck.add(service.service())) {
-                    throw new CommandException("on " + state.name() + ", as on its twin, " + service.deadEnd());
+                String other = stuck.put(service.service(), state.name());
+                if (other != null) {
+                    throw new CommandException("on " + state.name() + ", as on " + other + ", " + service.deadEnd());
                 }
             }
         }

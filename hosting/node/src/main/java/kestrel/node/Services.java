@@ -46,6 +46,7 @@ final class Services implements Agent {
     private final Condition condition;
     private final @Nullable Replica replica;
     private final @Nullable Twins twins;
+    private final BatchErrands errands;
     private final Map<Link, Integer> healthSentOn = new HashMap<>();
     private Health health = new Health(false, List.of(), List.of(), false, null);
     private boolean refusedForDisk;
@@ -59,6 +60,7 @@ final class Services implements Agent {
         this.condition = condition;
         host = new Host(mesh, disk);
         condition.watchDisk(host);
+        errands = new BatchErrands(new BatchFinder(mesh, leaders));
         ProcessSpec process = mesh.spec().process(mesh.self());
         int partition = process.partition();
         if (process.role() == Role.FUNDS) {
@@ -71,12 +73,7 @@ final class Services implements Agent {
                     leaders,
                     condition,
                     partition,
-                    memory -> Machines.funds(
-                            memory,
-                            partition,
-                            host.platform().heapBytes(),
-                            host.tuning(),
-                            new BatchFinder(mesh, leaders)),
+                    memory -> Machines.funds(memory, partition, host.platform().heapBytes(), host.tuning(), errands),
                     archive,
                     new ArchiveTail(archived, mesh.self()));
             twins = null;
@@ -155,6 +152,9 @@ final class Services implements Agent {
                 replica != null
                         ? replica.work(nowNanos)
                         : Objects.requireNonNull(twins).work(nowNanos));
+        if (replica != null) {
+            errands.step(replica.partner());
+        }
         deadline = Math.min(deadline, host.upstreams().step(nowNanos));
         if (nowNanos >= healthAt
                 || (twins != null && twins.liveCount() != health.liveServices().size())) {

@@ -86,6 +86,7 @@ public final class Link {
 
     /** Starts a message, to be finished by {@link #send} before any other is begun on any link. */
     public Encoder begin(MessageType type) {
+        mesh.platform().requireOwnThread();
         return mesh.outgoing().clear().code(type);
     }
 
@@ -107,6 +108,7 @@ public final class Link {
 
     /** Asks a {@link Mesh#onCall} handler. The answer is null if the link is closed, or closes first. */
     public void call(MessageType type, Encoder question, Consumer<@Nullable Decoder> answer) {
+        mesh.platform().requireOwnThread();
         if (!open) {
             answer.accept(null);
             return;

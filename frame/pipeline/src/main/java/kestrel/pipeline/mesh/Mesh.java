@@ -156,6 +156,7 @@ public final class Mesh implements Agent {
 
     /** The link to a process, dialled from now on. An old placement may name one that has gone; its link stays closed. */
     public Link link(String process) {
+        platform.requireOwnThread();
         Link known = dialled.get(process);
         if (known != null) {
             return known;

@@ -111,6 +111,17 @@ public final class Consensus {
         return follower == null && nowNanos < handOverBy;
     }
 
+    /** Why this member will not recover without an operator, if that is so. */
+    public @Nullable String deadEnd() {
+        return recovery == null || follower != null ? null : recovery.deadEnd();
+    }
+
+    /** Blocks until that is durable. The member's snapshot says nothing of the commits after it. */
+    public void onLogLost() {
+        group.note("has a snapshot and no log, so it counts as a lost disk until it has recovered");
+        group.setRefilling(true);
+    }
+
     public void open(ReplicatedLog opened) {
         log = opened;
     }

@@ -23,7 +23,7 @@ public final class Recovery {
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-    /** A member's term and log. A member that has lost its log has a tail of zero. */
+    /** A member's term and log, and whether it has lost a log that it had. */
     record Standing(long term, Tail tail, boolean refilling) {
         void write(Encoder out) {
             tail.write(out.varint(term));
@@ -51,6 +51,7 @@ public final class Recovery {
     private long askAt;
     private long pullAt;
     private long complainAt;
+    private @Nullable String deadEnd;
 
     /** {@code known} is for a member that has kept running, and must only regain the log that it had. */
     Recovery(Group group, Store<?> store, @Nullable Tail known) {
@@ -64,6 +65,11 @@ public final class Recovery {
     /** Whether this member's term is at least any that it may have forgotten, so that it can follow a leader. */
     boolean knowsTerm() {
         return target != null;
+    }
+
+    @Nullable
+    String deadEnd() {
+        return deadEnd;
     }
 
     boolean isDone(ReplicatedLog log) {
@@ -109,7 +115,12 @@ public final class Recovery {
                 bestTail = answer.getValue().tail();
             }
         }
-        String obstacle = obstacle(Membership.of(bestTail.epoch()));
+        Membership membership = Membership.of(bestTail.epoch());
+        String silent = silentMember(membership);
+        String lost = silent == null ? lostLogs(membership) : null;
+        String obstacle = silent == null ? lost : silent;
+        // It is told only once it has been noted, and no longer than it holds.
+        deadEnd = nowNanos >= complainAt || lost == null ? lost : deadEnd;
         if (obstacle == null) {
             adopt(bestTail);
         } else if (nowNanos >= complainAt) {
@@ -151,18 +162,20 @@ public final class Recovery {
         return out;
     }
 
-    private @Nullable String obstacle(Membership membership) {
-        int emptyLogs = group.isRefilling() && !membership.isOut(group.self) ? 1 : 0;
+    private @Nullable String silentMember(Membership membership) {
         for (Group.Peer peer : group.peers) {
-            Standing standing = standings.get(peer.index());
-            if (membership.isOut(peer.index())) {
-                continue;
-            }
-            if (standing == null) {
+            if (!membership.isOut(peer.index()) && !standings.containsKey(peer.index())) {
                 return "waiting to hear from " + group.name(peer.index())
                         + ", which may hold commits that this disk lacks. Start it, or see the runbooks if its disk is lost";
             }
-            emptyLogs += standing.refilling() ? 1 : 0;
+        }
+        return null;
+    }
+
+    private @Nullable String lostLogs(Membership membership) {
+        int emptyLogs = group.isRefilling() && !membership.isOut(group.self) ? 1 : 0;
+        for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {
+            emptyLogs += answer.getValue().refilling() && !membership.isOut(answer.getKey()) ? 1 : 0;
         }
         return emptyLogs > 1
                 ? emptyLogs
@@ -216,7 +229,7 @@ public final class Recovery {
         }
         if (answer.u8() == TRIMMED) {
             long start = answer.varint();
-            store.replaceWith(header -> header.output().position() >= start);
+            store.replaceWith(header -> log.commit() < start && header.output().position() >= start);
             return false;
         }
         Block block = new Block(answer.remaining()).read(answer);

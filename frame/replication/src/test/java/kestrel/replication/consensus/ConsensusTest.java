@@ -10,6 +10,7 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.Segments;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.RarePath;
@@ -17,6 +18,8 @@ import kestrel.protocol.Encoder;
 import kestrel.replication.Trio;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsensusTest {
     private final Trio trio = new Trio();
@@ -90,6 +93,47 @@ class ConsensusTest {
         trio.runSeconds(10);
 
         assertThat(trio.leader()).isEmpty();
+        assertThat(trio.member(other).deadEnd()).startsWith("2 members have lost their logs");
+    }
+
+    /** The second start finds the empty logs that the first one began. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoMembersThatLostTheirLogsAndKeptTheirSnapshotsKeepTheGroupDown(boolean filesAreLeftEmpty) {
+        trio.commit();
+        trio.await(() -> trio.member(leader).snapshot() && trio.member(follower).snapshot());
+        trio.host(other).kill();
+        trio.commit();
+        for (String name : List.of(leader, follower)) {
+            trio.host(name).kill();
+            SimDisk disk = trio.host(name).disk();
+            disk.files(Store.logPath("funds")).forEach(filesAreLeftEmpty ? file -> disk.cut(file, 0) : disk::delete);
+        }
+
+        for (int start = 0; start < 2; start++) {
+            Trio.NAMES.forEach(trio::start);
+            trio.runSeconds(10);
+
+            assertThat(trio.leader()).isEmpty();
+            assertThat(trio.member(leader).deadEnd()).startsWith("2 members have lost their logs");
+            Trio.NAMES.forEach(name -> trio.host(name).kill());
+        }
+    }
+
+    @Test
+    void oneMemberThatLostItsLogAndKeptItsSnapshotRecovers() {
+        trio.commit();
+        trio.await(() -> trio.member(follower).snapshot());
+        trio.commit();
+        Trio.NAMES.forEach(name -> trio.host(name).kill());
+        SimDisk disk = trio.host(follower).disk();
+        disk.files(Store.logPath("funds")).forEach(disk::delete);
+        Trio.NAMES.forEach(trio::start);
+
+        Cursor committed = trio.commit();
+
+        trio.await(() -> trio.member(follower).log().commit() >= committed.position());
+        assertThat(trio.member(follower).group.isRefilling()).isFalse();
     }
 
     @Test

@@ -61,6 +61,11 @@ public final class Ailing implements Platform {
     }
 
     @Override
+    public void requireOwnThread() {
+        real.requireOwnThread();
+    }
+
+    @Override
     public long nanos() {
         return real.nanos();
     }

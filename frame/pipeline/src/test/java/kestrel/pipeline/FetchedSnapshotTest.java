@@ -1,0 +1,70 @@
+package kestrel.pipeline;
+
+import static java.util.stream.LongStream.rangeClosed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import kestrel.platform.RarePath;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Voter {@code a} takes the snapshot of voter {@code b}, and has a longer log. */
+class FetchedSnapshotTest {
+    private final Rig rig = new Rig(1);
+    private final Tape a = rig.tape("a", Tape.VOTER);
+    private final Tape b = rig.tape("b", Tape.VOTER);
+
+    @BeforeEach
+    void recordBeyondTheSnapshot() {
+        a.snapshots = false;
+        a.record(rangeClosed(1, 200));
+        b.record(rangeClosed(1, 100));
+        rig.runMillis(1000);
+        assertThat(b.store().newestSnapshotEnd())
+                .isPositive()
+                .isLessThan(a.store().settled());
+    }
+
+    @Test
+    void aLogThatGoesOnFromTheSnapshotIsKept() {
+        long end = a.visible();
+
+        fetch();
+
+        assertThat(a.store().newestSnapshotEnd()).isEqualTo(b.store().newestSnapshotEnd());
+        assertThat(a.visible()).isEqualTo(end);
+    }
+
+    @Test
+    void aLogThatPartedFromTheOtherBeforeTheSnapshotIsReplaced() {
+        b.record(rangeClosed(1001, 1050));
+        rig.runMillis(1000);
+
+        fetch();
+
+        assertThat(a.visible()).isEqualTo(b.visible());
+    }
+
+    /** A small snapshot comes as one piece and an empty one, and each is judged as it arrives. */
+    @Test
+    void aSnapshotThatIsNoLongerWantedOnceItHasBeenCheckedChangesNothing() {
+        AtomicInteger judged = new AtomicInteger();
+
+        rig.await(() -> {
+            a.store().replaceWith(_ -> judged.incrementAndGet() <= 2);
+            return judged.get() >= 2;
+        });
+        rig.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(rig.world.rarePaths()).doesNotContainKey(RarePath.COPIED_FROM_PEER);
+    }
+
+    private void fetch() {
+        rig.await(() -> {
+            a.store().replaceWith(_ -> true);
+            return rig.world.rarePaths().containsKey(RarePath.COPIED_FROM_PEER);
+        });
+        rig.runMillis(500);
+    }
+}

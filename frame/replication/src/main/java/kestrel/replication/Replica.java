@@ -140,6 +140,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             new QuorumView(allCount, census.present()).write(out);
             answer.accept(out);
         });
+        host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
+            // Only a member that has recovered still holds all that it has acknowledged.
+            answer.accept(
+                    new Encoder().i64(log != null && newcomer == null && consensus.isCurrent() ? log.lastStamp() : 0));
+        });
         host.mesh().onLinkChange(link -> {
             if (sequencer != null) {
                 sequencer.onLinkClosed(link);

@@ -28,11 +28,14 @@ public final class ReplicatedLog {
     private int first;
     private int count = 1;
 
+    private long lastSlicesStamp;
+
     /** Reads the entries after a snapshot, which is committed. */
     public ReplicatedLog(Log log, SnapshotHeader from, LongConsumer onTruncated) {
         this.log = log;
         this.onTruncated = onTruncated;
         fill(marks[0], from.output().position(), from.output().chain(), from.stamp(), from.epoch());
+        lastSlicesStamp = from.stamp();
         while (last().end < log.end()) {
             Block block = log.readNow(last().end, last().chain);
             if (block == null) {
@@ -57,6 +60,11 @@ public final class ReplicatedLog {
 
     public long lastStamp() {
         return last().stamp;
+    }
+
+    /** No later entry has anything for a lane. It may be that of an entry which has been dropped. */
+    public long lastSlicesStamp() {
+        return lastSlicesStamp;
     }
 
     /** The chain at the commit, or at the end of an entry after it. */
@@ -144,6 +152,9 @@ public final class ReplicatedLog {
         header.wrap(payload.array(), payload.offset(), payload.remaining());
         long epoch = header.varint();
         long knownCommit = last().end - header.varint();
+        if (header.varint() > 0) {
+            lastSlicesStamp = Math.max(lastSlicesStamp, stamp);
+        }
         if (count == marks.length) {
             Mark[] larger = newMarks(count * 2);
             for (int i = 0; i < count; i++) {

@@ -32,10 +32,8 @@ final class Attachment {
     private long highestAtStart = -1;
     private boolean started;
     private long nextToSend = 1;
-    /** A fence to lift once the requests before this number have been sent to meet it. */
-    private Reply.@Nullable Fenced fence;
-
-    private long fencedBefore;
+    private @Nullable Fence fence;
+    private boolean mayTakeOver = true;
     private @Nullable TapeCondition condition;
     private boolean progressed;
     private long progressNanos;
@@ -81,9 +79,29 @@ final class Attachment {
         progressed = true;
     }
 
-    void onFenced(Reply.Fenced fenced) {
-        fence = fenced;
-        fencedBefore = window.nextNumber();
+    /** In a partition that is added while the client has the session, clients keep the rank that they have in its parent. */
+    void descendFrom(Attachment parent) {
+        if (parent.highestAtStart >= 0 || !parent.mayTakeOver) {
+            epoch = parent.epoch;
+            mayTakeOver = false;
+        }
+    }
+
+    @Nullable
+    Fence fence() {
+        return fence;
+    }
+
+    /** A client that acts for itself has now heard. Each attach tells again of a fence that stands. */
+    void onFenced(Reply.Fenced fenced, @Nullable Proxy proxy) {
+        if (fence != null && !fence.isLifted() && fence.told.firings() == fenced.firings()) {
+            fence.told = fenced;
+            return;
+        }
+        fence = new Fence(fenced, window, proxy == null ? 0 : proxy.onFenced());
+        if (proxy == null) {
+            fence.lift();
+        }
     }
 
     /** Throws {@link ClientException} if the session cannot go on. */
@@ -103,7 +121,7 @@ final class Attachment {
             }
             case NOT_ATTACHED -> attachDue = true;
             case STALE_EPOCH -> {
-                if (highestAtStart >= 0) {
+                if (highestAtStart >= 0 || !mayTakeOver) {
                     throw new ClientException("session_taken", "another client has taken the session over");
                 }
                 // A restarted client is meant to take over, even if the earlier run's clock was ahead of its own.
@@ -122,8 +140,7 @@ final class Attachment {
     }
 
     /** Sends what is due, and returns whether that included an attach. While {@code gathering}, new requests are not due. */
-    boolean flush(long nowNanos, boolean gathering, Dialer gateway, Encoder out) {
-
+    boolean flush(long nowNanos, boolean gathering, Dialer gateway, Calls calls, Encoder out) {
         if (progressed || !(attaching || nextToSend > window.answeredUpTo() + 1)) {
             progressed = false;
             progressNanos = nowNanos;
@@ -141,13 +158,17 @@ final class Attachment {
             gateway.send(out);
         }
         window.releaseOptions();
-        // After another attach, funds tells of the fence again.
-        if (fence != null && fence.epoch() == epoch) {
-            sendBefore(fencedBefore, gateway, out);
-            new Call.LiftFence(session, epoch, fence.firings()).write(Frames.startFunds(partition, out));
-            gateway.send(out);
+        if (fence != null && fence.isLifted()) {
+            // After another attach, funds tells of the fence again.
+            if (fence.told.epoch() == epoch) {
+                sendBefore(fence.liftBefore(), gateway, out);
+                // The renewals go first, so that the orders which follow have a running timer.
+                calls.sendUrgent(out);
+                new Call.LiftFence(session, epoch, fence.told.firings()).write(Frames.startFunds(partition, out));
+                gateway.send(out);
+            }
+            fence = null;
         }
-        fence = null;
         if (!gathering || attach) {
             sendRequests(gateway, out);
         }

@@ -44,6 +44,7 @@ final class Calls {
         final List<OpenOrder> ordersSoFar = new ArrayList<>(0);
         int partition;
         int nextPart;
+        int copiesSent;
         boolean inFlight;
         long sentNanos;
         long retryNanos;
@@ -54,6 +55,17 @@ final class Calls {
         /** A timer's renewal or a tape's append goes first, and however many reads are waiting for their replies. */
         boolean isUrgent() {
             return call instanceof AccountCall.CancelAfter || call instanceof TapeCall.Append;
+        }
+
+        boolean hasEffect() {
+            return isTransfer()
+                    || call instanceof Call.Operate
+                    || call instanceof Call.CancelKeyOrders
+                    || call instanceof AccountCall.CancelAfter;
+        }
+
+        boolean isTransfer() {
+            return call instanceof Call.Transfers || call instanceof Call.SessionTransfers;
         }
 
         long place() {
@@ -113,6 +125,12 @@ final class Calls {
         return made.reply.thenApply(replyType::cast);
     }
 
+    /** For the later steps of something that has taken effect already. */
+    static <T> CompletableFuture<T> afterEffect(CompletableFuture<T> rest) {
+        return rest.exceptionallyCompose(
+                failure -> CompletableFuture.failedFuture(ClientException.afterEffect(failure)));
+    }
+
     void resend(int partition) {
         for (Open call : open.values()) {
             if (call.partition == partition && call.inFlight) {
@@ -168,7 +186,7 @@ final class Calls {
             remove(call)
                     .completeExceptionally(
                             new ClientException(reason, "withdrawals are off until an operator opens the venue"));
-        } else if (reason == Reason.AT_CAPACITY && call.call instanceof Call.Transfers) {
+        } else if (reason == Reason.AT_CAPACITY && call.isTransfer()) {
             // So does this, since accounts and balances are never closed.
             remove(call)
                     .completeExceptionally(
@@ -181,7 +199,7 @@ final class Calls {
             call.retryNanos = platform.nanos() + RETRY_NANOS;
             unsent.put(call.place(), call);
         } else {
-            remove(call).completeExceptionally(new ClientException(reason, "funds rejected the call"));
+            fail(call, new ClientException(reason, "funds rejected the call"), 1);
         }
     }
 
@@ -251,6 +269,7 @@ final class Calls {
             } else {
                 waiting.remove();
                 call.inFlight = true;
+                call.copiesSent++;
                 call.sentNanos = nowNanos;
                 call.partition = call.destination.getAsInt();
                 call.call.write(Frames.startFunds(call.partition, out));
@@ -263,8 +282,14 @@ final class Calls {
     void fail(ClientException cause) {
         failure = cause;
         while (!open.isEmpty()) {
-            remove(open.firstEntry().getValue()).completeExceptionally(cause);
+            fail(open.firstEntry().getValue(), cause, 0);
         }
+    }
+
+    /** The cause says that so many of the call's copies had no effect. */
+    private void fail(Open call, ClientException cause, int copiesCovered) {
+        boolean mayHaveActed = call.hasEffect() && call.copiesSent > copiesCovered;
+        remove(call).completeExceptionally(mayHaveActed ? ClientException.afterEffect(cause) : cause);
     }
 
     private CompletableFuture<Reply> remove(Open call) {

@@ -55,6 +55,7 @@ public final class Client implements Agent {
     private final Accounts accounts;
     private final int window;
     private final boolean inOrder;
+    private final boolean shared;
     private final Runnable wake;
     private final Dialer gateway;
     private final Calls calls;
@@ -63,7 +64,7 @@ public final class Client implements Agent {
     private final Reporter reporter;
     private final GapSweep sweep;
     private final Timers timers = new Timers(
-            (account, name, millis) -> query(queries -> queries.cancelAfter(account, name, millis, session())));
+            (account, name, millis) -> query(queries -> queries.cancelAfter(account, name, millis, sessionOfCalls())));
     private final Supplier<Checkpoint> checkpoints = this::checkpoint;
     private final long session;
     /** With no earlier run whose requests must be answered first, it need not wait for a partition that is away. */
@@ -80,6 +81,7 @@ public final class Client implements Agent {
     private final CompletableFuture<Markets> whenReady = new CompletableFuture<>();
     private ReportCursor cursor = new ReportCursor(0);
     private @Nullable Markets markets;
+    private @Nullable Proxy proxy;
     private boolean subscribed;
     private boolean ready;
     private boolean midFrame;
@@ -99,6 +101,7 @@ public final class Client implements Agent {
         accounts = options.accounts;
         window = options.window;
         inOrder = options.inOrder;
+        shared = options.shared;
         gateway = new Dialer(platform, options, new Inbox());
         calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
         syncs = new Syncs(gateway);
@@ -152,6 +155,10 @@ public final class Client implements Agent {
      * @return false, having done nothing, if the client is not ready or its window is full
      */
     public boolean offer(Request request, long tag) {
+        return offer(request, tag, request.resent);
+    }
+
+    boolean offer(Request request, long tag, boolean isCopy) {
         if (request.action == Action.REMOVE) {
             throw new IllegalArgumentException("only the venue makes removals");
         }
@@ -171,9 +178,10 @@ public final class Client implements Agent {
             unsent.add(Unsent.copyOf(request, tag, Reason.BAD_AMOUNT));
         } else if (away || (!allShardsStarted && couldMissEvents(request, listing))) {
             unsent.add(Unsent.copyOf(request, tag, Reason.SHARD_RECOVERING));
-
         } else if (!open.add(request, tag)) {
             return false;
+        } else if (proxy != null) {
+            proxy.onNumbered(attachment.fence(), request, isCopy);
         }
         wake();
         return true;
@@ -249,7 +257,7 @@ public final class Client implements Agent {
     /** Needs an operator's key. {@code progress} hears how many rows are decided so far. */
     public CompletableFuture<TransferBatch.Result> transfer(TransferBatch batch, LongConsumer progress) {
         return whenReady.thenCompose(
-                _ -> new TransferSender(calls, () -> markets().listing(), batch, progress).start());
+                _ -> new TransferSender(calls, () -> markets().listing(), batch, sessionOfCalls(), progress).start());
     }
 
     /**
@@ -339,6 +347,15 @@ public final class Client implements Agent {
         return new TapeCarrier(this, own, condition);
     }
 
+    /**
+     * For the venue's own doors, before the first step. {@code ask} sends the firm a question with this number, behind all the
+     * reports told so far.
+     */
+    public Proxy actFor(LongConsumer ask) {
+        proxy = new Proxy(this, platform, attachments, timers, ask);
+        return proxy;
+    }
+
     public long reconnects() {
         return gateway.reconnects();
     }
@@ -379,6 +396,9 @@ public final class Client implements Agent {
         if (ready) {
             refuseUnsent();
         }
+        if (proxy != null && failure == null) {
+            proxy.step();
+        }
         sweep.step(nowNanos);
         workDue = ready && !unsent.isEmpty();
         long renewalDue = failure == null ? timers.step(nowNanos) : IDLE;
@@ -388,7 +408,7 @@ public final class Client implements Agent {
                 gathering.review(gateway.isConnected() ? attachments : List.of(), calls.isWaiting(), nowNanos);
         for (int partition = 0; partition < attachments.size(); partition++) {
             Attachment attachment = attachments.get(partition);
-            if (gateway.isConnected() && attachment.flush(nowNanos, holding, gateway, out)) {
+            if (gateway.isConnected() && attachment.flush(nowNanos, holding, gateway, calls, out)) {
                 calls.resend(partition);
             }
             waiting |= attachment.isWaiting();
@@ -406,9 +426,13 @@ public final class Client implements Agent {
         return gathering.isHolding();
     }
 
-    private void wake() {
+    void wake() {
         workDue = true;
         wake.run();
+    }
+
+    private long sessionOfCalls() {
+        return shared ? 0 : session;
     }
 
     private <T> CompletableFuture<T> query(Function<Queries, CompletableFuture<T>> query) {
@@ -454,9 +478,14 @@ public final class Client implements Agent {
         }
     }
 
-    private void addAttachments(int partitions) {
-        while (attachments.size() < partitions) {
-            attachments.add(newAttachment(attachments.size(), session));
+    private void addAttachments(Listing listing) {
+        while (attachments.size() < listing.partitions()) {
+            Attachment added = newAttachment(attachments.size(), session);
+            if (attachments.size() >= listing.firstPartitions()) {
+                added.descendFrom(
+                        attachments.get(listing.splits().get(attachments.size() - listing.firstPartitions())));
+            }
+            attachments.add(added);
         }
     }
 
@@ -503,7 +532,7 @@ public final class Client implements Agent {
                 onFailure(new ClientException(
                         Words.of(Closure.HISTORY_ENDED), History.ended(cursor.history(), listing.history())));
             }
-            addAttachments(listing.partitions());
+            addAttachments(listing);
             if (cursor.shards() != listing.shards() || attachments.size() != listing.partitions()) {
                 onFailure(new ClientException("session_expired", "the session belongs to another venue"));
             }
@@ -537,9 +566,10 @@ public final class Client implements Agent {
             if (reply instanceof Reply.Attached attached) {
                 onAttached(attachment, attached);
             } else if (reply instanceof Reply.Fenced fenced) {
-                attachment.onFenced(fenced);
-                // So that the orders which follow have a running timer.
-                timers.renewNow();
+                attachment.onFenced(fenced, proxy);
+                if (proxy == null) {
+                    timers.renewNow();
+                }
             } else {
                 calls.onReply(reply);
             }

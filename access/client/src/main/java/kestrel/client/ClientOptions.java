@@ -26,6 +26,7 @@ public final class ClientOptions {
     OptionalLong session = OptionalLong.empty();
     int window = 1 << 16;
     boolean inOrder;
+    boolean shared;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
     long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
@@ -123,6 +124,12 @@ public final class ClientOptions {
     /** Takes over the session of this id, or starts it. What its earlier clients sent is then either decided or dropped. */
     public ClientOptions takeOver(long sessionId) {
         session = OptionalLong.of(sessionId);
+        return this;
+    }
+
+    /** For the venue's own doors: the session carries unrelated senders, so no timer fences it and no call depends on it. */
+    public ClientOptions shared() {
+        shared = true;
         return this;
     }
 

@@ -135,9 +135,10 @@ final class Queries {
                     for (int partition = 1; partition < partitions(); partition++) {
                         all = all.thenCombine(venue(partition, decided.venueVersion()), (first, _) -> first);
                     }
-                    return operation instanceof ReverseTrade reversal
-                            ? all.thenCompose(venue -> afterBothHave(reversal, venue))
-                            : all;
+                    return Calls.afterEffect(
+                            operation instanceof ReverseTrade reversal
+                                    ? all.thenCompose(venue -> afterBothHave(reversal, venue))
+                                    : all);
                 });
     }
 

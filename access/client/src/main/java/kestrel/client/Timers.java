@@ -33,6 +33,8 @@ final class Timers {
     private final Setter setter;
     private final Map<Id, Timer> timers = new LinkedHashMap<>();
     private long dueNanos = Agent.IDLE;
+    private long renewedUntilNanos = Long.MAX_VALUE;
+    private boolean hasLapsed;
 
     Timers(Setter setter) {
         this.setter = setter;
@@ -64,7 +66,25 @@ final class Timers {
         dueNanos = 0;
     }
 
+    long shortestRenewedNanos() {
+        return timers.values().stream()
+                .filter(timer -> timer.renewedMillis != 0)
+                .mapToLong(timer -> timer.renewedMillis * NANOS_PER_MILLI)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Renewals wait beyond this time. Returns whether some have been waiting. */
+    boolean renewUntil(long nanos) {
+        renewedUntilNanos = nanos;
+        return hasLapsed;
+    }
+
     long step(long nowNanos) {
+        hasLapsed = nowNanos >= dueNanos && nowNanos > renewedUntilNanos;
+        if (hasLapsed) {
+            return Agent.IDLE;
+        }
         if (nowNanos >= dueNanos) {
             dueNanos = Agent.IDLE;
             timers.values().removeIf(timer -> timer.lastCall.isDone() && timer.renewedMillis == 0);

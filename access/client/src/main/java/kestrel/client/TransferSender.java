@@ -22,6 +22,7 @@ final class TransferSender {
     private final Supplier<Listing> listings;
     private final Listing listing;
     private final TransferBatch batch;
+    private final long session;
     private final LongConsumer progress;
     private final CompletableFuture<TransferBatch.Result> result = new CompletableFuture<>();
     private final List<Reply.Transferred.Failure> failures = new ArrayList<>();
@@ -31,8 +32,11 @@ final class TransferSender {
     private int inFlight;
     private long decided;
     private long repeated;
+    private int chunksWithRows;
 
-    TransferSender(Calls calls, Supplier<Listing> listings, TransferBatch batch, LongConsumer progress) {
+    /** With a {@code session} other than zero, no row is applied once another client has taken that over. */
+    TransferSender(Calls calls, Supplier<Listing> listings, TransferBatch batch, long session, LongConsumer progress) {
+        this.session = session;
         this.calls = calls;
         this.listings = listings;
         listing = listings.get();
@@ -45,7 +49,7 @@ final class TransferSender {
         // Rows may have gone to a partition that no longer had their accounts, so the batch is sent again.
         return result.thenCompose(all -> listings.get().partitions() == listing.partitions()
                 ? CompletableFuture.completedFuture(all)
-                : new TransferSender(calls, listings, batch, progress).start());
+                : Calls.afterEffect(new TransferSender(calls, listings, batch, session, progress).start()));
     }
 
     private void sendChunk() {
@@ -61,9 +65,11 @@ final class TransferSender {
         long firstRow = nextRow;
         nextRow += rows.size();
         inFlight++;
+        int counted = rows.stream().anyMatch(this::isOwn) ? 1 : 0;
+        chunksWithRows += counted;
         var _ = calls.make(
                         partition,
-                        id -> new Call.Transfers(id, batch.id, batch.contentHash, firstRow, rows),
+                        id -> inSession(new Call.Transfers(id, batch.id, batch.contentHash, firstRow, rows)),
                         Reply.Transferred.class)
                 .thenAccept(reply -> {
                     for (Reply.Transferred.Failure failure : reply.failures()) {
@@ -81,9 +87,14 @@ final class TransferSender {
                     onChunkDecided();
                 })
                 .exceptionally(failure -> {
-                    result.completeExceptionally(failure);
+                    result.completeExceptionally(
+                            chunksWithRows > counted ? ClientException.afterEffect(failure) : failure);
                     return null;
                 });
+    }
+
+    private Call inSession(Call.Transfers chunk) {
+        return session == 0 ? chunk : new Call.SessionTransfers(session, chunk);
     }
 
     private boolean isOwn(Call.Transfers.Row row) {

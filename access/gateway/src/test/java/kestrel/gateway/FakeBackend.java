@@ -81,10 +81,8 @@ final class FakeBackend implements Backend {
     public void send(int partition, Encoder message) {
         forwarded++;
         if (!fundsCut) {
-            Encoder reply = venue.onMessage(origin, partition, Decoder.of(message.toArray()));
-            if (!reply.isEmpty()) {
-                replies.add(new Parcel(partition, reply));
-            }
+            venue.onMessage(origin, partition, Decoder.of(message.toArray()))
+                    .forEach(reply -> replies.add(new Parcel(partition, reply)));
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,6 +28,8 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.Trade;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
@@ -64,6 +67,7 @@ final class FakeVenue {
         long epoch;
         long highest;
         long forgotten;
+        long firings;
 
         @Nullable
         Object origin;
@@ -77,6 +81,10 @@ final class FakeVenue {
     int messages;
     int hangups;
     int callsToRefuse;
+    /** So many chunks of transfers are taken, and later ones are forbidden. */
+    int chunksAllowed = Integer.MAX_VALUE;
+
+    final List<AccountCall.CancelAfter> timerCalls = new ArrayList<>();
 
     private final Map<SessionId, Session> sessions = new HashMap<>();
     private final Map<Integer, ArrayDeque<Request>> bids = new HashMap<>();
@@ -95,6 +103,11 @@ final class FakeVenue {
 
     /** Partition 2 takes half of partition 0's accounts, among them 2. */
     void split() {
+        Map.copyOf(sessions).forEach((id, parent) -> {
+            if (id.partition == 0) {
+                sessions.computeIfAbsent(new SessionId(PARTITIONS, id.id), _ -> new Session()).epoch = parent.epoch;
+            }
+        });
         venue = new Venue(venue.version() + 1, venue.listing().withSplit(0), venue.keys(), venue.placement());
     }
 
@@ -107,27 +120,45 @@ final class FakeVenue {
         sessions.clear();
     }
 
+    /** Fences a session in every partition, as fired timers would. Its client hears when it next attaches. */
+    void fence(long session) {
+        IntStream.range(0, PARTITIONS)
+                .forEach(
+                        partition -> Objects.requireNonNull(sessions.get(new SessionId(partition, session))).firings++);
+    }
+
     void trimLogs() {
         logs.forEach(log -> log.entries.clear());
     }
 
-    /** Returns the reply, which is empty if there is none. */
-    Encoder onMessage(Object origin, int partition, Decoder in) {
+    /** Returns the replies. */
+    List<Encoder> onMessage(Object origin, int partition, Decoder in) {
         messages++;
         Envelope envelope = new Envelope();
         envelope.read(in);
         Encoder out = new Encoder().varint(envelope.connection);
         if (RequestRun.isNext(in)) {
             onRun(origin, partition, envelope, in, out);
-            return out;
+            return List.of(out);
         }
         Call call = Call.read(in);
         if (call instanceof Call.Hangup) {
             hangups++;
-            return out.clear();
+            return List.of();
+        }
+        if (call instanceof Call.LiftFence lift) {
+            Objects.requireNonNull(sessions.get(new SessionId(partition, lift.session()))).firings = 0;
+            return List.of();
         }
         onCall(origin, partition, call).write(out);
-        return out;
+        Session session =
+                call instanceof Call.Attach attach ? sessions.get(new SessionId(partition, attach.session())) : null;
+        if (session != null && session.firings != 0) {
+            Encoder fenced = new Encoder().varint(envelope.connection);
+            new Reply.Fenced(session.epoch, session.firings).write(fenced);
+            return List.of(fenced, out);
+        }
+        return List.of(out);
     }
 
     private Reply onCall(Object origin, int partition, Call call) {
@@ -142,6 +173,11 @@ final class FakeVenue {
                 new Reply.Balances(id, (page + 1) % 3, List.of(new Balance(partition, page, 1, 0, 0)));
             case Call.ListOrders(long id, int _) -> new Reply.Failed(id, Reason.FORBIDDEN);
             case Call.Transfers chunk -> transfer(partition, chunk);
+            case Call.SessionTransfers(long _, Call.Transfers chunk) -> transfer(partition, chunk);
+            case AccountCall.CancelAfter timer -> {
+                timerCalls.add(timer);
+                yield new AccountReply.TimerSet(timer.callId(), true);
+            }
             case Call.ReadProgress(long id) ->
                 new Reply.Progress(
                         id,
@@ -153,6 +189,9 @@ final class FakeVenue {
     }
 
     private Reply transfer(int partition, Call.Transfers chunk) {
+        if (chunksAllowed-- <= 0) {
+            return new Reply.Failed(chunk.callId(), Reason.FORBIDDEN);
+        }
         if (chunk.firstRow() > nextTransferRow[partition]) {
             return new Reply.Failed(chunk.callId(), Reason.OVERLOADED);
         }
@@ -209,7 +248,11 @@ final class FakeVenue {
             request.locked = request.quantity;
             session.highest = Math.max(session.highest, request.number);
             session.answers
-                    .computeIfAbsent(request.number, _ -> decide(envelope, request))
+                    .computeIfAbsent(
+                            request.number,
+                            _ -> session.firings != 0 && !request.cancels()
+                                    ? Optional.of(Reason.TIMER_FIRED)
+                                    : decide(envelope, request))
                     .ifPresentOrElse(
                             reason -> answers.writeDenied(request.number, reason, out),
                             () -> answers.writeAccepted(request.number, request.locked, out));

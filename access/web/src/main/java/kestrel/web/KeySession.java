@@ -32,7 +32,13 @@ final class KeySession implements ReportListener {
 
     KeySession(Shift shift, Login login) {
         this.shift = shift;
-        client = shift.loop.connect(shift.loop.doors().clientOptions(login).accounts(Accounts.none()), this);
+        client = shift.loop.connect(
+                shift.loop
+                        .doors()
+                        .clientOptions(login)
+                        .accounts(Accounts.none())
+                        .shared(),
+                this);
         var _ = client.whenReady().thenRun(() -> {
             early.forEach(one -> send(one.request, one.pairName, one.exchange));
             early.clear();

@@ -29,8 +29,15 @@ final class Limits {
     static final long THREAD_UNSENT_BYTES = 128 << 20;
 
     static final long CONGESTED_BYTES = 256 << 10;
-    /** Beyond this many unanswered calls, a WebSocket is not read. */
+    /** Beyond this many unanswered calls, a WebSocket's operations wait. */
     static final int OPEN_CALLS = 256;
+
+    /** A WebSocket is still read, for its pongs, until so many of its operations wait, or so many bytes of them. */
+    static final int WAITING_OPERATIONS = 1024;
+
+    static final int WAITING_BYTES = 128 * 1024;
+    /** For funds to give a named session to a new connection. */
+    static final long UPGRADE_NANOS = 5_000_000_000L;
 
     /** A WebSocket that sends more malformed operations than this within a second is closed. */
     static final int MISTAKES = 100;

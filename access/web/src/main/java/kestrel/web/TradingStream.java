@@ -14,6 +14,7 @@ import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Gap;
+import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.protocol.Key;
@@ -53,8 +54,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private final Client client;
     private final String session;
     private final Request request = new Request();
-    /** Operations that wait for the session. The socket is not read meanwhile, which bounds them. */
-    private final ArrayDeque<Fields> backlog = new ArrayDeque<>(1);
+    private final Proxy proxy;
+    private final Backlog backlog;
 
     /** Calls that have completed. Each writes its message, and returns the size. */
     private final ArrayDeque<IntSupplier> replies = new ArrayDeque<>(1);
@@ -85,6 +86,12 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         endTurn = () -> socket.attempt(turn);
         toldCursorNanos = shift.nanos();
         client = shift.loop.connect(options, this);
+        proxy = client.actFor(question -> socket.attempt(() -> {
+            sendReports();
+            socket.ask(question);
+        }));
+        backlog = new Backlog(proxy::onAnswer);
+        var _ = proxy.whenAttached().thenRun(socket::release);
         var _ = client.whenReady().thenRun(() -> socket.attempt(this::onReady));
     }
 
@@ -101,10 +108,12 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
                     fields.text(Field.CURSOR), exchange.markets().listing().shards()));
         }
         String session = fields.text(Field.SESSION, "");
-        if (!session.isEmpty()) {
+        if (session.isEmpty()) {
+            WebSocket.open(exchange, socket -> new TradingStream(socket, options, session));
+        } else {
             options.takeOver(Calls.name(session));
+            WebSocket.openWithheld(exchange, socket -> new TradingStream(socket, options, session));
         }
-        WebSocket.open(exchange, socket -> new TradingStream(socket, options, session));
     }
 
     @Override
@@ -112,11 +121,21 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         int length = message.readableBytes();
         message.readBytes(shift.scratch, 0, length);
         try {
-            backlog.addAll(Fields.parse(shift.scratch, length, true));
+            backlog.add(Fields.parse(shift.scratch, length, true), length);
         } catch (HttpError e) {
             fail(new Fields(), e);
         }
         awaitEndOfTurn();
+    }
+
+    @Override
+    public void onHeard(long silenceNanos) {
+        proxy.onHeard(silenceNanos);
+    }
+
+    @Override
+    public void onAnswer(long question) {
+        backlog.addAnswer(question);
     }
 
     @Override
@@ -222,13 +241,12 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private void serveBacklog() {
         int left = OPERATIONS_PER_TURN;
         for (; left > 0 && client.isReady() && openCalls < Limits.OPEN_CALLS && !backlog.isEmpty(); left--) {
-            Fields next = backlog.removeFirst();
-            if (!serve(next)) {
-                backlog.addFirst(next);
+            if (!serve(backlog.first())) {
                 break;
             }
+            backlog.removeFirst();
         }
-        socket.pauseReading(!backlog.isEmpty());
+        socket.pauseReading(backlog.isFull());
         if (left == 0) {
             awaitEndOfTurn();
         }
@@ -258,7 +276,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     }
 
     private boolean offer(Operation operation, Fields fields) {
-        boolean taken = client.offer(Requests.read(operation, fields, shift.markets(), request), ++lastTag);
+        Requests.read(operation, fields, shift.markets(), request);
+        boolean taken = proxy.offer(request, ++lastTag, request.resent);
         if (taken && UnlistedPair.isCode(request.pair)) {
             unlisted.put(lastTag, fields.pairName());
         }
@@ -278,9 +297,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     }
 
     private int reply(Operation operation, Fields fields, Calls.Body body) {
-        if (operation == Operation.CANCEL_ON_DISCONNECT
-                && !Calls.timeout(fields).isZero()) {
-            socket.limitSilence(Calls.timeout(fields).toNanos());
+        if (operation == Operation.CANCEL_ON_DISCONNECT || operation == Operation.CANCEL_AFTER) {
+            proxy.onHeard(socket.limitSilence(proxy.shortestTimeoutNanos()));
         }
         sendReports();
         Json out = startReply("reply", fields).word("op", operation);

@@ -1,9 +1,11 @@
 package kestrel.web;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -38,6 +40,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     interface Stream {
         void onMessage(ByteBuf message);
 
+        /** Any frame has come, and the peer may now be silent for this long. */
+        default void onHeard(long silenceNanos) {}
+
+        /** The peer has read all that was sent before this question. See {@link WebSocket#ask}. */
+        default void onAnswer(long question) {}
+
         /** The peer has taken enough of what was sent for more to follow. */
         default void onWritable() {}
 
@@ -53,12 +61,21 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     private static final int CLOSE_CODES = 4000;
 
     private static final int PINGS_PER_SILENCE = 3;
+    private static final String WAIT_FOR_UPGRADE = "wait for the upgrade before sending more";
+
+    /** Keeps what is written from being sent. */
+    private static final class Withheld extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void flush(ChannelHandlerContext context) {}
+    }
 
     final Shift shift;
     final Login login;
     private final Channel channel;
     private final Runnable flush = this::flush;
     private @Nullable Stream stream;
+    private @Nullable Withheld withheld;
+    private long question;
     private long silenceNanos = Limits.SILENCE_NANOS;
     private long heardNanos;
     private long pingedNanos;
@@ -80,6 +97,16 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     /** {@code subprotocol} is one of those that the client has offered. */
     static void open(Exchange exchange, @Nullable String subprotocol, Function<WebSocket, Stream> streams) {
+        open(exchange, subprotocol, false, streams);
+    }
+
+    /** The peer is sent nothing, not even the upgrade's answer, until {@link #release} or the socket's end. */
+    static void openWithheld(Exchange exchange, Function<WebSocket, Stream> streams) {
+        open(exchange, null, true, streams);
+    }
+
+    private static void open(
+            Exchange exchange, @Nullable String subprotocol, boolean withhold, Function<WebSocket, Stream> streams) {
         HttpRequest request = exchange.request;
         HttpHeaders headers = request.headers();
         if (!request.method().equals(HttpMethod.GET)
@@ -94,7 +121,11 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         Channel channel = exchange.connection.channel;
         WebSocket socket = new WebSocket(exchange.connection.shift, exchange.login(), channel);
         if (!exchange.connection.leave()) {
-            throw HttpError.malformed("wait for the upgrade before sending more");
+            throw HttpError.malformed(WAIT_FOR_UPGRADE);
+        }
+        if (withhold) {
+            socket.withheld = new Withheld();
+            channel.pipeline().addLast(socket.withheld);
         }
         FullHttpRequest upgrade =
                 new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
@@ -104,6 +135,17 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         channel.config().setAutoRead(true);
         socket.shift.watch(socket, channel);
         socket.attempt(() -> socket.stream = streams.apply(socket));
+    }
+
+    void release() {
+        if (withheld != null) {
+            // A closed channel has dropped its handlers already.
+            if (channel.pipeline().context(withheld) != null) {
+                channel.pipeline().remove(withheld);
+            }
+            withheld = null;
+            channel.flush();
+        }
     }
 
     boolean isOpen() {
@@ -136,9 +178,18 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         channel.config().setAutoRead(closed || !paused);
     }
 
-    /** How long the peer may leave pings unanswered. It only ever shortens. */
-    void limitSilence(long nanos) {
-        silenceNanos = Math.min(silenceNanos, Math.max(Limits.LEAST_SILENCE_NANOS, nanos));
+    /** Sets how long the peer may leave pings unanswered, and returns that. */
+    long limitSilence(long nanos) {
+        silenceNanos = Math.clamp(nanos, Limits.LEAST_SILENCE_NANOS, Limits.SILENCE_NANOS);
+        return silenceNanos;
+    }
+
+    /** Later pings carry the number too, since a peer need answer only the latest. */
+    void ask(long newQuestion) {
+        question = newQuestion;
+        if (!closed) {
+            ping();
+        }
     }
 
     /** Whatever the work throws ends this socket, and nothing else. */
@@ -174,22 +225,29 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             }
         } else if (!shift.loop.doors().directory().isCurrent(login)) {
             close(new HttpError(401, "bad_key", "the key was changed or revoked"));
+        } else if (withheld != null) {
+            if (nowNanos - heardNanos > Limits.UPGRADE_NANOS) {
+                close(new HttpError(503, "not_ready", "funds has not given the session to this connection; try again"));
+            }
         } else if (!channel.config().isAutoRead()) {
+            // A peer that is not being read cannot be blamed for silence. Nor has it been heard.
             heardNanos = nowNanos;
         } else if (nowNanos - heardNanos > silenceNanos && pingedNanos > heardNanos) {
             close(new HttpError(408, "too_slow", "pings went unanswered"));
         } else if (nowNanos - Math.max(heardNanos, pingedNanos) > silenceNanos / PINGS_PER_SILENCE) {
-            pingedNanos = nowNanos;
-            write(new PingWebSocketFrame());
+            ping();
         }
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
-            if (!closed && message instanceof WebSocketFrame frame) {
+            if (withheld != null) {
+                close(HttpError.malformed(WAIT_FOR_UPGRADE));
+            } else if (!closed && stream != null && message instanceof WebSocketFrame frame) {
                 heardNanos = shift.nanos();
-                onFrame(frame);
+                stream.onHeard(silenceNanos);
+                onFrame(frame, stream);
             }
         } catch (RuntimeException e) {
             close(e);
@@ -226,9 +284,18 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         }
     }
 
-    private void onFrame(WebSocketFrame frame) {
+    private void ping() {
+        pingedNanos = shift.nanos();
+        write(question == 0 ? new PingWebSocketFrame() : new PingWebSocketFrame(Unpooled.copyLong(question)));
+    }
+
+    private void onFrame(WebSocketFrame frame, Stream served) {
         switch (frame) {
-            case PongWebSocketFrame _ -> {}
+            case PongWebSocketFrame pong -> {
+                if (pong.content().readableBytes() == Long.BYTES) {
+                    served.onAnswer(pong.content().readLong());
+                }
+            }
             case PingWebSocketFrame ping ->
                 write(new PongWebSocketFrame(channel.alloc()
                         .directBuffer(ping.content().readableBytes())
@@ -237,11 +304,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                 end();
                 sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
             }
-            default -> {
-                if (stream != null) {
-                    stream.onMessage(frame.content());
-                }
-            }
+            default -> served.onMessage(frame.content());
         }
     }
 
@@ -279,6 +342,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         }
         closed = true;
         heardNanos = shift.nanos();
+        release();
         pauseReading(false);
         if (stream != null) {
             stream.onClose();

@@ -53,7 +53,7 @@ abstract class OperatorCommand implements Runnable {
                                 + " may not do that (forbidden): it takes an operator's key that covers the accounts concerned, and no key revokes itself",
                         e);
             }
-            if (e.timedOut()) {
+            if (e.inDoubt()) {
                 String advice = saved
                         ? "; it may have taken effect. Run the same command again to find out: it acts only once"
                         : "; kestrel operations shows whether it took effect";

@@ -136,9 +136,12 @@ final class Sender implements Agent {
             if (intendedNanos > nowNanos) {
                 return intendedNanos;
             }
+            if (!timers.isSet(row, clientOf(row.request))) {
+                return IDLE;
+            }
             if (row.rejection != null) {
                 rejectUnsent(nowNanos);
-            } else if (!timers.isSet(row, clientOf(row.request)) || !offerRow(intendedNanos)) {
+            } else if (!offerRow(intendedNanos)) {
                 return IDLE;
             }
             sendLag.record(nowNanos - intendedNanos);

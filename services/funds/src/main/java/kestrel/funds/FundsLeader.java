@@ -144,7 +144,18 @@ final class FundsLeader implements Leadership {
                 case Call.ReadVenue call -> operators.readVenue(caller, envelope, call);
                 case TapeCall call -> outbox.reply(caller, tapes.answer(envelope.keyTag(), call));
                 case Call.Transfers chunk ->
-                    limited(caller, envelope, chunk.callId(), () -> transfers.submit(caller, envelope, chunk));
+                    limited(
+                            caller,
+                            envelope,
+                            chunk.callId(),
+                            () -> transfers.submit(caller, envelope, chunk, () -> false));
+                case Call.SessionTransfers(long session, Call.Transfers chunk) ->
+                    limited(
+                            caller,
+                            envelope,
+                            chunk.callId(),
+                            () -> transfers.submit(
+                                    caller, envelope, chunk, () -> sessions.isDisplaced(caller, session)));
             }
             outbox.flush();
         }

@@ -77,6 +77,7 @@ public final class SessionRequests {
             while (slot == NONE && sessions.size() >= capacity.limits().sessions()) {
                 evict(sessions.evictions.victimForSession(keyTag));
             }
+            tellDisplaced(slot, caller);
             slot = recorder.attach(keyTag, attach.session(), attach.epoch());
             keyOrders.onAttached(slot, keyTag);
             detach(slot);
@@ -98,6 +99,12 @@ public final class SessionRequests {
             recorder.close(slot);
             reply(caller, close.session(), close.epoch(), slot, Status.CLOSED);
         }
+    }
+
+    /** Whether a call that names this session, or zero for none, comes from another connection than its latest attach. */
+    public boolean isDisplaced(Caller caller, long sessionId) {
+        int slot = sessionId == 0 ? NONE : sessions.find(caller.keyTag(), sessionId);
+        return slot != NONE && attachment(slot, caller.origin(), caller.connection(), sessions.epoch(slot)) == null;
     }
 
     /** For a timer that has fired. See {@link Fences}. */
@@ -267,6 +274,14 @@ public final class SessionRequests {
         return latest != null && latest.caller.isAt(origin, connection) && epoch == sessions.epoch(slot)
                 ? latest
                 : null;
+    }
+
+    /** It might otherwise learn only from its next request. */
+    private void tellDisplaced(int slot, Caller successor) {
+        Attachment earlier = attachments.get(slot);
+        if (earlier != null && !earlier.caller.isAt(successor.origin(), successor.connection())) {
+            reply(earlier.caller, earlier.sessionId, sessions.epoch(slot), slot, Status.STALE_EPOCH);
+        }
     }
 
     private void tellOfFence(int slot) {

@@ -67,6 +67,14 @@ class ControlsTest {
             cluster.succeed("up");
             TestCluster.await(() -> !cluster.succeed("orders").contains("BTC-USD"));
             assertThat(cluster.succeed("orders")).contains("1,7,ETH-USD");
+
+            assertThat(send(cluster, """
+                    0,2,new,9,NO-PAIR,buy,limit,gtc,90,1,,,,,,,3000
+                    0,2,new,10,BTC-USD,buy,limit,gtc,90,1,,,,,,,
+                    """))
+                    .as("a rejected row sets its timer too")
+                    .contains("10,accepted,,BTC-USD,");
+            TestCluster.await(() -> !cluster.succeed("orders").contains("BTC-USD"));
             cluster.succeed("audit");
         }
     }

@@ -21,6 +21,7 @@ public sealed interface Call
                 Call.ListBalances,
                 Call.ListOrders,
                 Call.Transfers,
+                Call.SessionTransfers,
                 Call.ReadProgress,
                 Call.Operate,
                 Call.ReadVenue,
@@ -41,6 +42,7 @@ public sealed interface Call
             case ListBalances.TYPE -> new ListBalances(in.varint(), in.count());
             case ListOrders.TYPE -> new ListOrders(in.varint(), in.count());
             case Transfers.TYPE -> Transfers.read(in);
+            case SessionTransfers.TYPE -> SessionTransfers.read(in);
             case ReadProgress.TYPE -> new ReadProgress(in.varint());
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
@@ -94,6 +96,24 @@ public sealed interface Call
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).i64(session).varint(epoch);
+        }
+    }
+
+    /** A chunk that is applied only while its connection has the session's latest attach, and else fails retryably. */
+    record SessionTransfers(long session, Transfers chunk) implements Call {
+        static final int TYPE = 32;
+
+        @Override
+        public void write(Encoder out) {
+            chunk.write(out.u8(TYPE).i64(session));
+        }
+
+        private static SessionTransfers read(Decoder in) {
+            long session = in.i64();
+            if (in.u8() != Transfers.TYPE) {
+                throw new MalformedException("a chunk of transfers must follow the session");
+            }
+            return new SessionTransfers(session, Transfers.read(in));
         }
     }
 

@@ -59,7 +59,7 @@ public final class AccountCalls {
             return;
         }
         switch (call) {
-            case AccountCall.CancelAfter timer -> outbox.reply(caller, timers.set(sender.keyTag(), throttle, timer));
+            case AccountCall.CancelAfter timer -> outbox.reply(caller, timers.set(caller, throttle, timer));
             case AccountCall.ReadFate read ->
                 reads.start(
                         caller,

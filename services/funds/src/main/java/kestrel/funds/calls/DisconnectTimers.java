@@ -2,6 +2,7 @@ package kestrel.funds.calls;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Recorder;
 import kestrel.funds.Removals;
@@ -74,8 +75,12 @@ public final class DisconnectTimers {
         });
     }
 
-    /** For a sender that may trade the account. A renewal or a stop is never refused. */
-    Reply set(long keyTag, Throttle throttle, AccountCall.CancelAfter call) {
+    /** For a sender that may trade the account. No limit refuses a renewal or a stop. */
+    Reply set(Caller caller, Throttle throttle, AccountCall.CancelAfter call) {
+        if (sessions.isDisplaced(caller, call.session())) {
+            return new Reply.Failed(call.callId(), Reason.NOT_READY);
+        }
+        long keyTag = caller.keyTag();
         long millis = call.timeoutMillis();
         if (millis != 0
                 && (millis < AccountCall.CancelAfter.MIN_MILLIS || millis > AccountCall.CancelAfter.MAX_MILLIS)) {

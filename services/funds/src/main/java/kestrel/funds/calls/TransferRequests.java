@@ -5,6 +5,7 @@ import static kestrel.state.RecordTable.NONE;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import kestrel.funds.Barriers;
 import kestrel.funds.Caller;
 import kestrel.funds.Capacity;
@@ -66,7 +67,8 @@ public final class TransferRequests {
         this.prefetch = new Prefetch(state);
     }
 
-    public void submit(Caller caller, Envelope sender, Call.Transfers call) {
+    /** No row is decided while {@code isDisplaced}, which is asked when the chunk has its turn. */
+    public void submit(Caller caller, Envelope sender, Call.Transfers call, BooleanSupplier isDisplaced) {
         if (!sender.access.includes(Key.Access.TRANSFER)
                 || !call.rows().stream().allMatch(row -> caller.covers(row.account()))) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
@@ -76,7 +78,7 @@ public final class TransferRequests {
             if (chunks.isEmpty()) {
                 waiters.add(this::advance);
             }
-            chunks.add(new Chunk(caller, sender.keyId(), call));
+            chunks.add(new Chunk(caller, sender.keyId(), call, isDisplaced));
         }
     }
 
@@ -88,7 +90,9 @@ public final class TransferRequests {
     private boolean advance() {
         while (!chunks.isEmpty() && waiters.spend(1)) {
             Chunk chunk = chunks.element();
-            Reply reply = chunk.advance();
+            Reply reply = chunk.isDisplaced.getAsBoolean()
+                    ? new Reply.Failed(chunk.call.callId(), Reason.NOT_READY)
+                    : chunk.advance();
             if (reply == null) {
                 return false;
             }
@@ -136,12 +140,14 @@ public final class TransferRequests {
         private final Caller caller;
         private final String keyId;
         private final Call.Transfers call;
+        private final BooleanSupplier isDisplaced;
         private final Barriers.Barrier barrier = barriers.current();
         private int batch = NONE;
         private int repeated;
         private long deadline;
 
-        Chunk(Caller caller, String keyId, Call.Transfers call) {
+        Chunk(Caller caller, String keyId, Call.Transfers call, BooleanSupplier isDisplaced) {
+            this.isDisplaced = isDisplaced;
             this.caller = caller;
             this.keyId = keyId;
             this.call = call;

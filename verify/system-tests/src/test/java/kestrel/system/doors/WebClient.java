@@ -106,12 +106,33 @@ final class WebClient implements AutoCloseable {
         final List<JsonNode> reports = new ArrayList<>();
 
         String cursor = "";
+        private volatile boolean deaf;
         private final CompletableFuture<WebSocket> connection = new CompletableFuture<>();
         private final BlockingQueue<JsonNode> messages = new LinkedBlockingQueue<>();
         private final StringBuilder partial = new StringBuilder();
 
         void send(String json) {
             connection.join().sendText(Jsons.quote(json), true).join();
+        }
+
+        void sendIfOpen(String json) {
+            connection
+                    .join()
+                    .sendText(Jsons.quote(json), true)
+                    .exceptionally(_ -> null)
+                    .join();
+        }
+
+        /** Stops reading, and so answering pings, once this operation has its reply. */
+        void sendAndTurnDeaf(String json) throws InterruptedException {
+            deaf = true;
+            send(json);
+            next("reply");
+        }
+
+        void listenAgain() {
+            deaf = false;
+            connection.join().request(1);
         }
 
         void abort() {
@@ -162,11 +183,13 @@ final class WebClient implements AutoCloseable {
         @Override
         public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
             partial.append(text);
+            if (!deaf || !last || !partial.toString().contains("\"reply\"")) {
+                socket.request(1);
+            }
             if (last) {
                 messages.add(Jsons.parse(partial.toString()));
                 partial.setLength(0);
             }
-            socket.request(1);
             return null;
         }
 

@@ -185,11 +185,38 @@ class WebTradingTest {
     void aNewConnectionOfASessionEndsTheOldOne() throws InterruptedException {
         Socket old = web.stream("session=desk&accounts=none");
         Socket fresh = other.stream("session=desk&accounts=none");
-        old.send(op("new", order(maker, 1, "sell", "10", "1", pair, "")));
+        old.sendIfOpen(op("new", order(maker, 1, "sell", "10", "1", pair, "")));
         assertHas(old.next("closing"), "{'error':'session_taken'}");
         status(maker, 1).is(200, "{'state':'unknown'}");
         fresh.send(op("new", order(maker, 1, "sell", "10", "1", pair, "")));
         fresh.awaitReport("{'event':'accepted'}");
+    }
+
+    @Test
+    void anOldConnectionThatSendsNothingIsEndedToo() throws InterruptedException {
+        Socket old = web.stream("session=idle&accounts=none");
+        other.stream("session=idle&accounts=none");
+        assertHas(old.next("closing"), "{'error':'session_taken'}");
+    }
+
+    @Test
+    void anOrderFromAClientThatHasNotHeardOfItsTimersFiringIsRefusedAndSoIsItsResend() throws InterruptedException {
+        Socket deaf = web.stream("session=deaf&accounts=none");
+        post(maker, 1, "sell", "10", "1", pair, "").is(200, "{}");
+        deaf.sendAndTurnDeaf("{'op':'cancel_after','account':" + maker + ",'timeout_ms':2000}");
+        TestVenue.await(() -> Jsons.has(status(maker, 1).body(), Jsons.parse(Jsons.quote("{'state':'done'}"))));
+        deaf.send(op("new", order(maker, 2, "sell", "10", "1", pair, "")));
+        deaf.listenAgain();
+        assertHas(deaf.awaitReport("{'client_order_id':2}"), "{'event':'refused','reason':'timer_fired'}");
+
+        Socket back = other.stream("session=deaf&accounts=none");
+        back.send(op("new", order(maker, 2, "sell", "10", "1", pair, ",'resent':true")));
+        assertHas(back.awaitReport("{'client_order_id':2}"), "{'event':'refused','reason':'timer_fired'}");
+        long id = 2;
+        do {
+            back.send(op("new", order(maker, ++id, "sell", "10", "1", pair, "")));
+        } while (back.awaitReport("{'client_order_id':" + id + "}").has("reason"));
+        status(maker, 2).is(200, "{'state':'unknown'}");
     }
 
     @Test

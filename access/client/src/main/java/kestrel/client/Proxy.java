@@ -1,0 +1,101 @@
+package kestrel.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import kestrel.platform.Platform;
+import kestrel.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For the venue's own doors, whose clients act for a firm at the other end of a connection. That such a client runs, or has
+ * heard of something, says nothing about the firm. So it renews timers only while the firm has lately been heard. And it lifts
+ * the fence of a fired timer only at an order which the firm sent after it had heard of the firing, and of the refusal of every
+ * order from before. The firm shows what it has heard by answering numbered questions.
+ */
+public final class Proxy {
+    private final Client client;
+    private final Platform platform;
+    private final List<Attachment> attachments;
+    private final Timers timers;
+    private final LongConsumer ask;
+    private final CompletableFuture<Void> whenAttached = new CompletableFuture<>();
+    private long question;
+    private long asked;
+    private long answered;
+
+    Proxy(Client client, Platform platform, List<Attachment> attachments, Timers timers, LongConsumer ask) {
+        this.client = client;
+        this.platform = platform;
+        this.attachments = attachments;
+        this.timers = timers;
+        this.ask = ask;
+        timers.renewUntil(Long.MIN_VALUE);
+    }
+
+    /**
+     * Completes once the session is this client's in every partition. From then on, a client that takes it over keeps it. The
+     * firm must not be able to send requests sooner, or a connection that it has since replaced could still win the session.
+     */
+    public CompletableFuture<Void> whenAttached() {
+        return whenAttached.copy();
+    }
+
+    /** The shortest timeout among the timers that the client renews, or {@code Long.MAX_VALUE}. */
+    public long shortestTimeoutNanos() {
+        return timers.shortestRenewedNanos();
+    }
+
+    /** The firm has sent something, and counts as alive for this long. */
+    public void onHeard(long forNanos) {
+        if (timers.renewUntil(platform.nanos() + forNanos)) {
+            client.wake();
+        }
+    }
+
+    /** The latest, or zero before the first. */
+    public long question() {
+        return asked;
+    }
+
+    /** Call it in the order of the firm's messages: after every request that came before the answer has been offered. */
+    public void onAnswer(long answeredQuestion) {
+        if (answeredQuestion <= asked) {
+            answered = Math.max(answered, answeredQuestion);
+        }
+    }
+
+    /** As {@link Client#offer}. A copy is a request that the firm says it may have sent before. */
+    public boolean offer(Request request, long tag, boolean isCopy) {
+        return client.offer(request, tag, isCopy);
+    }
+
+    /** The question that a new fence waits for. One that was there before the firm could send needs none. */
+    long onFenced() {
+        return whenAttached.isDone() ? ++question : 0;
+    }
+
+    void onNumbered(@Nullable Fence fence, Request request, boolean isCopy) {
+        if (fence != null && !fence.isLifted() && !request.cancels() && fence.meet(request, isCopy, answered)) {
+            timers.renewNow();
+        }
+    }
+
+    void step() {
+        if (!whenAttached.isDone()
+                && (client.isReady()
+                        || (!attachments.isEmpty() && attachments.stream().allMatch(Attachment::isStarted)))) {
+            whenAttached.complete(null);
+        }
+        for (int i = 0; i < attachments.size(); i++) {
+            Fence fence = attachments.get(i).fence();
+            if (fence != null && fence.takeQuestion(question + 1)) {
+                question++;
+            }
+        }
+        if (asked < question) {
+            asked = question;
+            ask.accept(question);
+        }
+    }
+}

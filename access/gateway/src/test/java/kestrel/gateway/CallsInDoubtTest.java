@@ -1,0 +1,81 @@
+package kestrel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import kestrel.client.ClientException;
+import kestrel.client.ClientOptions;
+import kestrel.client.TransferBatch;
+import kestrel.protocol.Reason;
+import kestrel.protocol.funds.Call;
+import org.junit.jupiter.api.Test;
+
+/** A call fails with a cause that means "no effect" only if none of its copies can have had any. */
+class CallsInDoubtTest {
+    /** Its account is in the first of the two partitions. */
+    private static final TransferBatch DEPOSIT = new TransferBatch("wire", List.of(new Call.Transfers.Row(2, 0, 5)));
+
+    private final Rig rig = new Rig();
+    private final Rig.User bank = rig.connect(new ClientOptions(Rig.ADDRESSES, "operator", "secret"));
+
+    @Test
+    void aDepositIsInDoubtIfItsKeyIsRevokedBeforeTheReply() {
+        CompletableFuture<?> deposit = depositWithoutReply();
+        CompletableFuture<?> read = bank.client.balances(2);
+        rig.venue.venue = FakeVenue.venue(2, List.of(FakeVenue.TRADER));
+
+        assertThat(bank.failure()).isEqualTo("bad_key");
+        assertInDoubt(deposit);
+        assertThat(failureOf(read).code()).isEqualTo("bad_key");
+        assertThat(failureOf(bank.client.transfer(DEPOSIT, _ -> {})).code()).isEqualTo("bad_key");
+    }
+
+    @Test
+    void aForbiddenResendSaysNothingOfTheFirstCopy() {
+        CompletableFuture<?> deposit = depositWithoutReply();
+        rig.venue.chunksAllowed = 0;
+        rig.backends[0].changeLeader();
+        rig.backends[0].repliesHeld = false;
+
+        assertInDoubt(deposit);
+    }
+
+    @Test
+    void norDoesAForbiddenChunkOfThoseBeforeIt() {
+        rig.venue.chunksAllowed = 1;
+
+        assertInDoubt(bank.client.transfer(DEPOSIT, _ -> {}));
+    }
+
+    @Test
+    void aDepositWhoseOnlyCopyIsForbiddenHadNoEffect() {
+        rig.venue.chunksAllowed = 0;
+        ClientException failure = failureOf(bank.client.transfer(DEPOSIT, _ -> {}));
+
+        assertThat(failure.reason()).isEqualTo(Reason.FORBIDDEN);
+        assertThat(failure.inDoubt()).isFalse();
+    }
+
+    private CompletableFuture<?> depositWithoutReply() {
+        rig.backends[0].repliesHeld = true;
+        CompletableFuture<?> deposit = bank.client.transfer(DEPOSIT, _ -> {});
+        bank.host.post(() -> {});
+        rig.await(() -> !rig.venue.moved.isEmpty());
+        return deposit;
+    }
+
+    private void assertInDoubt(CompletableFuture<?> call) {
+        ClientException failure = failureOf(call);
+        assertThat(rig.venue.moved).hasSize(1);
+        assertThat(failure.code()).isEqualTo("unknown");
+        assertThat(failure.inDoubt()).isTrue();
+        assertThat(failure.reason()).isNull();
+    }
+
+    private ClientException failureOf(CompletableFuture<?> call) {
+        bank.host.post(() -> {});
+        rig.await(call::isDone);
+        return (ClientException) call.exceptionNow();
+    }
+}

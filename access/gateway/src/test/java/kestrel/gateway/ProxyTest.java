@@ -1,0 +1,161 @@
+package kestrel.gateway;
+
+import static kestrel.gateway.Rig.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.client.Proxy;
+import kestrel.protocol.client.Accounts;
+import org.junit.jupiter.api.Test;
+
+/** A door's client, which acts for a firm that may be gone. */
+class ProxyTest {
+    private static final long SESSION = 7;
+    private static final String FIRED = "refused timer_fired";
+
+    private final Rig rig = new Rig();
+
+    @Test
+    void aClientThatActsForItselfHasHeardAndTradesOn() {
+        Rig.User user = rig.connect(Rig.options().takeOver(SESSION).accounts(Accounts.none()));
+        fire();
+        user.send(buy(1, 1, 0));
+        user.finish();
+
+        assertThat(user.story()).containsExactly("1 accepted");
+    }
+
+    @Test
+    void ordersMeetTheFenceUntilTheFirmHasHeardOfTheFiringAndOfTheirRefusals() {
+        Door door = new Door();
+        fire();
+        long aboutFiring = door.questions.getLast();
+
+        assertThat(door.send(1, false)).isEqualTo(FIRED);
+        door.proxy.onAnswer(aboutFiring);
+        assertThat(door.send(2, false)).isEqualTo(FIRED);
+        door.answer();
+        assertThat(door.send(3, false)).isEqualTo("accepted");
+    }
+
+    @Test
+    void anAnswerToAQuestionThatWasNotAskedShowsNothing() {
+        Door door = new Door();
+        door.proxy.onAnswer(100);
+        fire();
+
+        assertThat(door.send(1, false)).isEqualTo(FIRED);
+    }
+
+    @Test
+    void aLaterConnectionsResendsMeetTheFenceAndARetryLiftsIt() {
+        new Door().user.client.close();
+        rig.venue.fence(SESSION);
+        Door door = new Door();
+
+        assertThat(door.send(1, true)).isEqualTo(FIRED);
+        door.answer();
+        assertThat(door.send(2, true)).isEqualTo(FIRED);
+        door.answer();
+        assertThat(door.send(1, true)).isEqualTo("accepted");
+    }
+
+    @Test
+    void aLaterConnectionWithNothingToResendTradesAtOnce() {
+        new Door().user.client.close();
+        rig.venue.fence(SESSION);
+
+        assertThat(new Door().send(1, false)).isEqualTo("accepted");
+    }
+
+    @Test
+    void timersAreRenewedOnlyWhileTheFirmIsHeard() {
+        Door door = new Door();
+        door.proxy.onHeard(Duration.ofSeconds(1).toNanos());
+        door.user.get(door.user.client.cancelOnDisconnect(1, 0, Duration.ofMillis(400)));
+        rig.run(1100);
+        int whileHeard = rig.venue.timerCalls.size();
+        rig.run(5000);
+
+        assertThat(whileHeard).isGreaterThan(8);
+        assertThat(rig.venue.timerCalls).hasSize(whileHeard);
+        door.user.host.post(() -> door.proxy.onHeard(Duration.ofSeconds(1).toNanos()));
+        rig.run(50);
+        assertThat(rig.venue.timerCalls).hasSize(whileHeard + 1);
+    }
+
+    @Test
+    void theShortestTimeoutIsThatOfTheTimersStillRenewed() {
+        Door door = new Door();
+        door.user.get(door.user.client.cancelOnDisconnect(1, 0, Duration.ofSeconds(1)));
+        door.user.get(door.user.client.cancelOnDisconnect(2, 0, Duration.ofSeconds(5)));
+        door.user.get(door.user.client.cancelOnDisconnect(1, 0, Duration.ofSeconds(60)));
+
+        assertThat(door.proxy.shortestTimeoutNanos())
+                .isEqualTo(Duration.ofSeconds(5).toNanos());
+    }
+
+    @Test
+    void aSharedSessionsTimersFenceNobody() {
+        Rig.User user = rig.connect(Rig.options().shared());
+        user.get(user.client.cancelAfter(1, 0, Duration.ofSeconds(1)));
+
+        assertThat(rig.venue.timerCalls.getFirst().session()).isZero();
+    }
+
+    @Test
+    void theFirmIsLetInOnlyOnceFundsHasAttachedTheSession() {
+        rig.backends[0].repliesHeld = true;
+        Rig.User user = rig.new User(Rig.optionsFor(0).takeOver(SESSION));
+        Proxy proxy = user.client.actFor(_ -> {});
+        rig.run(100);
+
+        assertThat(proxy.whenAttached()).isNotDone();
+        rig.backends[0].repliesHeld = false;
+        user.get(proxy.whenAttached());
+    }
+
+    @Test
+    void aClientThatHasLostItsSessionDoesNotTakeItBackInANewPartition() {
+        Rig.User earlier = rig.connect(Rig.optionsFor(0).takeOver(SESSION));
+        rig.backends[0].fundsCut = true;
+        Rig.User later = rig.connect(Rig.optionsFor(1).takeOver(SESSION));
+        rig.venue.split();
+        rig.run(50);
+        rig.backends[0].fundsCut = false;
+
+        assertThat(earlier.failure()).isEqualTo("session_taken");
+        later.send(buy(2, 1, 0));
+        later.finish();
+        assertThat(later.story()).contains("1 accepted");
+    }
+
+    private void fire() {
+        rig.venue.fence(SESSION);
+        rig.backends[0].changeLeader();
+        rig.run(50);
+    }
+
+    private final class Door {
+        final List<Long> questions = new ArrayList<>();
+        final Rig.User user = rig.new User(Rig.optionsFor(0).takeOver(SESSION).accounts(Accounts.none()));
+        final Proxy proxy = user.client.actFor(questions::add);
+
+        Door() {
+            rig.await(user.client::isReady);
+        }
+
+        String send(long id, boolean isCopy) {
+            user.host.post(
+                    () -> assertThat(proxy.offer(buy(1, id, 0), id, isCopy)).isTrue());
+            rig.run(50);
+            return user.story().getLast().substring((id + " ").length());
+        }
+
+        void answer() {
+            proxy.onAnswer(questions.getLast());
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package kestrel.web;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** The operations that a stream has read and has yet to serve, and the place among them of the peer's last answer to a ping. */
+final class Backlog {
+    private final ArrayDeque<Fields> operations = new ArrayDeque<>(1);
+    private final LongConsumer onAnswer;
+    /** Of the messages since it was last empty. */
+    private long bytes;
+
+    private long answer;
+    private int aheadOfAnswer;
+
+    /** {@code onAnswer} hears of each answer once the operations that came before it have been served. */
+    Backlog(LongConsumer onAnswer) {
+        this.onAnswer = onAnswer;
+    }
+
+    void add(List<Fields> message, int messageBytes) {
+        bytes = operations.isEmpty() ? messageBytes : bytes + messageBytes;
+        operations.addAll(message);
+    }
+
+    void addAnswer(long question) {
+        if (operations.isEmpty()) {
+            onAnswer.accept(question);
+        } else if (aheadOfAnswer == 0 || question > answer) {
+            answer = question;
+            aheadOfAnswer = operations.size();
+        }
+    }
+
+    boolean isEmpty() {
+        return operations.isEmpty();
+    }
+
+    boolean isFull() {
+        return operations.size() >= Limits.WAITING_OPERATIONS || (bytes >= Limits.WAITING_BYTES && !isEmpty());
+    }
+
+    Fields first() {
+        return operations.getFirst();
+    }
+
+    /** Does nothing if serving it has cleared the backlog. */
+    void removeFirst() {
+        if (operations.poll() != null && aheadOfAnswer > 0 && --aheadOfAnswer == 0) {
+            onAnswer.accept(answer);
+        }
+    }
+
+    void clear() {
+        operations.clear();
+    }
+}

@@ -28,6 +28,7 @@ import kestrel.platform.Partner;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Split;
@@ -205,6 +206,17 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             return newcomer.isLive();
         }
         return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
+    }
+
+    /** Whether it has lost its log, and not recovered since. */
+    public boolean isRefilling() {
+        return group.isRefilling();
+    }
+
+    /** The history that its log is in, or {@link History#UNKNOWN} while its state may be from before a restore. */
+    public long history() {
+        Venue venue = state == null || state.position() < visible() || isRefilling() ? null : state.venue();
+        return venue == null ? History.UNKNOWN : venue.listing().history();
     }
 
     /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. */

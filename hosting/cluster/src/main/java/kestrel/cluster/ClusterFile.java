@@ -10,6 +10,7 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
+import kestrel.protocol.History;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,20 @@ import org.jspecify.annotations.Nullable;
  * since only the funds log may change them.
  *
  * @param id stamped on every data file
+ * @param history the one that the restore which made the folder began. {@link History#UNKNOWN} if none did, or if a release
+ *     before 0.5.0 did
  * @param test whether generated money and traffic may be sent to the cluster
  * @param tls whether every connection is encrypted
  */
 public record ClusterFile(
-        long id, boolean test, boolean spin, boolean tls, int shards, Tuning tuning, List<ProcessSpec> members) {
+        long id,
+        long history,
+        boolean test,
+        boolean spin,
+        boolean tls,
+        int shards,
+        Tuning tuning,
+        List<ProcessSpec> members) {
     public ClusterFile {
         for (ProcessSpec member : members) {
             if (!member.name().matches("[a-z][a-z0-9-]{0,39}")) {
@@ -41,12 +51,16 @@ public record ClusterFile(
     }
 
     ClusterFile withMembers(List<ProcessSpec> changed) {
-        return new ClusterFile(id, test, spin, tls, shards, tuning, List.copyOf(changed));
+        return new ClusterFile(id, history, test, spin, tls, shards, tuning, List.copyOf(changed));
+    }
+
+    ClusterFile inHistory(long begun) {
+        return new ClusterFile(id, begun, test, spin, tls, shards, tuning, members);
     }
 
     static ClusterFile read(Path file) {
         return TomlFile.read(file, FolderVersion.CURRENT, toml -> {
-            toml.only("version", "id", "test", "spin", "tls", "shards", "tuning", "process");
+            toml.only("version", "id", "history", "test", "spin", "tls", "shards", "tuning", "process");
             Tuning tuning = Tuning.DEFAULT;
             TomlFile settings = toml.table("tuning");
             for (String key : settings.keys()) {
@@ -56,6 +70,7 @@ public record ClusterFile(
                     toml.tables("process").stream().map(ClusterFile::readMember).toList();
             return new ClusterFile(
                     HexFormat.fromHexDigitsToLong(toml.text("id")),
+                    toml.has("history") ? toml.number("history") : History.UNKNOWN,
                     toml.flag("test"),
                     toml.flag("spin"),
                     toml.has("tls") ? toml.flag("tls") : leavesLoopback(members),
@@ -73,17 +88,19 @@ public record ClusterFile(
 
     /** Every value has been checked to need no escaping. */
     String toml() {
-        StringBuilder toml = new StringBuilder("""
+        String restored = history == History.UNKNOWN ? "" : "history = " + history + "\n";
+        StringBuilder toml =
+                new StringBuilder("""
                 # A Kestrel cluster. Every host needs the same copy of this file.
                 version = %s
                 id = "%016x"
-                test = %s
+                %stest = %s
                 spin = %s
                 tls = %s
                 shards = %s
 
                 [tuning]
-                """.formatted(FolderVersion.CURRENT, id, test, spin, tls, shards));
+                """.formatted(FolderVersion.CURRENT, id, restored, test, spin, tls, shards));
         tuning.overrides().forEach((key, value) -> toml.append(Words.of(key) + " = " + value + "\n"));
         for (ProcessSpec member : members) {
             toml.append("\n[[process]]\nname = \"" + member.name() + "\"\n");

@@ -129,7 +129,8 @@ public final class ClusterFolder {
     }
 
     private Node newNode(String name, Platform platform, Disk data, Disk archive) {
-        return new Node(spec(member(name)), name, platform, data, archive, new Quirks(plantedDefect(name)));
+        return new Node(
+                spec(member(name)), file.history(), name, platform, data, archive, new Quirks(plantedDefect(name)));
     }
 
     /** Outside a test cluster, the file is not even read. */
@@ -283,6 +284,11 @@ public final class ClusterFolder {
     public ClusterFolder reload() {
         file = ClusterFile.read(path.resolve(CLUSTER_FILE));
         return this;
+    }
+
+    /** For a restore, which publishes the cluster file afterwards. */
+    public void setHistory(long history) {
+        file = file.inHistory(history);
     }
 
     /** Takes these as the processes. The cluster file changes only at {@link FolderWriter#publish}. */

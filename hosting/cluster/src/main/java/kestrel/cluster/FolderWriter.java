@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import kestrel.node.Node;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
@@ -36,6 +37,7 @@ final class FolderWriter {
                 path,
                 new ClusterFile(
                         new SecureRandom().nextLong(),
+                        History.UNKNOWN,
                         plan.test,
                         plan.spin,
                         plan.usesTls(members),

@@ -27,6 +27,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
 import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
 import kestrel.state.Memory;
@@ -52,10 +53,18 @@ public final class Node implements Agent {
     /**
      * Starts to listen and to recover.
      *
+     * @param history the one that the cluster file names, or {@link History#UNKNOWN}
      * @param disk the process's data folder
      * @param archiveDisk where sealed ledger segments go; processes may share it
      */
-    public Node(ClusterSpec spec, String name, Platform platform, Disk disk, Disk archiveDisk, Quirks quirks) {
+    public Node(
+            ClusterSpec spec,
+            long history,
+            String name,
+            Platform platform,
+            Disk disk,
+            Disk archiveDisk,
+            Quirks quirks) {
         ProcessSpec process = spec.process(name);
         mesh = new Mesh(platform, spec, name);
         mesh.listen();
@@ -72,7 +81,8 @@ public final class Node implements Agent {
             sync = () -> {};
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of(), condition.sickness());
         } else {
-            Services services = new Services(mesh, leaders, condition, disk, archiveDisk, quirks);
+            GuardedServices services = new GuardedServices(
+                    mesh, disk, history, () -> new Services(mesh, leaders, condition, disk, archiveDisk, quirks));
             role = services;
             reporter = services::report;
             sources = services::sources;
@@ -100,6 +110,12 @@ public final class Node implements Agent {
         int partition = spec.process(name).partition();
         Folder folder = new Folder(disk, Store.logPath(ServiceNames.funds(partition)), spec.id());
         Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
+        admit(spec, disk);
+    }
+
+    /** Spares a data folder that has just been given the cluster's history from being examined at its first start. */
+    public static void admit(ClusterSpec spec, Disk disk) {
+        Provenance.mark(spec, disk);
     }
 
     /** The logs that this process holds, for the simulator to compare with their other copies. */

@@ -34,6 +34,7 @@ import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
 import kestrel.protocol.Venue;
 import kestrel.replication.Replica;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,14 @@ final class Services implements Agent {
 
     Collection<Source> sources() {
         return host.sources();
+    }
+
+    Testimony testimony() {
+        if (replica == null || replica.isRefilling()) {
+            return Testimony.NONE;
+        }
+        long history = replica.history();
+        return history == History.UNKNOWN ? Testimony.PENDING : new Testimony(Testimony.Kind.SURE, history);
     }
 
     boolean leave() {

@@ -23,6 +23,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.state.DerivedMachine;
+import org.jspecify.annotations.Nullable;
 
 /** The derived services that the placement gives this process. It starts and deletes them as the placement changes. */
 final class Twins implements Agent {
@@ -68,6 +69,16 @@ final class Twins implements Agent {
             leaders.offer(stamp, venue);
             place(venue);
         }
+    }
+
+    /** The latest venue that the process with this data folder has heard of. */
+    static @Nullable Venue savedVenue(Folder data) {
+        Decoder saved = RecordFile.read(data, VENUE_FILE);
+        if (saved == null) {
+            return null;
+        }
+        var _ = saved.i64();
+        return Venue.read(saved);
     }
 
     boolean isLive() {

@@ -27,6 +27,7 @@ import kestrel.log.Segments;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.node.Machines;
+import kestrel.node.Node;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -172,6 +173,7 @@ public final class Restore {
             for (String member : members.subList(1, members.size())) {
                 copy(folder.dataDir(members.getFirst()), ServiceNames.funds(partition), folder.dataDir(member), 0);
             }
+            members.forEach(member -> Node.admit(spec, new FolderDisk(folder.dataDir(member))));
         }
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
             long from = wiring.isSettlement(index) ? archiveLedger(folder) : 0;
@@ -225,6 +227,7 @@ public final class Restore {
         History begun = History.after(
                 last.listing().history(), Stamp.micros(stamp), Instant.now().getEpochSecond(), new SecureRandom());
         history = begun.number();
+        folder.setHistory(history);
         Venue inHistory =
                 last.withListing(last.listing().with(last.listing().standing().with(begun)));
         Venue cleared = new SetHalted(true)

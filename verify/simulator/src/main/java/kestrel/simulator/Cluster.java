@@ -18,6 +18,7 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.protocol.History;
 import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
@@ -133,6 +134,7 @@ final class Cluster {
                 process,
                 platform -> new Node(
                         file,
+                        History.UNKNOWN,
                         process.name(),
                         platform,
                         disk,

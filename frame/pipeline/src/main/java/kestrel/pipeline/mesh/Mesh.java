@@ -221,9 +221,14 @@ public final class Mesh implements Agent {
         return nowNanos;
     }
 
+    /** Ends every connection, and dials again. No message handler may call it. */
+    public void reconnect() {
+        List.copyOf(links).forEach(Link::close);
+    }
+
     /** Closes every link, for a tool that has finished. */
     public void close() {
-        List.copyOf(links).forEach(Link::close);
+        reconnect();
         links.clear();
     }
 

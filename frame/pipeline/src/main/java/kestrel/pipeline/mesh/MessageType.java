@@ -70,6 +70,8 @@ public enum MessageType {
 
     /** Asks a funds member for its wall clock, and for the venue's time if it is sure of that. */
     ASK_TIME,
+    /** Asks a funds member which history the venue is in. */
+    ASK_HISTORY,
     /** Asks a funds member on the same host for its process id. */
     ASK_PROCESS_ID,
     /** From a funds member: the named process has been killed, though its connections are still open. */

@@ -70,7 +70,7 @@ public final class Group {
     }
 
     /** Whether this member lost its log and has not recovered since. What it has fetched so far vouches for nothing. */
-    boolean isRefilling() {
+    public boolean isRefilling() {
         return refilling;
     }
 

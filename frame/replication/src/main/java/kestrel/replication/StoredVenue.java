@@ -1,0 +1,44 @@
+package kestrel.replication;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Entry;
+import kestrel.log.Folder;
+import kestrel.log.Restored;
+import kestrel.log.Segments;
+import kestrel.log.Snapshots;
+import kestrel.protocol.Venue;
+import kestrel.state.Memory;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** The venue that a funds member's files lead to, found without opening its log for writing. */
+public final class StoredVenue {
+    private static final int BLOCK_BYTES = 1 << 20;
+
+    private StoredVenue() {}
+
+    /** Null if they lead to none. This blocks, for as long as a start takes. */
+    public static @Nullable Venue read(
+            Folder snapshots, Folder log, Function<Memory, ReplicatedMachine> machines, Consumer<String> onDamage) {
+        Restored<ReplicatedMachine> loaded = new Snapshots(snapshots, onDamage).loadNewest(machines, _ -> {});
+        ReplicatedMachine machine = loaded == null ? machines.apply(new Memory()) : loaded.machine();
+        Applier applier = new Applier(
+                machine,
+                new FeedbackCursors(loaded == null ? List.of() : loaded.header().inputs()));
+        Segments segments = new Segments(log);
+        Block block = new Block(BLOCK_BYTES);
+        Entry entry = new Entry();
+        Cursor at = loaded == null ? Cursor.START : loaded.header().output();
+        for (; segments.readAfter(at, Long.MAX_VALUE, BLOCK_BYTES, block); at = block.endCursor()) {
+            for (long position = at.position(); position < block.end(); position = entry.end()) {
+                applier.add(entry.read(block, position));
+            }
+            applier.run();
+        }
+        return machine.venue();
+    }
+}

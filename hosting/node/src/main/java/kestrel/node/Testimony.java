@@ -1,0 +1,56 @@
+package kestrel.node;
+
+import java.util.Collections;
+import java.util.List;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
+
+/** What a funds member says when it is asked which history the venue is in. */
+record Testimony(Kind kind, long history) {
+    static final Testimony PENDING = new Testimony(Kind.PENDING, History.UNKNOWN);
+    static final Testimony NONE = new Testimony(Kind.NONE, History.UNKNOWN);
+
+    enum Kind {
+        /** It is still reading its files. */
+        PENDING,
+        /** It has lost them. */
+        NONE,
+        /** From files that have yet to be admitted. */
+        CLAIMED,
+        SURE
+    }
+
+    /**
+     * The history that the members of one partition establish, or {@link History#UNKNOWN}. One disk may be bad, so two that
+     * agree are enough, and so is one beside a disk that is lost.
+     *
+     * @param withoutSilent whether a member that has not been heard has had time enough
+     */
+    static long verdict(List<Testimony> heard, boolean withoutSilent) {
+        for (Testimony one : heard) {
+            if (one.kind == Kind.SURE) {
+                return one.history;
+            }
+        }
+        if (heard.contains(PENDING) || heard.size() < ClusterSpec.MEMBERS - (withoutSilent ? 1 : 0)) {
+            return History.UNKNOWN;
+        }
+        List<Testimony> claims =
+                heard.stream().filter(one -> one.kind == Kind.CLAIMED).toList();
+        return claims.stream()
+                .filter(claim -> 2 * Collections.frequency(claims, claim) > claims.size())
+                .mapToLong(Testimony::history)
+                .findAny()
+                .orElse(History.UNKNOWN);
+    }
+
+    static Testimony read(Decoder in) {
+        return new Testimony(in.code(Kind.values()), in.signed());
+    }
+
+    Encoder write() {
+        return new Encoder().code(kind).signed(history);
+    }
+}

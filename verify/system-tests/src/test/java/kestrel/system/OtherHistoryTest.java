@@ -1,0 +1,104 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored venue in which a funds member and a twin start with their disks from before the restore. */
+@Timeout(600)
+class OtherHistoryTest {
+    private static final List<String> STRANGERS = List.of("funds-1", "matching-0");
+
+    @TempDir
+    Path files = Path.of("");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyAreRefusedAndChangeNothing(boolean restoredByAnEarlierRelease) throws IOException {
+        Path dir = files.resolve("restored");
+        ClusterFolder old;
+        String kept;
+        try (TestCluster before = new TestCluster(files.resolve("old"))) {
+            old = before.folder;
+            before.upAndFund();
+            before.trade(200);
+            before.succeed("backup", "--to=" + files.resolve("backup"));
+            kept = before.succeed("trades");
+            before.trade(200);
+            before.succeed("down");
+        }
+        Invocation.in(dir, "restore", "--from=" + files.resolve("backup"), "--no-archive")
+                .output();
+        for (String name : STRANGERS) {
+            ClusterFolder.deleteTree(ClusterFolder.open(dir).dataDir(name));
+            Files.move(old.dataDir(name), ClusterFolder.open(dir).dataDir(name));
+        }
+        if (restoredByAnEarlierRelease) {
+            forgetTheRestore(ClusterFolder.open(dir));
+        }
+
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(dir))) {
+            List<Map<Path, Integer>> disks = contentsOfStrangers(restored.folder);
+            restored.handle.processes().start(restored.folder.names());
+            for (String name : STRANGERS) {
+                TestCluster.await(
+                        () -> restored.handle.processes().exitCause(name).isPresent() || isLive(restored, name));
+                assertThat(restored.handle.processes().exitCause(name).orElse("it is live"))
+                        .contains("belongs to another history");
+            }
+            assertThat(contentsOfStrangers(restored.folder)).isEqualTo(disks);
+
+            STRANGERS.forEach(name -> ClusterFolder.deleteTree(restored.folder.dataDir(name)));
+            restored.succeed("up");
+            assertThat(restored.succeed("trades")).isEqualTo(kept);
+            restored.succeed("audit");
+        }
+    }
+
+    private static boolean isLive(TestCluster cluster, String name) {
+        var status = cluster.handle
+                .status(List.of(name), Duration.ofSeconds(1))
+                .getFirst()
+                .status();
+        return status != null && status.live();
+    }
+
+    /** Earlier releases named no history in the cluster file, and marked no data folder. */
+    private static void forgetTheRestore(ClusterFolder folder) throws IOException {
+        Path file = folder.path().resolve("cluster.toml");
+        assertThat(file).content().contains("history = ");
+        Files.writeString(file, Files.readString(file).replaceFirst("history = .*\n", ""));
+        for (String name : folder.names()) {
+            Files.deleteIfExists(folder.dataDir(name).resolve("admitted"));
+        }
+    }
+
+    private static List<Map<Path, Integer>> contentsOfStrangers(ClusterFolder folder) throws IOException {
+        List<Map<Path, Integer>> disks = new ArrayList<>();
+        for (String name : STRANGERS) {
+            Map<Path, Integer> hashes = new TreeMap<>();
+            try (Stream<Path> tree = Files.walk(folder.dataDir(name))) {
+                for (Path file : tree.filter(Files::isRegularFile).toList()) {
+                    hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+                }
+            }
+            disks.add(hashes);
+        }
+        return disks;
+    }
+}

@@ -29,10 +29,15 @@ public final class ResultReader {
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Decoder in = new Decoder();
     private boolean continued;
+    private boolean late;
 
     public ResultReader wrap(Decoder entry) {
         in = entry;
         codec.reset();
+        late = isAt(ResultWriter.LATE);
+        if (late) {
+            in.skip(1);
+        }
         continued = isAt(ResultWriter.CONTINUED);
         if (continued) {
             in.skip(1);
@@ -49,6 +54,11 @@ public final class ResultReader {
     /** Whether {@link #request} began in an earlier entry, so that this one has no {@code REQUEST} record for it. */
     public boolean isContinued() {
         return continued;
+    }
+
+    /** Whether the entry is marked as going on with work that was put off. Earlier releases marked none. */
+    public boolean isLate() {
+        return late;
     }
 
     /** After the last record: whether the shard has put work off, and needs a later stamp to go on. */

@@ -8,7 +8,7 @@ package kestrel.protocol;
  * <p>A removal whose order had gone has a pair sequence number of zero, and no events.
  *
  * <p>A shard that has more to do than fits an entry ends it with one byte that says so. If that cuts a request short, the
- * next entry starts by naming it again.
+ * next entry starts by naming it again. Since 0.5.0, one byte before all else marks an entry that goes on with work put off.
  *
  * <p>{@code released} is always in units of the asset that the side pays, going back from locked to available.
  */
@@ -21,6 +21,7 @@ public final class ResultWriter {
     static final int MORE_TO_DO = OrderState.OF_REQUESTER | 4 << 5;
     static final int VISITED = OrderState.OF_REQUESTER | 5 << 5;
 
+    static final int LATE = OrderState.OF_REQUESTER | 6 << 5;
     private static final int NOWHERE = -1;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
@@ -62,6 +63,11 @@ public final class ResultWriter {
         inStepAt = inStep ? nextEnd : NOWHERE;
         nextStart = NOWHERE;
         out.varint(pairSeq);
+    }
+
+    /** Starts an entry that may hold the results of slices from before its stamp. */
+    public void late() {
+        out.u8(LATE);
     }
 
     /** Starts an entry whose first events are those of a request that the last one cut short. */

@@ -11,15 +11,21 @@ public final class TradeExtract {
     private final ResultReader stored = new ResultReader();
     private int lastPair;
     private long lastPairSeq;
+    private boolean late;
 
-    public void clear() {
+    /** Starts on another entry. See {@link ResultWriter#late}. */
+    public void clear(boolean isLate) {
         bytes.clear();
+        late = isLate;
     }
 
     public void add(Request taker, long pairSeq, Trade trade) {
         boolean first = bytes.isEmpty();
         if (first) {
             writer.wrap(bytes);
+            if (late) {
+                writer.late();
+            }
         }
         if (first || taker.pair != lastPair || pairSeq != lastPairSeq) {
             writer.request(taker, pairSeq);
@@ -31,8 +37,8 @@ public final class TradeExtract {
 
     /** Starts afresh with the trades of a stored entry. */
     public TradeExtract of(Decoder entry) {
-        clear();
-        for (stored.wrap(entry); stored.hasNext(); ) {
+        clear(stored.wrap(entry).isLate());
+        while (stored.hasNext()) {
             if (!stored.nextPlain() && stored.next() == LaneRecord.TRADE) {
                 add(stored.request, stored.pairSeq, stored.trade);
             }

@@ -50,7 +50,12 @@ public final class Rules {
         return reach(Rulebook.V0_4);
     }
 
-    /** A shard ends what has expired before each piece of a request that was cut short. */
+    /** A shard marks an entry that goes on with earlier input, and settlement marks the trades of any other. */
+    public boolean markLateResults() {
+        return reach(Rulebook.V0_5);
+    }
+
+    /** A request that was cut short ends where it would trade at or after an expiry time. */
     public boolean expireBetweenPieces() {
         return reach(Rulebook.V0_5);
     }

@@ -21,11 +21,19 @@ import org.jspecify.annotations.Nullable;
 /** Reads the whole ledger, archive included, checks each record against those before it, and adds the postings up. */
 final class LedgerCheck {
     /** A pair's terms from a stamp on, and those before them. */
-    private record Listed(Pair terms, long stamp, @Nullable Listed before) {}
+    private record Listed(
+            Pair terms, long number, long stamp, @Nullable Listed before) {}
 
     private final Findings findings;
     private final OperationCheck operations;
     private final Map<Integer, Listed> pairs = new HashMap<>();
+
+    /** By pair, the oldest terms that its next trade can have. A shard takes them in order, however far behind it is. */
+    private final Map<Integer, Listed> reached = new HashMap<>();
+
+    /** By shard, a stamp before which it has no input left to match. */
+    private final Map<Integer, Long> matchedUpTo = new HashMap<>();
+
     private final Memory memory = new Memory();
     private final LongArray lastTradeSeqs = memory.newArray();
     private final LongArray outside = memory.newArray();
@@ -79,6 +87,9 @@ final class LedgerCheck {
 
     private void entry(long stamp, LedgerReader reader) {
         PostingSink post = this::post;
+        if (reader.isPrompt()) {
+            matchedUpTo.put(reader.lane(), operations.earliestInput(reader.lane(), stamp));
+        }
         while (reader.hasNext()) {
             switch (reader.next()) {
                 case TRADE -> trade(stamp, reader.trade);
@@ -91,7 +102,8 @@ final class LedgerCheck {
     }
 
     private void list(long stamp, Pair terms) {
-        pairs.put(terms.id(), new Listed(terms, stamp, pairs.get(terms.id())));
+        Listed before = pairs.get(terms.id());
+        pairs.put(terms.id(), new Listed(terms, before == null ? 0 : before.number + 1, stamp, before));
     }
 
     private @Nullable Pair terms(int pair) {
@@ -126,11 +138,11 @@ final class LedgerCheck {
             report(listed, trade, "follows trade " + last);
         }
         lastTradeSeqs.set(trade.pair, trade.tradeSeq);
-        long earliest = operations.earliestInput(listed.terms.shard(), stamp);
-        if (!hadAmountsSince(listed, earliest, trade)) {
+        long earliest = matchedUpTo.getOrDefault(listed.terms.shard(), 0L);
+        if (!advanceTerms(listed, earliest, trade)) {
             report(listed, trade, "has other amounts or fees than the pair's terms give");
         }
-        // A shard that was set aside matches orders that were accepted long before.
+        // A shard that was set aside, or has put work off, matches orders that were accepted long before.
         if (earliest == stamp
                 && listed.terms.state() != PairState.OPEN
                 && stamp > listed.stamp
@@ -145,14 +157,22 @@ final class LedgerCheck {
         }
     }
 
-    /** A batch that changes a pair's terms may also hold trades under the earlier ones. */
-    private static boolean hadAmountsSince(Listed latest, long stamp, LedgerTrade trade) {
-        for (Listed listed = latest; listed != null; listed = listed.stamp < stamp ? null : listed.before) {
-            if (hasAmountsOf(listed.terms, trade)) {
-                return true;
-            }
+    /**
+     * Returns false if no terms since the stamp, and since those of the pair's last trade, give the trade's amounts. A batch
+     * that changes a pair's terms may also hold trades under the earlier ones.
+     */
+    private boolean advanceTerms(Listed latest, long stamp, LedgerTrade trade) {
+        Listed last = reached.get(trade.pair);
+        Listed oldest = null;
+        for (Listed listed = latest;
+                listed != null && (last == null || listed.number >= last.number);
+                listed = listed.stamp < stamp ? null : listed.before) {
+            oldest = hasAmountsOf(listed.terms, trade) ? listed : oldest;
         }
-        return false;
+        if (oldest != null) {
+            reached.put(trade.pair, oldest);
+        }
+        return oldest != null;
     }
 
     private static boolean hasAmountsOf(Pair terms, LedgerTrade trade) {

@@ -295,6 +295,37 @@ class PlantedFaultTest {
                 .anyMatch(found -> found.contains("fees"));
     }
 
+    /** Such are the later pieces of a sweep, what waited behind it, and every trade of an earlier release. */
+    @Test
+    void tradesThatAreNotMarkedPromptMayBeUnderEarlierTermsButNeverGoBackToThem() {
+        Pair pair = TestVenue.LISTING.pairs().getFirst();
+        Pair changed = pair.withFees(0, 0).withState(PairState.HALTED);
+        Function<Long, List<String>> violations = firstWithoutFees -> {
+            Doctored evidence = ledger(log -> {
+                int first = firstTrades(log);
+                log.subList(first, log.size()).stream()
+                        .filter(entry -> new Decoder().wrap(entry.payload()).count() < SHARDS)
+                        .forEach(entry -> rewrite(entry.payload(), false, trade -> {
+                            if (trade.pair == pair.id() && trade.tradeSeq == firstWithoutFees) {
+                                trade.makerFee = 0;
+                                trade.takerFee = 0;
+                            }
+                        }));
+                Doctored.Entry before = log.get(first - 1);
+                Encoder terms = new Encoder();
+                new LedgerWriter().wrap(terms, SHARDS).pair(changed);
+                log.add(first, operations(before, new SetFrozen(2, true), new SetFrozen(4, true)));
+                log.add(first, new Doctored.Entry(before.stamp(), terms, before.cursor()));
+            });
+            Findings findings = new Findings();
+            LedgerCheck.run(Cut.settled(evidence), findings);
+            return findings.report(0).violations();
+        };
+
+        assertThat(violations.apply(0L)).isEmpty();
+        assertThat(violations.apply(1L)).isNotEmpty().allMatch(found -> found.contains("other amounts or fees"));
+    }
+
     private static Doctored.Entry operations(Doctored.Entry after, Operation... operations) {
         Encoder payload = new Encoder();
         LedgerWriter writer = new LedgerWriter().wrap(payload, SHARDS);
@@ -314,16 +345,20 @@ class PlantedFaultTest {
 
     /** Changes the trades of the first entry that has any. */
     private Doctored trades(Consumer<LedgerTrade> fault) {
-        return ledger(log -> {
-            Encoder payload = log.get(firstTrades(log)).payload();
-            LedgerReader reader = new LedgerReader().wrap(Decoder.of(payload.toArray()));
-            LedgerWriter writer = new LedgerWriter().wrap(payload.clear(), reader.lane());
-            while (reader.hasNext()) {
-                reader.next();
-                fault.accept(reader.trade);
-                writer.trade(reader.trade);
-            }
-        });
+        return ledger(log -> rewrite(log.get(firstTrades(log)).payload(), true, fault));
+    }
+
+    private static void rewrite(Encoder payload, boolean prompt, Consumer<LedgerTrade> fault) {
+        LedgerReader reader = new LedgerReader().wrap(Decoder.of(payload.toArray()));
+        LedgerWriter writer = new LedgerWriter().wrap(payload.clear(), reader.lane());
+        if (prompt) {
+            writer.markPrompt();
+        }
+        while (reader.hasNext()) {
+            reader.next();
+            fault.accept(reader.trade);
+            writer.trade(reader.trade);
+        }
     }
 
     private static int firstTrades(List<Doctored.Entry> log) {

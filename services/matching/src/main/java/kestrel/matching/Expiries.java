@@ -18,6 +18,7 @@ import kestrel.state.PairRegistry;
 final class Expiries {
     private final PairRegistry pairs;
     private final Books books;
+    private final Extras extras;
     private final Deadlines deadlines;
     private final Matcher matcher;
     private final WorkBudget budget;
@@ -25,10 +26,11 @@ final class Expiries {
     private long nowMicros;
     private int unasked;
 
-    Expiries(PairRegistry pairs, Books books, Deadlines deadlines, Matcher matcher, WorkBudget budget) {
+    Expiries(PairRegistry pairs, Books books, Extras extras, Matcher matcher, WorkBudget budget) {
         this.pairs = pairs;
         this.books = books;
-        this.deadlines = deadlines;
+        this.extras = extras;
+        deadlines = extras.expiries;
         this.matcher = matcher;
         this.budget = budget;
     }
@@ -93,8 +95,7 @@ final class Expiries {
     }
 
     private boolean isDue(int order) {
-        return Traits.has(books.traits(order), Traits.EXPIRES)
-                && deadlines.isDue(books.account(order), books.clientOrderId(order), nowMicros);
+        return extras.isDue(books, order, nowMicros);
     }
 
     private void end(int order) {

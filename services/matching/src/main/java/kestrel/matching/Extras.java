@@ -45,6 +45,14 @@ final class Extras {
         }
     }
 
+    boolean isDue(long account, long clientOrderId, int traits, long nowMicros) {
+        return Traits.has(traits, Traits.EXPIRES) && expiries.isDue(account, clientOrderId, nowMicros);
+    }
+
+    boolean isDue(Books books, int order, long nowMicros) {
+        return isDue(books.account(order), books.clientOrderId(order), books.traits(order), nowMicros);
+    }
+
     /** For a tracked order, like the methods below. */
     void addFill(long account, long clientOrderId, long price, long lots) {
         notes.addFill(notes.find(account, clientOrderId), price, lots);

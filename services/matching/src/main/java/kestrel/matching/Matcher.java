@@ -18,6 +18,7 @@ import kestrel.protocol.Trade;
 import kestrel.protocol.TradeExtract;
 import kestrel.state.Invariant;
 import kestrel.state.PairRegistry;
+import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class Matcher {
     private final Books books;
     private final Extras extras;
     private final PriceLimits limits;
+    private final Rules rules;
     private final WorkBudget budget;
     private final ResultWriter results;
     private final Trade trade = new Trade();
@@ -63,8 +65,10 @@ final class Matcher {
             Books books,
             Extras extras,
             PriceLimits limits,
+            Rules rules,
             WorkBudget budget,
             ResultWriter results) {
+        this.rules = rules;
         this.budget = budget;
         this.pairs = pairs;
         this.books = books;
@@ -110,7 +114,13 @@ final class Matcher {
         cutShort = false;
         stateWanted = request.options.isTracked();
         results.continued(request, pairs.lastPairSeq(request.pair));
-        sweep(pairs.get(request.pair), request);
+        // A fok cannot stop halfway, and was only begun if nothing that it needs later can expire.
+        boolean watchesExpiries = rules.expireBetweenPieces() && !isFok(request);
+        if (watchesExpiries && extras.isDue(request.account, request.order(), traits, nowMicros)) {
+            endOrder(request, Outcome.EXPIRED);
+        } else {
+            sweep(pairs.get(request.pair), request, watchesExpiries);
+        }
         if (request.action == Action.REPLACE) {
             endRequest(request, applied(request));
         }
@@ -218,11 +228,16 @@ final class Matcher {
         collar = limits.collar(pair, side);
         trades = 0;
         ownOrders = 0;
-        sweep(pair, request);
+        sweep(pair, request, false);
     }
 
-    /** Trades what it can of the order, and then rests or ends it, unless the entry is full first. */
-    private void sweep(Pair pair, Request request) {
+    /**
+     * Trades what it can of the order, and then rests or ends it, unless the entry is full first.
+     *
+     * @param watchesExpiries for a later piece. A removal cannot come amid a request's events, so a maker that has expired
+     *     since the first piece ends the order
+     */
+    private void sweep(Pair pair, Request request, boolean watchesExpiries) {
         Side side = request.side;
         for (int makers = 0; openLots > 0; makers++) {
             int maker = books.front(pair.id(), side.opposite(), limit);
@@ -242,7 +257,7 @@ final class Matcher {
                 return;
             }
             boolean own = books.account(maker) == request.account;
-            if (!countMaker(own)) {
+            if (!countMaker(own) || (watchesExpiries && extras.isDue(books, maker, nowMicros))) {
                 endOrder(request, Outcome.WORK_LIMIT);
                 return;
             }
@@ -412,7 +427,7 @@ final class Matcher {
             if (own && !passOwn) {
                 break;
             }
-            if (!countMaker(own)) {
+            if (mayExpireFirst(maker) || !countMaker(own)) {
                 return Outcome.WORK_LIMIT;
             }
             missing -= own ? 0 : books.open(maker);
@@ -421,6 +436,17 @@ final class Matcher {
             }
         }
         return Outcome.NOT_FILLABLE;
+    }
+
+    /** Whether a {@code fok} would meet this maker only in a later piece, whose time nobody knows yet. */
+    private boolean mayExpireFirst(int maker) {
+        return budget.isEnoughForOne(trades + ownOrders)
+                && Traits.has(books.traits(maker), Traits.EXPIRES)
+                && rules.expireBetweenPieces();
+    }
+
+    private static boolean isFok(Request request) {
+        return request.action == Action.NEW && !request.market && request.tif == TimeInForce.FOK;
     }
 
     private int target(Request request) {

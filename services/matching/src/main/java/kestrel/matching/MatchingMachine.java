@@ -10,6 +10,7 @@ import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TradeExtract;
@@ -59,15 +60,23 @@ public final class MatchingMachine implements DerivedMachine {
         books = new Books(memory);
         budget = new WorkBudget(rules, tradesPerEntry);
         Extras extras = new Extras(memory);
-        matcher = new Matcher(pairs, books, extras, new PriceLimits(memory, rules), budget, results);
-        expiries = new Expiries(pairs, books, extras.expiries, matcher, budget);
+        matcher = new Matcher(pairs, books, extras, new PriceLimits(memory, rules), rules, budget, results);
+        expiries = new Expiries(pairs, books, extras, matcher, budget);
         prefetch = new Prefetch(books, extras);
     }
 
     @Override
     public void apply(int source, long stamp, Decoder in, Encoder out) {
         results.wrap(out);
-        matcher.forSettlement.clear();
+        if (!rules.markLateResults()) {
+            beginRulesEarly(in);
+        }
+        boolean late = !deferred.isEmpty() && rules.markLateResults();
+        if (late) {
+            results.late();
+        }
+        int headBytes = out.size();
+        matcher.forSettlement.clear(late);
         budget.startEntry();
         matcher.setTime(Stamp.micros(stamp));
         expiries.startEntry(Stamp.micros(stamp));
@@ -79,8 +88,19 @@ public final class MatchingMachine implements DerivedMachine {
             }
             take(in);
         }
-        if (!deferred.isEmpty() && !out.isEmpty()) {
+        if (out.size() == headBytes) {
+            out.clear();
+        } else if (!deferred.isEmpty()) {
             results.putOff(matcher.isCutShort());
+        }
+    }
+
+    /** Settlement expects the marks from this stamp on, however much earlier input is still waiting here. */
+    private void beginRulesEarly(Decoder in) {
+        Rulebook named = slice.wrap(new Decoder().wrap(in.array(), in.offset(), in.remaining()))
+                .rules();
+        if (named.compareTo(Rulebook.V0_5) >= 0) {
+            rules.begin(named);
         }
     }
 

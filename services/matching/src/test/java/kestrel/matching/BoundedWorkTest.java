@@ -16,6 +16,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
@@ -26,6 +27,9 @@ import kestrel.protocol.TradeExtract;
 import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundedWorkTest {
     private static final Pair PAIR = new Pair(0, "A-B", 0, 1, 1, 1, 0, 0, 1000, 0);
@@ -33,11 +37,16 @@ class BoundedWorkTest {
     private static final long TAKER = 2;
     private static final RequestOptions CANCEL_MAKER = RequestOptions.NONE.withSelfTrade(SelfTrade.CANCEL_MAKER);
 
+    private static final long EXPIRY_MICROS = 1_000_000;
+    private static final RequestOptions EXPIRING = RequestOptions.NONE.withExpiry(EXPIRY_MICROS);
+
     private Memory memory = new Memory();
     private MatchingMachine shard = new MatchingMachine(memory);
     private long micros;
     private long lastId;
     private boolean restartsBetweenEntries;
+    private long microsBetweenEntries;
+    private final List<Boolean> marks = new ArrayList<>();
 
     // Of the last slice, and the entries that it took.
     private final List<Outcome> outcomes = new ArrayList<>();
@@ -129,6 +138,96 @@ class BoundedWorkTest {
         assertThat(mostEventsInEntry).isGreaterThan(WorkBudget.MAX_TRADES);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"GTC", "IOC"})
+    void aSweepEndsAtAMakerThatHasExpiredSinceItsFirstPiece(TimeInForce tif) {
+        start();
+        rest(10_000, i -> i < 5000 ? bid(10) : bid(10).with(EXPIRING));
+        microsBetweenEntries = EXPIRY_MICROS;
+
+        send(sell(tif, 10_000), sell(TimeInForce.IOC, 1));
+
+        assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT, Outcome.EXPIRED);
+        assertThat(trades).isEqualTo(5000);
+        assertThat(shard.openOrders()).isZero();
+    }
+
+    @Test
+    void aSweepGoesOnPastMakersWhoseTimeHasNotCome() {
+        start();
+        rest(10_000, _ -> bid(10).with(EXPIRING));
+
+        send(sell(TimeInForce.GTC, 10_000).with(EXPIRING));
+
+        assertThat(outcomes).containsExactly(Outcome.FILLED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakerExpiresBetweenItsPieces(boolean byReplace) {
+        start();
+        rest(10_000, _ -> bid(10));
+        Request ask =
+                order(TAKER, SELL, TimeInForce.GTC, byReplace ? 20 : 10, 10_000).with(EXPIRING);
+        Request replace = new Request().replace(TAKER, ++lastId, 0, ask.clientOrderId, 10, 10_000);
+        replace.side = SELL;
+        microsBetweenEntries = EXPIRY_MICROS;
+        restartsBetweenEntries = true;
+
+        send(byReplace ? new Request[] {ask, replace} : new Request[] {ask});
+
+        assertThat(outcomes).containsExactly(byReplace ? Outcome.APPLIED : Outcome.EXPIRED);
+        assertThat(trades).isEqualTo(WorkBudget.TRADES_PER_ENTRY);
+        send(sell(TimeInForce.IOC, 1));
+        assertThat(outcomes).containsExactly(Outcome.FILLED);
+        assertThat(shard.order(TAKER, ask.clientOrderId)).isNull();
+    }
+
+    @Test
+    void aFokMeetsMakersThatCanExpireOnlyInItsFirstPiece() {
+        start();
+        int piece = WorkBudget.TRADES_PER_ENTRY;
+        rest(2 * piece + 1, i -> i < piece || i == 2L * piece ? bid(10).with(EXPIRING) : bid(10));
+
+        send(sell(TimeInForce.FOK, 2L * piece + 1), sell(TimeInForce.FOK, 2L * piece));
+
+        assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT, Outcome.FILLED);
+        assertThat(trades).isEqualTo(2 * piece);
+    }
+
+    @Test
+    void onlyEntriesThatGoOnWithEarlierInputAreMarkedLate() {
+        start();
+        rest(5000, _ -> bid(10));
+        marks.clear();
+
+        send(sell(TimeInForce.IOC, 5000));
+        send(bid(10));
+
+        assertThat(marks).containsExactly(false, true, false);
+    }
+
+    @Test
+    void aSweepUnderTheRulesOf040ReplaysAsItWasUntilTheNewRulesArrive() {
+        Encoder rules = new Encoder();
+        new SliceWriter(rules).beginRules();
+        rules.rewind(1);
+        shard.apply(0, Stamp.at(++micros), new Decoder().wrap(rules.varint(Rulebook.V0_4.version())), new Encoder());
+        apply(slice -> slice.pair(PAIR));
+        rest(10_000, _ -> bid(10).with(EXPIRING));
+        marks.clear();
+
+        apply(slice -> slice.request(sell(TimeInForce.IOC, 10_000)));
+        micros += EXPIRY_MICROS;
+        apply(SliceWriter::resume);
+        assertThat(trades).isEqualTo(2 * WorkBudget.TRADES_PER_ENTRY);
+        apply(SliceWriter::beginRules);
+
+        assertThat(trades).isEqualTo(2 * WorkBudget.TRADES_PER_ENTRY);
+        assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT);
+        assertThat(marks).containsExactly(false, false, true);
+    }
+
     private void start() {
         apply(slice -> {
             slice.beginRules();
@@ -171,6 +270,7 @@ class BoundedWorkTest {
                 shard = new MatchingMachine(memory);
                 image.restore(memory, shard);
             }
+            micros += microsBetweenEntries;
             more = apply(SliceWriter::resume);
         }
     }
@@ -184,6 +284,7 @@ class BoundedWorkTest {
                 .isEqualTo(
                         new TradeExtract().of(new Decoder().wrap(entry)).bytes().toArray());
         ResultReader results = new ResultReader().wrap(new Decoder().wrap(entry));
+        marks.add(results.isLate());
         int events = 0;
         for (; results.hasNext(); events++) {
             LaneRecord kind = results.next();

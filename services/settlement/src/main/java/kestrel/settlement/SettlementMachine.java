@@ -136,7 +136,9 @@ public final class SettlementMachine implements DerivedMachine {
     }
 
     private void applyResults(Decoder in) {
-        results.wrap(in);
+        if (!results.wrap(in).isLate() && rules.markLateResults()) {
+            ledger.markPrompt();
+        }
         while (results.hasNext()) {
             if (results.next() == LaneRecord.TRADE) {
                 applyTrade(results.request, results.trade);

@@ -69,6 +69,31 @@ class SettlementMachineTest {
     }
 
     @Test
+    void underTheLatestRulesAnEntryIsPromptUnlessItsShardSaysThatItIsLate() {
+        assertThat(new LedgerReader().wrap(Decoder.of(buyThreeLots(2, 1))).isPrompt())
+                .isFalse();
+        transfers(SliceWriter::beginRules);
+
+        for (boolean late : List.of(true, false)) {
+            byte[] entry = results(shard -> {
+                if (late) {
+                    shard.late();
+                }
+                Trade trade = new Trade();
+                trade.tradeSeq = machine.lastTradeSeq(PAIR.id()) + 1;
+                trade.makerAccount = SELLER;
+                trade.price = 50;
+                trade.quantity = 1;
+                shard.request(order(BUYER, BUY, 50, 1), trade.tradeSeq + 1);
+                shard.trade(trade);
+            });
+
+            assertThat(new LedgerReader().wrap(Decoder.of(entry)).isPrompt()).isEqualTo(!late);
+            assertThat(postings(entry)).contains("12 2 -100");
+        }
+    }
+
+    @Test
     void locksAloneWriteNothingToTheLedger() {
         byte[] entry = results(shard -> {
             shard.request(new Request().cancel(SELLER, 2, PAIR.id(), 1), 2);

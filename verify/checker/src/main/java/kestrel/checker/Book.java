@@ -70,7 +70,7 @@ final class Book {
      * How a {@code fok} ends. It counts what is within its limit, before any order of its own unless it cancels those. If
      * the whole side holds too little, it is not fillable whatever work it would take to find that out.
      */
-    Outcome foresee(long account, Side taker, long limit, long quantity, boolean cancelsOwn) {
+    Outcome foresee(long account, Side taker, long limit, long quantity, boolean cancelsOwn, int piece) {
         Levels levels = taker == Side.BUY ? asks : bids;
         Work work = new Work();
         long wanted = quantity;
@@ -81,7 +81,7 @@ final class Book {
                 if ((own && !cancelsOwn) || !within(taker, limit, price(order))) {
                     return Outcome.NOT_FILLABLE;
                 }
-                if (!work.allows(own)) {
+                if ((work.met() >= piece && expiresAt(order) != 0) || !work.allows(own)) {
                     return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
                 }
                 wanted -= own ? 0 : open(order);

@@ -1,6 +1,7 @@
 package kestrel.checker;
 
 import java.util.ArrayDeque;
+import java.util.TreeMap;
 import kestrel.checker.recording.Header;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,10 @@ final class Desk {
     private final Options options;
     private final Requests inFlight = new Requests();
     private final Long2ObjectHashMap<Request> waiting = new Long2ObjectHashMap<>();
+
+    /** By {@code pair_seq}, the takers whose last event has yet to come. Only that tells where one in pieces stopped. */
+    private final Long2ObjectHashMap<Request> taking = new Long2ObjectHashMap<>();
+
     private long nextPairSeq = 1;
     private long sends;
 
@@ -118,7 +123,11 @@ final class Desk {
         }
         Request request = event.kind == Event.Kind.MAKER_FILL ? null : requestStartedBy(event);
         if (request == null) {
+            Request ended = takerEndedBy(event);
             reports.reported(event);
+            if (ended != null) {
+                sequence(ended);
+            }
             return;
         }
         if (request.state == Request.State.SENT) {
@@ -139,11 +148,23 @@ final class Desk {
             request.outcome = event.outcome;
             event.kind = Event.Kind.AMENDED;
         }
+        boolean goesOn = event.kind == Event.Kind.TAKER_FILL;
         reports.reported(event);
-        sequence(request);
+        if (!goesOn || taking.putIfAbsent(request.pairSeq, request) != null) {
+            sequence(request);
+        }
+    }
+
+    private @Nullable Request takerEndedBy(Event event) {
+        boolean last = event.kind == Event.Kind.DONE || event.kind == Event.Kind.RESTING;
+        Request taker = last ? taking.get(event.pairSeq) : null;
+        return taker != null && taker.account == event.account && taker.id == event.id
+                ? taking.remove(event.pairSeq)
+                : null;
     }
 
     void finish() {
+        new TreeMap<>(taking).values().forEach(this::sequence);
         for (long pairSeq :
                 waiting.keySet().stream().mapToLong(Long::longValue).sorted().toArray()) {
             skipTo(pairSeq);

@@ -15,12 +15,21 @@ public final class DirectChecker implements Checker {
     private final History history;
 
     public DirectChecker(List<Pair> pairs) {
-        this(pairs, AccountStage.Room.share(1));
+        this(pairs, Work.PIECE);
+    }
+
+    /** For a venue whose giant requests meet another number of orders in each piece. */
+    public DirectChecker(List<Pair> pairs, int piece) {
+        this(pairs, AccountStage.Room.share(1), piece);
     }
 
     DirectChecker(List<Pair> listed, AccountStage.Room room) {
+        this(listed, room, Work.PIECE);
+    }
+
+    private DirectChecker(List<Pair> listed, AccountStage.Room room, int piece) {
         accounts = new AccountStage(violations, room);
-        pairs = new PairStage(listed, violations, new Sink[] {accounts});
+        pairs = new PairStage(listed, violations, new Sink[] {accounts}, piece);
         history = new Recorder(new Sink[] {this::check}, new AtomicLong(), 1);
     }
 

@@ -27,8 +27,8 @@ final class PairStage implements Sink {
     private final Long2ObjectHashMap<Span> spans = new Long2ObjectHashMap<>();
     private long cut;
 
-    PairStage(List<Pair> listed, Violations violations, Sink[] accountStages) {
-        workspace = new Workspace(violations, accountStages);
+    PairStage(List<Pair> listed, Violations violations, Sink[] accountStages, int piece) {
+        workspace = new Workspace(violations, accountStages, piece);
         for (Pair pair : listed) {
             if (pairs.put(pair.id(), pair) != null) {
                 throw new IllegalArgumentException("pair " + pair.id() + " is listed twice");

@@ -71,7 +71,7 @@ public final class ParallelChecker implements Checker {
         }
         for (int i = 0; i < pairThreads; i++) {
             int index = i;
-            PairStage stage = new PairStage(pairs, violations, lanesInto(accountInboxes));
+            PairStage stage = new PairStage(pairs, violations, lanesInto(accountInboxes), Work.PIECE);
             List<Lane> inbox = new CopyOnWriteArrayList<>();
             pairStages.add(stage);
             pairInboxes.add(inbox);

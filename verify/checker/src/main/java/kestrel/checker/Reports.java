@@ -2,6 +2,7 @@ package kestrel.checker;
 
 import kestrel.checker.accounts.Effect;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lines up one pair's reported events with the expected ones, account by account. Either may come first, so an account's
@@ -44,6 +45,13 @@ final class Reports {
     boolean awaits(Event event) {
         Event last = queues.get(event.account);
         return last != null && !last.reported && last.next.pairSeq == event.pairSeq && last.next.id == event.id;
+    }
+
+    /** The account's first report that the book has not reached yet. */
+    @Nullable
+    Event nextReported(long account) {
+        Event last = queues.get(account);
+        return last != null && last.reported ? last.next : null;
     }
 
     /** Whether the reports that the book has not reached yet leave this order open. */

@@ -82,7 +82,7 @@ final class Rules {
         if (expiry ? book.expiresAt(order) == 0 : book.firstSend(order) > removal.lastSend) {
             violation(Promise.REMOVAL_HAS_CAUSE, removal, "has no expiry time, timer or later mass cancel behind it");
         } else if (expiry) {
-            checkNotEarly(removal, book.expiresAt(order));
+            checkNotEarly(removal, removal.resultMicros, book.expiresAt(order));
         } else {
             pulls.checkStillOpen(removal.account, removal.target, book.lastSend(order), removal.sentTick);
         }
@@ -124,8 +124,8 @@ final class Rules {
         }
     }
 
-    private void checkNotEarly(Request request, long expiresAt) {
-        if (request.resultMicros != 0 && request.resultMicros + Options.CLOCK_SLACK_MICROS < expiresAt) {
+    private void checkNotEarly(Request request, long toldMicros, long expiresAt) {
+        if (toldMicros != 0 && toldMicros + Options.CLOCK_SLACK_MICROS < expiresAt) {
             violation(Promise.DEADLINES, request, "ended an order as expired before its time");
         }
     }
@@ -139,7 +139,7 @@ final class Rules {
             return false;
         }
 
-        checkNotEarly(order, order.expiresAt);
+        checkNotEarly(order, order.resultMicros, order.expiresAt);
         return true;
     }
 
@@ -252,8 +252,13 @@ final class Rules {
         }
         if (action == Action.FOK) {
             long furthest = pair.guards().narrow(side, limit, lastBefore);
-            Outcome outcome =
-                    book.foresee(request.account, side, furthest, quantity, origin.selfTrade == SelfTrade.CANCEL_MAKER);
+            Outcome outcome = book.foresee(
+                    request.account,
+                    side,
+                    furthest,
+                    quantity,
+                    origin.selfTrade == SelfTrade.CANCEL_MAKER,
+                    workspace.piece);
             if (outcome != Outcome.FILLED) {
                 return end(request, id, held, outcome);
             }
@@ -273,7 +278,13 @@ final class Rules {
             if (pair.guards().isOutsideCollar(side, book.price(maker), lastBefore)) {
                 return end(request, id, held, Outcome.PRICE_COLLAR);
             }
-            if (!work.allows(book.account(maker) == request.account)) {
+            int met = work.met();
+            boolean later = met >= workspace.piece && action != Action.FOK;
+            if (later && met % workspace.piece == 0 && endsByExpiry(request, id, origin.expiresAt, Outcome.EXPIRED)) {
+                return end(request, id, held, Outcome.EXPIRED);
+            }
+            if (!work.allows(book.account(maker) == request.account)
+                    || (later && endsByExpiry(request, id, book.expiresAt(maker), Outcome.WORK_LIMIT))) {
                 return end(request, id, held, Outcome.WORK_LIMIT);
             }
             if (book.account(maker) != request.account) {
@@ -306,6 +317,20 @@ final class Rules {
             book.resize(order, quantity, open);
         }
         return order;
+    }
+
+    /** A client cannot know the time of a later piece, so the order's next report says whether that expiry time had come. */
+    private boolean endsByExpiry(Request request, long id, long expiresAt, Outcome outcome) {
+        Event next = expiresAt == 0 ? null : reports.nextReported(request.account);
+        if (next == null
+                || next.kind != Event.Kind.DONE
+                || next.id != id
+                || next.pairSeq != request.pairSeq
+                || next.outcome != outcome) {
+            return false;
+        }
+        checkNotEarly(request, next.micros, expiresAt);
+        return true;
     }
 
     private void trade(Request request, long takerId, int maker, long lots) {

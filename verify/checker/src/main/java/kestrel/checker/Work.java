@@ -2,10 +2,20 @@ package kestrel.checker;
 
 /** Counts the resting orders that one request meets, against the caps that the trading rules state. */
 final class Work {
+    /** A request meets this many at one time, and any more in later pieces. */
+    static final int PIECE = 4096;
+
     private int tradesLeft = 100_000;
     private int ownOrdersLeft = 1000;
+    private int met;
+
+    /** Before {@link #allows} has counted the next one. */
+    int met() {
+        return met;
+    }
 
     boolean allows(boolean ownOrder) {
+        met++;
         return (ownOrder ? ownOrdersLeft-- : tradesLeft--) > 0;
     }
 }

@@ -14,6 +14,9 @@ final class Workspace {
     final Pool<Request> requests = new Pool<>(Request::new);
     final Effect effect = new Effect();
 
+    /** See {@link Work#PIECE}. */
+    final int piece;
+
     private final Violations violations;
     private final Sink[] accountStages;
     private final long[] words = new long[Effect.WORDS];
@@ -23,7 +26,8 @@ final class Workspace {
     private long horizon;
     private long now;
 
-    Workspace(Violations violations, Sink[] accountStages) {
+    Workspace(Violations violations, Sink[] accountStages, int piece) {
+        this.piece = piece;
         this.violations = violations;
         this.accountStages = accountStages;
     }

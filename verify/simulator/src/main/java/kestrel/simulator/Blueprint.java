@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import kestrel.client.ClientOptions;
+import kestrel.matching.WorkBudget;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -72,6 +73,15 @@ record Blueprint(ClusterSpec spec, Venue venue) {
             }
         }
         return new Blueprint(spec, venue.withListing(listing));
+    }
+
+    /** In half of the runs, a few trades or expiries are more than one entry may hold, as a giant sweep's are. */
+    int tradesPerEntry() {
+        return switch (Math.floorMod(spec.id(), 4)) {
+            case 0 -> 1;
+            case 1 -> 4;
+            default -> WorkBudget.TRADES_PER_ENTRY;
+        };
     }
 
     Listing listing() {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import kestrel.log.Folder;
-import kestrel.matching.WorkBudget;
 import kestrel.node.Defect;
 import kestrel.node.Node;
 import kestrel.node.Quirks;
@@ -36,7 +35,6 @@ final class Cluster {
     final LogAgreement logs = new LogAgreement();
     private final Map<String, Machine> byName = new HashMap<>();
     private final World world;
-    private final int tradesPerEntry;
     private final boolean hastyHelper;
 
     /** The cluster file that has every machine. */
@@ -48,12 +46,6 @@ final class Cluster {
         this.world = world;
         this.blueprint = blueprint;
         archive = new SimDisk(world.newRandom());
-        // In half of the runs, a few trades or expiries are more than one entry may hold, as a giant sweep's are.
-        tradesPerEntry = switch (Math.floorMod(blueprint.spec().id(), 4)) {
-            case 0 -> 1;
-            case 1 -> 4;
-            default -> WorkBudget.TRADES_PER_ENTRY;
-        };
         // No run has the load at which a helper thread would take shards by itself.
         hastyHelper = Math.floorMod(blueprint.spec().id() >> 2, 4) == 0;
         latest = blueprint.spec();
@@ -139,7 +131,7 @@ final class Cluster {
                         platform,
                         disk,
                         archive,
-                        new Quirks(Defect.find(data), tradesPerEntry, hastyHelper)),
+                        new Quirks(Defect.find(data), blueprint.tradesPerEntry(), hastyHelper)),
                 this::isBeyondRepair);
 
         machines.add(machine);

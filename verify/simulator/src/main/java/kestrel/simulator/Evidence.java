@@ -38,11 +38,12 @@ final class Evidence {
     private long finishedRequests;
     private long faultRefusals;
 
-    Evidence(World world, Listing listing, boolean trueClocks, boolean tracesClients) {
+    Evidence(World world, Blueprint blueprint, boolean trueClocks, boolean tracesClients) {
         this.trueClocks = trueClocks;
         this.world = world;
         this.tracesClients = tracesClients;
-        checker = new DirectChecker(Terms.pairs(listing));
+        Listing listing = blueprint.listing();
+        checker = new DirectChecker(Terms.pairs(listing), blueprint.tradesPerEntry());
         history = checker.newHistory();
         witness = new Witness(history, listing.pairs().size());
     }

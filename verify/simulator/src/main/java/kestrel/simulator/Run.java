@@ -100,7 +100,7 @@ public final class Run {
         redundancy = new Redundancy(cluster);
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
-        evidence = new Evidence(world, blueprint.listing(), trueClocks, trace != null && trace.withClients());
+        evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
         treasurer = new Treasurer(world, scenario, blueprint, evidence);
         grower = grows ? new Grower(seed, world, cluster, treasurer) : null;
         Grace grace = new Grace(world, scenario, cluster);

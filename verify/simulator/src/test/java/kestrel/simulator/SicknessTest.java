@@ -401,7 +401,7 @@ class SicknessTest {
                     partitions, matching, shards, shards, 2, 4, gap, gap, gap, List.of(), false, false, tuning);
             Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
             cluster = new Cluster(world, blueprint);
-            evidence = new Evidence(world, blueprint.listing(), true, false);
+            evidence = new Evidence(world, blueprint, true, false);
             within(Duration.ofSeconds(20), cluster::isLive);
             Grace grace = new Grace(world, scenario, cluster);
             List<Trader> traders = List.of(

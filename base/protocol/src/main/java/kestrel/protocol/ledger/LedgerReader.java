@@ -24,6 +24,7 @@ public final class LedgerReader {
     private Decoder in = new Decoder();
     private int lane;
     private boolean seenTrade;
+    private boolean prompt;
     private LedgerRecord kind = LedgerRecord.PAIR;
     private @Nullable Pair pair;
     private @Nullable Operated operated;
@@ -32,6 +33,10 @@ public final class LedgerReader {
     public LedgerReader wrap(Decoder entry) {
         in = entry;
         lane = in.count();
+        prompt = in.hasRemaining() && in.array()[in.offset()] == LedgerWriter.PROMPT;
+        if (prompt) {
+            in.skip(1);
+        }
         seenTrade = false;
         transfers.reset();
         return this;
@@ -40,6 +45,11 @@ public final class LedgerReader {
     /** The lane whose entry, with the same stamp, this one comes from. Only shards' lanes give trades. */
     public int lane() {
         return lane;
+    }
+
+    /** See {@link LedgerWriter#markPrompt}. Earlier releases marked no entry. */
+    public boolean isPrompt() {
+        return prompt;
     }
 
     public boolean hasNext() {

@@ -20,12 +20,14 @@ public final class LedgerWriter {
     static final int TAKER_SELLS = 1 << 4;
     static final int TAKER_MARKET = 1 << 5;
     static final int TIF_SHIFT = 6;
+    static final int PROMPT = LedgerRecord.PAIR.ordinal() | 1 << 2;
     private static final int NO_PAIR = -1;
 
     private final TransferCodec transfers = new TransferCodec();
     private Encoder out = new Encoder();
     private int lane;
     private boolean started;
+    private boolean prompt;
     private int lastPair;
     private long lastPairSeq;
     private long lastTradeSeq;
@@ -34,9 +36,15 @@ public final class LedgerWriter {
         out = entry;
         lane = sourceLane;
         started = false;
+        prompt = false;
         transfers.reset();
         lastPair = NO_PAIR;
         return this;
+    }
+
+    /** Before the first record: says that the shard had put no work off, so that its stamp is its requests' too. */
+    public void markPrompt() {
+        prompt = true;
     }
 
     public void trade(LedgerTrade trade) {
@@ -81,6 +89,9 @@ public final class LedgerWriter {
     private Encoder output() {
         if (!started) {
             out.varint(lane);
+            if (prompt) {
+                out.u8(PROMPT);
+            }
             started = true;
         }
         return out;

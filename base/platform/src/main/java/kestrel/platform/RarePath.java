@@ -4,6 +4,7 @@ package kestrel.platform;
 public enum RarePath {
     LOG_TRIMMED,
     LOG_REPAIRED,
+    HOLE_REGENERATED,
     SNAPSHOT_LOADED,
     SNAPSHOT_DAMAGED,
     OUTPUT_REGENERATED,

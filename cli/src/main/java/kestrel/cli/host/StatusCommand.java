@@ -39,7 +39,11 @@ public final class StatusCommand implements Runnable {
             System.out.println(
                     json
                             ? json(cluster.folder(), states)
-                            : table(states) + deadEnds(states) + sickness(states) + doors(cluster.folder()));
+                            : table(states)
+                                    + deadEnds(states)
+                                    + holes(states)
+                                    + sickness(states)
+                                    + doors(cluster.folder()));
         }
     }
 
@@ -63,6 +67,13 @@ public final class StatusCommand implements Runnable {
         return states.stream()
                 .flatMap(state ->
                         state.deadEnds().stream().map(service -> "\n" + state.name() + ": " + service.deadEnd()))
+                .collect(Collectors.joining());
+    }
+
+    private static String holes(List<ProcessState> states) {
+        return states.stream()
+                .flatMap(state -> state.holes().stream())
+                .map(hole -> "\n" + hole)
                 .collect(Collectors.joining());
     }
 
@@ -100,7 +111,10 @@ public final class StatusCommand implements Runnable {
                         Words.of(state.health()),
                         state.pid().isPresent() ? String.valueOf(state.pid().getAsLong()) : "-",
                         state.spec().address(),
-                        ((state.isLeader() ? "leader" : shards) + (state.isWarming() ? " (warming up)" : "")).strip())
+                        ((state.isLeader() ? "leader" : shards)
+                                        + (state.isWarming() ? " (warming up)" : "")
+                                        + (state.isUnproven() ? " (not yet whole)" : ""))
+                                .strip())
                 .stripTrailing();
     }
 
@@ -139,6 +153,8 @@ public final class StatusCommand implements Runnable {
     private static void describe(ServiceStatus service, ObjectNode into) {
         into.put("name", service.service())
                 .put("live", service.live())
+                .put("whole", service.whole())
+                .put("hole", service.wholeness().isHole() ? service.wholeness().describe() : null)
                 .put("dead_end", service.deadEnd().isEmpty() ? null : service.deadEnd())
                 .put("log_start", service.start())
                 .put("log_end", service.end())

@@ -31,14 +31,7 @@ public final class Archive {
 
     /** Where the file that should hold a position ends, judged by its size, or zero if there is none. */
     public long fileEnd(long position) {
-        Segments stored = segments();
-        Long start = stored.starts().floor(position);
-        if (start == null) {
-            return 0;
-        }
-        try (DiskFile file = folder.disk().open(stored.path(start))) {
-            return start + file.size() - Segments.HEADER_BYTES;
-        }
+        return segments().fileEnd(position);
     }
 
     /** Adds entries from another copy to a new file that starts at {@code first}. It counts only after {@link #keep}. */

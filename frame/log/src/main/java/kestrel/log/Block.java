@@ -95,9 +95,43 @@ public final class Block {
         reset(0, 0);
     }
 
-    Block reset(long position, int chain) {
+    public Block reset(long position, int chain) {
         start = position;
         bytes.clear().i32(chain);
+        return this;
+    }
+
+    /** Appends what remains in {@code payload}, without consuming it. */
+    public void append(long stamp, Decoder payload) {
+        append(stamp, payload.array(), payload.offset(), payload.remaining());
+    }
+
+    /** Drops the entries before a position, which lies between two. */
+    public void dropBefore(long position) {
+        int from = offsetOf(position) - CHAIN_BYTES;
+        System.arraycopy(bytes.array(), from, bytes.array(), 0, bytes.size() - from);
+        bytes.rewind(bytes.size() - from);
+        start = position;
+    }
+
+    /** Keeps only the entries from a position to the end of its segment. Returns false if none starts there. */
+    public boolean narrow(long position, LogOptions options) {
+        if (!holds(position) || !isBoundary(position)) {
+            return false;
+        }
+        dropBefore(position);
+        long to = position;
+        while (to < end() && !options.startsSegment(position, to)) {
+            to += entryBytes(offsetOf(to));
+        }
+        cut(to);
+        return true;
+    }
+
+    /** Becomes a copy of another. */
+    public Block copy(Block other) {
+        start = other.start;
+        bytes.clear().raw(other.bytes);
         return this;
     }
 

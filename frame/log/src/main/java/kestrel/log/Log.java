@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import kestrel.platform.DiskFile;
 import kestrel.platform.Worker;
 import kestrel.protocol.Decoder;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * has a worker write and sync them.
  *
  * <p>Below the snapshot that it was opened at, a log may have damage or a hole. Readers notice, and {@link #repair}
- * fills it from another copy.
+ * fills it from another copy. A {@link Mark} says how far it has been trimmed, so that a lost first file is a hole too.
  */
 public final class Log {
     public static final int MAX_ENTRY_BYTES = 1 << 30;
@@ -30,10 +31,13 @@ public final class Log {
     private final WriteQueue queue = new WriteQueue();
     private final BlockCache cache;
     private final Block recent;
+    private final Holes holes;
+    private final @Nullable Mark startMark;
     /** The segment that holds {@link #written}, and those begun in memory after it. */
     private final ArrayDeque<Cursor> openSegments = new ArrayDeque<>();
 
     private long start;
+    private boolean knowsStart;
     private long end;
     private long written;
     private long stored;
@@ -49,16 +53,22 @@ public final class Log {
     /** Raised when the end moves back, so that a write in flight is not taken for the new entries. */
     private int generation;
 
-    private Log(Segments segments, LogOptions options, BlockCache cache, Worker writeWorker, Worker upkeepWorker) {
-        this.segments = segments;
-        this.options = options;
+    private Log(LogEnd read, @Nullable Mark startMark, Worker writeWorker, Worker upkeepWorker) {
+        segments = read.segments;
+        options = read.options;
+        this.startMark = startMark;
         this.writeWorker = writeWorker;
         this.upkeepWorker = upkeepWorker;
         spares = new Spares(segments.folder(), options);
         writer = new SegmentWriter(segments, spares);
-        this.cache = cache;
+        cache = read.cache;
         recent = new Block(0);
+        holes = new Holes(segments);
         start = segments.starts().first();
+        knowsStart = start == 0 || startMark == null || startMark.get().isPresent();
+        if (knowsStart) {
+            mark(start);
+        }
         end = cache.last().end();
         written = end;
         stored = end;
@@ -73,15 +83,19 @@ public final class Log {
      * verify. This blocks, and may run on any thread.
      */
     public static Log open(Segments segments, Cursor from, LogOptions options, Worker writeWorker, Worker upkeep) {
-        return open(LogEnd.read(segments, from, options), writeWorker, upkeep);
+        return open(LogEnd.read(segments, from, options), null, writeWorker, upkeep);
     }
 
     /** The same, for a log whose files have not changed since they were read. */
-    public static Log open(LogEnd read, Worker writeWorker, Worker upkeep) {
+    public static Log open(LogEnd read, @Nullable Mark startMark, Worker writeWorker, Worker upkeep) {
         Segments segments = read.segments;
         Cursor from = read.from;
         BlockCache cache = read.cache;
         Block scratch = new Block(0);
+        long marked = startMark == null ? Long.MAX_VALUE : startMark.get().orElse(Long.MAX_VALUE);
+        if (!segments.starts().isEmpty() && marked < segments.starts().first()) {
+            segments.markLost(marked);
+        }
         if (segments.starts().floor(from.position()) == null) {
             segments.beginDurably(Cursor.START);
         }
@@ -98,7 +112,7 @@ public final class Log {
             }
         }
         segments.folder().sync();
-        return new Log(segments, read.options, cache, writeWorker, upkeep);
+        return new Log(read, startMark, writeWorker, upkeep);
     }
 
     /** Starts a log whose earlier entries are elsewhere, for {@link #open} at the same cursor. */
@@ -122,6 +136,39 @@ public final class Log {
         return start;
     }
 
+    /** False for a log without a mark, whose first file may be one that is left of many. See {@link #learnStart}. */
+    public boolean knowsStart() {
+        return knowsStart;
+    }
+
+    /** Says that nothing before a segment's start is needed. If that lies before the first file, the rest is a hole. */
+    public void learnStart(long position, Runnable done) {
+        long first = start;
+        upkeepWorker.submit(
+                () -> {
+                    if (position < first) {
+                        segments.markLost(position);
+                    }
+                    mark(position);
+                },
+                () -> {
+                    holes.add(position, first);
+                    start = position;
+                    knowsStart = true;
+                    done.run();
+                });
+    }
+
+    /** Where the files start that reach a position without a hole. It is no earlier than the position if none do. */
+    public long heldFrom(long position) {
+        return position > stored ? position : Math.max(start, holes.endBefore(position));
+    }
+
+    /** How much of the log no file covers. */
+    public long missingBytes() {
+        return holes.bytes();
+    }
+
     public long end() {
         return end;
     }
@@ -141,7 +188,7 @@ public final class Log {
     }
 
     public long diskBytes() {
-        return end - start + (spares.count() + (options.prewrites() ? 1L : 0)) * options.segmentBytes();
+        return end - start - holes.bytes() + (spares.count() + (options.prewrites() ? 1L : 0)) * options.segmentBytes();
     }
 
     public LogOptions options() {
@@ -162,7 +209,7 @@ public final class Log {
             openSegments.add(new Cursor(end, endChain()));
         }
         Block block = newSegment || cache.last().room() < needed ? cache.extend(needed, stored) : cache.last();
-        block.append(stamp, payload.array(), payload.offset(), payload.remaining());
+        block.append(stamp, payload);
         end = block.end();
     }
 
@@ -264,10 +311,11 @@ public final class Log {
     /** Lets go of whole segments that end at or before a position. Returns whether there were any. */
     public boolean trim(long position) {
         Long keep = segments.starts().floor(Math.min(position, durable - 1));
-        if (keep == null || keep <= start) {
+        if (keep == null || keep <= start || !knowsStart) {
             return false;
         }
         start = keep;
+        holes.dropBefore(start);
         upkeepWorker.submit(() -> removeBefore(keep), () -> {});
         return true;
     }
@@ -287,16 +335,18 @@ public final class Log {
         return segments.starts().last() >= position;
     }
 
-    /** Gives up on a hole that another copy has already trimmed, by starting at that copy's first cursor. */
+    /** Gives up on a hole that nobody needs, by starting at a later cursor. What the files hold after that stays. */
     public void skipTo(Cursor newStart, Runnable done) {
         long position = newStart.position();
         Invariant.check(position <= segments.starts().last(), "the segment being written is not split");
+        knowsStart |= position >= start;
         start = Math.max(start, position);
+        holes.dropBefore(start);
         upkeepWorker.submit(
                 () -> {
                     if (position >= segments.starts().first()) {
                         if (!segments.starts().contains(position)) {
-                            segments.beginDurably(newStart);
+                            SegmentRepair.split(segments, newStart);
                         }
                         removeBefore(position);
                     }
@@ -307,7 +357,13 @@ public final class Log {
     /** Writes entries from another copy over damaged or missing ones below {@code limit}. */
     public void repair(Block block, long limit, Runnable done) {
         long below = Math.min(limit, durable);
-        upkeepWorker.submit(() -> SegmentRepair.overwrite(segments, options, block, below), done);
+        long from = block.start();
+        LongSupplier overwrite = () -> SegmentRepair.overwrite(segments, options, block, below);
+        boolean nearEnd = from >= Objects.requireNonNullElse(segments.starts().floor(stored - 1), 0L);
+        upkeepWorker.submit(() -> nearEnd ? writer.between(overwrite) : overwrite.getAsLong(), reached -> {
+            holes.fill(from, reached);
+            done.run();
+        });
     }
 
     /**
@@ -346,7 +402,14 @@ public final class Log {
         generation++;
     }
 
+    private void mark(long position) {
+        if (startMark != null) {
+            startMark.set(position);
+        }
+    }
+
     private void removeBefore(long position) {
+        mark(position);
         List.copyOf(segments.starts().headSet(position, false)).forEach(old -> spares.recycle(segments, old));
     }
 

@@ -1,16 +1,20 @@
 package kestrel.log;
 
+import java.util.Objects;
 import kestrel.platform.DiskFile;
 
 /** Changes a log's files below its end. Only the log's upkeep worker calls this. */
 final class SegmentRepair {
+    private static final String SPLITTING = "splitting.partial";
+
     private SegmentRepair() {}
 
-    static void overwrite(Segments segments, LogOptions options, Block block, long limit) {
+    /** Returns how far it wrote. */
+    static long overwrite(Segments segments, LogOptions options, Block block, long limit) {
         long position = block.start();
         Long start = segments.starts().floor(position);
         if (start == null || position >= limit) {
-            return;
+            return position;
         }
         Cursor cursor = new Cursor(position, block.chainAt(position));
         Long next = segments.starts().higher(position);
@@ -28,5 +32,34 @@ final class SegmentRepair {
             file.write(offset, block.array(), 0, (int) (end - position) + Block.CHAIN_BYTES);
             file.sync();
         }
+        return end;
+    }
+
+    /** Makes a segment start at a cursor inside another, with all that the other's file holds from there on. */
+    static void split(Segments segments, Cursor at) {
+        Folder folder = segments.folder();
+        long start = Objects.requireNonNull(segments.starts().floor(at.position()));
+        long next = Objects.requireNonNull(segments.starts().higher(at.position()));
+        long length = Math.min(next, segments.fileEnd(at.position())) - at.position();
+        if (length <= 0) {
+            segments.beginDurably(at);
+            return;
+        }
+        byte[] piece = new byte[Spares.PIECE_BYTES];
+        try (DiskFile from = folder.disk().open(segments.path(start));
+                DiskFile to = folder.disk().create(folder.file(SPLITTING))) {
+            segments.writeHeader(to, at);
+            for (long done = 0; done < length; done += piece.length) {
+                long offset = Segments.HEADER_BYTES + done;
+                int count = from.read(
+                        offset + at.position() - start, piece, 0, (int) Math.min(piece.length, length - done));
+                to.write(offset, piece, 0, count);
+            }
+            to.sync();
+        }
+        try (DiskFile begun = segments.begin(at, folder.file(SPLITTING))) {
+            begun.sync();
+        }
+        folder.sync();
     }
 }

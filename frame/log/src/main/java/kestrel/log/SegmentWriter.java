@@ -1,10 +1,11 @@
 package kestrel.log;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import kestrel.platform.DiskFile;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a log's new entries on disk. Only the log's write worker calls it, or its owner once that is drained. */
+/** Puts a log's new entries on disk, for the log's write worker. */
 final class SegmentWriter {
     /**
      * Entries to write.
@@ -36,7 +37,7 @@ final class SegmentWriter {
         this.spares = spares;
     }
 
-    void write(List<Piece> pieces, boolean thenSync) {
+    synchronized void write(List<Piece> pieces, boolean thenSync) {
         for (Piece piece : pieces) {
             long offset =
                     Segments.HEADER_BYTES + piece.position() - piece.segment().position();
@@ -48,12 +49,21 @@ final class SegmentWriter {
     }
 
     /** Syncs first, so that nothing written is left in doubt. */
-    void close() {
+    synchronized void close() {
         if (file != null) {
             sync();
             file.close();
             file = null;
         }
+    }
+
+    /**
+     * Runs a change to the file that is being appended to. Appends write their last block again from memory, so none may run
+     * meanwhile, and the next must read that block afresh.
+     */
+    synchronized long between(LongSupplier change) {
+        close();
+        return change.getAsLong();
     }
 
     private DiskFile fileFor(Cursor segment) {

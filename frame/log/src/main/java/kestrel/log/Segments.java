@@ -103,6 +103,17 @@ public final class Segments {
         return end;
     }
 
+    /** Where the file that should hold a position ends, judged by its size, or zero if there is none. */
+    public long fileEnd(long position) {
+        Long start = starts.floor(position);
+        if (start == null) {
+            return 0;
+        }
+        try (DiskFile file = openIfPresent(start)) {
+            return start + (file == null ? 0 : Math.max(0, file.size() - HEADER_BYTES));
+        }
+    }
+
     Folder folder() {
         return folder;
     }
@@ -124,6 +135,13 @@ public final class Segments {
             file.sync();
         }
         folder.sync();
+    }
+
+    /** An empty file stands for a segment that is lost, and reads as damage until it is repaired. */
+    void markLost(long start) {
+        folder.disk().create(path(start)).close();
+        folder.sync();
+        starts.add(start);
     }
 
     void writeHeader(DiskFile file, Cursor start) {

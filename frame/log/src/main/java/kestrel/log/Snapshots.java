@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshots {
     private static final String SUFFIX = ".snapshot";
 
-    /** While this file exists, every other snapshot and the log are as good as deleted. */
+    /** While this file exists, every other snapshot, and a log that goes with them, are as good as deleted. */
     private static final String REPLACEMENT = "replacement.ready";
 
     private static final int KEPT = 2;
@@ -59,6 +59,12 @@ public final class Snapshots {
         return now.size() < KEPT ? null : now.get(now.size() - KEPT).header();
     }
 
+    /** The end of the log in the newest, or zero if there is none. */
+    public long newestEnd() {
+        List<Kept> now = kept;
+        return now.isEmpty() ? 0 : now.getLast().header().output().position();
+    }
+
     public Folder folder() {
         return folder;
     }
@@ -70,7 +76,16 @@ public final class Snapshots {
     /** The newest snapshot that is intact, or null. */
     public <M extends StateMachine> @Nullable Restored<M> loadNewest(
             Function<Memory, M> factory, LongConsumer expectingBytes) {
+        return loadNewestUpTo(Long.MAX_VALUE, factory, expectingBytes);
+    }
+
+    /** The same, among those that end at or before a position of the log. */
+    public <M extends StateMachine> @Nullable Restored<M> loadNewestUpTo(
+            long position, Function<Memory, M> factory, LongConsumer expectingBytes) {
         for (Kept candidate : kept.reversed()) {
+            if (candidate.header().output().position() > position) {
+                continue;
+            }
             try {
                 return SnapshotFile.load(folder, path(candidate.number()), factory, expectingBytes);
             } catch (UnknownFormatException e) {
@@ -100,6 +115,11 @@ public final class Snapshots {
 
     /** Makes a whole, synced file the newest snapshot, and deletes those no longer needed. */
     public void add(String partialPath) {
+        add(partialPath, false);
+    }
+
+    /** With {@code keepsOldest}, the one to fall back on stays the same. */
+    public void add(String partialPath, boolean keepsOldest) {
         long number = nextNumber++;
         folder.disk().rename(partialPath, path(number));
         folder.sync();
@@ -109,30 +129,35 @@ public final class Snapshots {
         } catch (MalformedException e) {
             drop(number, e);
         }
-        int surplus = Math.max(0, all.size() - KEPT);
-        kept = List.copyOf(all.subList(surplus, all.size()));
-        all.subList(0, surplus).forEach(old -> folder.disk().discard(path(old.number())));
+        List<Kept> surplus = new ArrayList<>();
+        while (all.size() > KEPT) {
+            surplus.add(all.remove(keepsOldest ? 1 : 0));
+        }
+        kept = List.copyOf(all);
+        surplus.forEach(old -> folder.disk().discard(path(old.number())));
     }
 
     /**
-     * Makes a whole, synced file the only snapshot, and empties the log. After a crash, {@link #finishReplacing} leaves
+     * Makes a whole, synced file the only snapshot, and empties a log if one is given. After a crash, {@link #finishReplacing} leaves
      * either the old files or the new.
      */
-    public void replaceAll(String partialPath, Folder log) {
+    public void replaceAll(String partialPath, @Nullable Folder log) {
         folder.disk().rename(partialPath, folder.file(REPLACEMENT));
         folder.sync();
         finishReplacing(log);
     }
 
     /** Call it before anything is loaded. */
-    public void finishReplacing(Folder log) {
+    public void finishReplacing(@Nullable Folder log) {
         if (folder.disk().exists(folder.file(REPLACEMENT))) {
             // The old log goes before the new snapshot counts, since a funds log may end in entries that never
             // committed.
             deleteAll();
-            log.deleteAll();
-            // A snapshot beside no log at all means that the log has been lost.
-            Log.beginAt(log, Cursor.START);
+            if (log != null) {
+                log.deleteAll();
+                // A snapshot beside no log at all means that the log has been lost.
+                Log.beginAt(log, Cursor.START);
+            }
             add(folder.file(REPLACEMENT));
         }
     }

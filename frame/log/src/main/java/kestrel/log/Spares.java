@@ -42,7 +42,8 @@ final class Spares {
 
     /** Takes over a segment's file, or deletes it if there are enough. */
     void recycle(Segments segments, long start) {
-        String spare = ready.size() < options.spareSegments() ? folder.numbered(nextNumber++, SUFFIX) : null;
+        boolean wanted = ready.size() < options.spareSegments() && folder.disk().exists(segments.path(start));
+        String spare = wanted ? folder.numbered(nextNumber++, SUFFIX) : null;
         segments.remove(start, spare);
         // Otherwise power loss could bring the old name back on the file's new contents, or undo this removal and
         // keep a later one, which would look like a hole.

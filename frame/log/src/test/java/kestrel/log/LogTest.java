@@ -174,6 +174,42 @@ class LogTest {
     }
 
     @Test
+    void keepsItsOwnEntriesAfterTheMiddleOfASegmentThatItSkipsTo() {
+        List<Item> items = test.fill(40);
+        test.log.skipTo(items.get(10).end(), () -> {});
+        test.upkeep.finish();
+
+        test.disk.losePower();
+        test.reopen(items.getLast().end());
+        assertThat(test.read(items.get(10).end())).isEqualTo(items.subList(11, 40));
+    }
+
+    @Test
+    void aLostFirstFileIsAHoleAndNotTrimming() {
+        List<Item> items = test.fill(40);
+        test.log.trim(512);
+        test.upkeep.finish();
+        test.disk.delete(test.segment(512));
+
+        test.reopen(items.getLast().end());
+        assertThat(test.log.start()).isEqualTo(512);
+        assertThat(test.log.missingBytes()).isEqualTo(512);
+    }
+
+    @Test
+    void aHoleTakesNoDiskUntilItIsFilled() {
+        List<Item> items = new TestLog(2).fill(40);
+        test.disk.wipe();
+        test.reopen(Cursor.START);
+        long empty = test.log.diskBytes();
+        test.reopen(items.getLast().end());
+        assertThat(test.log.diskBytes()).isEqualTo(empty);
+
+        repairFromTwin(40);
+        assertThat(test.log.diskBytes()).isEqualTo(empty + 40 * 64);
+    }
+
+    @Test
     void refusesAnotherClustersFilesAndLeavesThemAlone() {
         test.fill(20);
         Segments foreign = new Segments(new Folder(test.disk, "log", TestLog.CLUSTER + 1));

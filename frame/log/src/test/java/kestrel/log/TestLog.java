@@ -23,14 +23,19 @@ final class TestLog {
     TestLog(long seed) {
         disk = new SimDisk(new SplittableRandom(seed));
         folder = new Folder(disk, "log", CLUSTER);
-        log = Log.open(new Segments(folder), Cursor.START, OPTIONS, writer, upkeep);
+        log = open(Cursor.START);
     }
 
     /** As a new process would: whatever the workers had yet to do is dropped. */
     void reopen(Cursor from) {
         writer = new ManualWorker();
         upkeep = new ManualWorker();
-        log = Log.open(new Segments(folder), from, OPTIONS, writer, upkeep);
+        log = open(from);
+    }
+
+    private Log open(Cursor from) {
+        Mark start = new Mark(new Folder(disk, "marks", CLUSTER), ".start");
+        return Log.open(LogEnd.read(new Segments(folder), from, OPTIONS), start, writer, upkeep);
     }
 
     Item append(long stamp, byte[] payload) {

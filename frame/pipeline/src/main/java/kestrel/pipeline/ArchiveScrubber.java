@@ -18,7 +18,7 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an archive from its start in the background, and takes what is missing or damaged from the twin. Without a
+ * Reads an archive from its start in the background, and takes what is missing or damaged from the other copies. Without a
  * shared folder, this is how a new twin comes to hold the ledger from before its time.
  */
 final class ArchiveScrubber {
@@ -31,7 +31,9 @@ final class ArchiveScrubber {
     private final Store<?> store;
     private final Archive archive;
     private final Worker worker;
-    private final Block block;
+    private final Runnable onGap;
+    private final Block block = new Block(0);
+    private final Block fetched = new Block(0);
     private final long intervalNanos;
     private final long segmentBytes;
 
@@ -40,6 +42,8 @@ final class ArchiveScrubber {
     /** The files as last listed. Only the worker uses it. */
     private @Nullable Segments files;
 
+    private long verified;
+    private int attempts;
     private boolean busy;
     private boolean gapNoted;
     private boolean unreachable;
@@ -49,12 +53,12 @@ final class ArchiveScrubber {
     private long dueAt;
     private long passStartedAt = -1;
 
-    ArchiveScrubber(Host host, Store<?> store, Archive archive, Worker worker, Block block) {
+    ArchiveScrubber(Host host, Store<?> store, Archive archive, Worker worker, Runnable onGap) {
         this.host = host;
         this.store = store;
         this.archive = archive;
         this.worker = worker;
-        this.block = block;
+        this.onGap = onGap;
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
         segmentBytes = host.tuning().get(Setting.SEGMENT_BYTES);
     }
@@ -66,6 +70,15 @@ final class ArchiveScrubber {
     /** Whether the archive has a gap, or could not be reached when it was last tried. */
     boolean isLacking() {
         return gapNoted || unreachable;
+    }
+
+    /** How far the archive has been read back from its start, with no gap found since. */
+    long verified() {
+        return verified;
+    }
+
+    void onReadBack(long start, long end) {
+        verified = verified >= start ? Math.max(verified, end) : verified;
     }
 
     /** A read failed, so check the archive again soon. */
@@ -99,9 +112,13 @@ final class ArchiveScrubber {
         onWorker(() -> check(from, end), gap -> {
             if (gap.first().position() > from.position()) {
                 cursor = gap.first();
+                boolean first = cursor.position() > verified;
+                verified = Math.max(verified, cursor.position());
                 resume(host.bookScrub(
-                        cursor.position() - from.position(), urgent || suspected || gapNoted ? Long.MAX_VALUE : 0));
+                        cursor.position() - from.position(),
+                        urgent || suspected || gapNoted ? Long.MAX_VALUE : first ? end : 0));
             } else {
+                verified = Math.min(verified, from.position());
                 noteGap();
                 fetch(gap, from);
             }
@@ -110,6 +127,7 @@ final class ArchiveScrubber {
     }
 
     private void finishPass(long nowNanos) {
+        unreachable = false;
         if (gapNoted) {
             gapNoted = false;
             host.platform().note("the archive is whole again");
@@ -144,6 +162,7 @@ final class ArchiveScrubber {
     private void noteGap() {
         if (!gapNoted) {
             gapNoted = true;
+            onGap.run();
             host.platform()
                     .note("the archive is damaged or missing at position " + cursor.position() + "; copying it from "
                             + store.peers() + ". If that does not end, put the segment back from a backup");
@@ -158,15 +177,18 @@ final class ArchiveScrubber {
         }
         Encoder question = new Encoder().text(store.service()).varint(gap.end());
         next.write(question);
-        host.mesh().link(peers.getFirst()).call(MessageType.READ_ARCHIVED, question, answer -> onAnswer(gap, answer));
+        host.mesh()
+                .link(peers.get(attempts % peers.size()))
+                .call(MessageType.READ_ARCHIVED, question, answer -> onAnswer(gap, answer));
     }
 
     private void onAnswer(Gap gap, @Nullable Decoder answer) {
         if (answer == null || !answer.hasRemaining()) {
+            attempts++;
             retryLater();
             return;
         }
-        Block entries = new Block(answer.remaining()).read(answer);
+        Block entries = fetched.read(answer);
         boolean last = entries.end() >= gap.end() || entries.end() >= gap.enough();
         onWorker(
                 () -> {

@@ -1,14 +1,19 @@
 package kestrel.pipeline;
 
 import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
+import kestrel.log.LogOptions;
+import kestrel.log.Mark;
 import kestrel.log.Segments;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
 import kestrel.platform.Worker;
@@ -21,25 +26,32 @@ final class Archiver {
     private static final int PIECE_BYTES = 64 * 1024;
 
     private static final long STRETCH_BYTES = 16 << 20;
+    private static final String AWAY = "it lacks the segments before, so its storage is away or has yet to be filled";
 
     private final Platform platform;
     private final Store<?> store;
     private final Archive archive;
     private final Worker worker;
+    /** How far this copy has ever archived, which tells storage that is away from an archive that is new. */
+    private final Mark hadMark;
+
     private final Block scratch = new Block(PIECE_BYTES);
 
     private final ArchiveScrubber scrubber;
     private long archived;
     private boolean busy;
     private boolean failing;
+    private boolean away;
     private long retryAt;
 
-    Archiver(Host host, Store<?> store, Archive archive) {
+    Archiver(Host host, Store<?> store, Archive archive, Mark hadMark) {
         platform = host.platform();
         this.store = store;
         this.archive = archive;
-        worker = platform.newWorker("archive");
-        scrubber = new ArchiveScrubber(host, store, archive, worker, new Block(0));
+        this.hadMark = hadMark;
+        worker = host.archiveWorker();
+        // What was read back before may be gone, so the log keeps what it has until that has been read back again.
+        scrubber = new ArchiveScrubber(host, store, archive, worker, () -> archived = 0);
     }
 
     /** Whatever lies beyond this end, the log still has and will store. */
@@ -57,8 +69,12 @@ final class Archiver {
         out.add(Vital.ARCHIVE_WAITING_SEGMENTS, store.service(), waiting);
     }
 
-    boolean isLacking() {
-        return scrubber.isLacking();
+    /** For a log that is whole. */
+    Wholeness wholeness(Log log) {
+        if (away || scrubber.isLacking()) {
+            return Wholeness.ARCHIVE_HOLE;
+        }
+        return scrubber.verified() >= log.start() ? Wholeness.WHOLE : Wholeness.ARCHIVE_UNCHECKED;
     }
 
     long archived() {
@@ -69,18 +85,28 @@ final class Archiver {
         long start = Math.max(archived, log.start());
         Long segment = log.segments().starts().floor(start);
         Long end = log.segments().starts().higher(start);
+        away &= end != null;
         if (busy || nowNanos < retryAt || segment == null || end == null || end > store.settled()) {
             return;
         }
         busy = true;
         worker.submit(() -> store(log, segment, end), failure -> {
             busy = false;
+            boolean wasAway = away;
+            away = failure.equals(AWAY);
+            if (away && !wasAway) {
+                archived = 0;
+                scrubber.suspect();
+            }
             if (failure.isEmpty()) {
-                archived = end;
+                archived = Math.max(archived, log.start()) >= start ? end : archived;
+                scrubber.onReadBack(segment, end);
                 platform.reached(RarePath.SEGMENT_ARCHIVED);
             } else {
                 retryAt = platform.nanos() + RETRY_NANOS;
-                onFailure.run();
+                if (!away) {
+                    onFailure.run();
+                }
             }
             if (failing == failure.isEmpty()) {
                 platform.note(
@@ -135,29 +161,95 @@ final class Archiver {
     }
 
     void read(Cursor cursor, long limit, int wantedBytes, Block into, Consumer<Boolean> done) {
+        attempt(() -> archive.readAfter(cursor, limit, wantedBytes, into), found -> {
+            if (!found) {
+                scrubber.suspect();
+            }
+            done.accept(found);
+        });
+    }
+
+    /** Reads entries for a log that cannot, and that checks their chain if it knows it. */
+    void readAt(long position, LogOptions options, Block into, Consumer<Boolean> done) {
+        attempt(
+                () -> archive.segments().read(position, Long.MAX_VALUE, options.blockBytes(), into)
+                        && into.narrow(position, options),
+                done);
+    }
+
+    void isThere(Consumer<Boolean> done) {
+        attempt(() -> isThere(archive.segments()), done);
+    }
+
+    /** Stores what can be read of a log's segments before a position. Says whether all that is now in the archive. */
+    void rescue(Log log, long end, Consumer<Boolean> done) {
+        Segments own = log.segments();
+        attempt(() -> own.starts().headSet(end, false).stream().allMatch(start -> rescue(own, start, end)), done);
+    }
+
+    private boolean rescue(Segments own, long start, long limit) {
+        Cursor first = own.startCursor(start);
+        long segmentEnd =
+                Math.min(limit, Objects.requireNonNullElse(own.starts().higher(start), limit));
+        long end = first == null ? start : own.scan(first, segmentEnd, scratch).position();
+        if (end == start) {
+            return true;
+        }
+        Segments stored = archive.segments();
+        return (start == 0 ? isThere(stored) : !stored.starts().isEmpty() || isNewlyBegun())
+                && archive.store(own, start, end, scratch);
+    }
+
+    private void attempt(BooleanSupplier task, Consumer<Boolean> done) {
         worker.submit(
                 () -> {
                     try {
-                        return archive.readAfter(cursor, limit, wantedBytes, into);
+                        return task.getAsBoolean();
                     } catch (UncheckedIOException _) {
                         return false;
                     }
                 },
-                found -> {
-                    if (!found) {
-                        scrubber.suspect();
-                    }
-                    done.accept(found);
-                });
+                done);
     }
 
+    /** Storage that is not mounted looks like an empty folder, so this is checked after the copying as well as before. */
     private String store(Log log, long start, long end) {
         try {
-            return archive.store(log.segments(), start, end, scratch)
-                    ? ""
-                    : "the segment at " + start + " does not verify";
+            if (!mayAdd(start)) {
+                return AWAY;
+            }
+            if (!archive.store(log.segments(), start, end, scratch)) {
+                return "the segment at " + start + " does not verify";
+            }
+            if (!mayAdd(start)) {
+                return AWAY;
+            }
+            hadMark.set(Math.max(end, hadMark.get().orElse(0)));
+            return "";
         } catch (UncheckedIOException e) {
             return String.valueOf(e.getMessage());
         }
+    }
+
+    /** Whether the archive leads up to a segment. That of the funds log may start anywhere, but must have what it had. */
+    private boolean mayAdd(long start) {
+        Segments stored = archive.segments();
+        if (start == 0) {
+            return isThere(stored);
+        }
+        long had = hadMark.get().orElse(0);
+        return reaches(stored, start) || (!store.isArchived() && reaches(stored, had));
+    }
+
+    private boolean isThere(Segments stored) {
+        return !stored.starts().isEmpty() || hadMark.get().isEmpty();
+    }
+
+    private boolean isNewlyBegun() {
+        return !store.isArchived() && hadMark.get().isEmpty();
+    }
+
+    private static boolean reaches(Segments stored, long position) {
+        return stored.fileEnd(position - 1) >= position;
     }
 }

@@ -37,6 +37,7 @@ final class CopyServer {
     static void serve(Host host, Mesh mesh) {
         CopyServer server = new CopyServer(host);
         mesh.onCall(MessageType.READ_BLOCK, server::readBlock);
+        mesh.onCall(MessageType.ASK_START, server::tellStart);
         mesh.onCall(MessageType.READ_SNAPSHOT, server::readSnapshot);
         mesh.onCall(MessageType.READ_ARCHIVED, server::readArchived);
         mesh.onCall(MessageType.VERIFY, server::verify);
@@ -46,7 +47,8 @@ final class CopyServer {
         Source source = host.source(question.text());
         long position = question.varint();
         Log log = source == null ? null : source.store().log();
-        if (source == null || log == null) {
+        // The asker would give up what lies before the start, which may be lost here and not trimmed.
+        if (source == null || log == null || (position < log.start() && !log.knowsStart())) {
             answer.accept(new Encoder());
             return;
         }
@@ -54,7 +56,18 @@ final class CopyServer {
         long limit = Math.min(source.visible(), log.durable());
         int wanted = log.options().blockBytes();
         log.flush();
-        answerFrom(host.readWorker, out -> readBlock(log.segments(), position, start, limit, wanted, out), answer);
+        answerFrom(host.readWorker, out -> readBlock(log.segments(), position, start, limit, wanted, out), out -> {
+            if (out.isEmpty() && position < limit && source.store().wholeness().hasLog()) {
+                source.store().suspectDamage();
+            }
+            answer.accept(out);
+        });
+    }
+
+    private void tellStart(Decoder question, Consumer<Encoder> answer) {
+        Source source = host.source(question.text());
+        Log log = source == null ? null : source.store().log();
+        answer.accept(log == null ? new Encoder() : new Encoder().varint(log.heldFrom(question.varint())));
     }
 
     private void readBlock(Segments segments, long position, long start, long limit, int wanted, Encoder out) {
@@ -77,7 +90,7 @@ final class CopyServer {
             return;
         }
         Block entries = unusedBlocks.isEmpty() ? new Block(0) : unusedBlocks.pop();
-        source.store().read(from, limit, entries, found -> {
+        source.store().readForArchive(from, limit, entries, found -> {
             Encoder out = newAnswer();
             if (found) {
                 entries.write(from.position(), entries.end(), out);

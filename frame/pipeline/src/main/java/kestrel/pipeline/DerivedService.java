@@ -1,13 +1,11 @@
 package kestrel.pipeline;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
@@ -45,6 +43,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     private final String name;
     private final int inputCount;
     private final Function<Memory, DerivedMachine> machines;
+    private final LogOptions options;
     private final Store<DerivedMachine> store;
     private final Set<String> retiredPeers = new LinkedHashSet<>();
     private final Digests digests = new Digests();
@@ -69,7 +68,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         int segmentBytes = (int) tuning.get(Setting.SEGMENT_BYTES);
         // A process may hold dozens of logs, whose spares together must stay a small part of its budget.
         int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 256 / segmentBytes);
-        LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.CACHE_BYTES), spares, false);
+        options = new LogOptions(segmentBytes, (int) tuning.get(Setting.CACHE_BYTES), spares, false);
         long grace = index < wiring.shards() ? tuning.nanos(Setting.RESUME_GRACE_MS) : 0;
         store = new Store<>(host, name, options, grace, archive, this);
         if (index < wiring.shards()) {
@@ -245,12 +244,17 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     @Override
     public Store.Progress progress() {
         Run current = Objects.requireNonNull(run);
-        return new Store.Progress(current.appliedBytes, current.inputPositions(), current.stateBytes());
+        return new Store.Progress(current.appliedBytes, current.feed.passedBytes(), current.stateBytes());
     }
 
     @Override
     public boolean isReady() {
         return run != null && run.live;
+    }
+
+    @Override
+    public Regeneration regenerate(Restored<DerivedMachine> state) {
+        return new Regeneration(state, openInputs(state), options);
     }
 
     @Override
@@ -271,13 +275,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         return consumers;
     }
 
-    private List<Wiring.Input> inputs(int count) {
-        String self = host.mesh().self();
-        return wiring.isSettlement(index)
-                ? wiring.inputs(index, self)
-                : IntStream.range(0, count)
-                        .mapToObj(partition -> wiring.fundsInput(index, self, partition))
-                        .toList();
+    private Inputs openInputs(Restored<DerivedMachine> state) {
+        state.machine().setAside(wiring.venue().placement().asideStamps(index));
+        return new Inputs(host, index, () -> wiring, inputCount, state.header());
     }
 
     /** The service from the loading of one snapshot on. */
@@ -285,7 +285,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         final Log log;
         final DerivedMachine machine;
         final Memory memory;
-        final List<Upstream> inputs = new ArrayList<>();
+        final Inputs feed;
+        final List<Upstream> inputs;
         final Merge merge;
         final Piece piece;
         final DerivedOutput output;
@@ -297,9 +298,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long watermark;
         long appliedBytes;
         long takenWatermark;
-        /** Of logs that were met at their fork. */
-        long skippedBytes;
-
         long knownStateBytes;
         boolean live;
         boolean awaited = true;
@@ -319,40 +317,13 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             output =
                     new DerivedOutput(host.platform(), name, log, state.header().output());
             stamp = state.header().stamp();
-            for (Wiring.Input input :
-                    inputs(Math.max(inputCount, state.header().inputs().size()))) {
-                inputs.add(host.upstreams()
-                        .open(
-                                input.stream(),
-                                wiring.forCatchingUp(index, input.copies()),
-                                state.header().input(inputs.size())));
-            }
-            merge = new Merge(inputs, wiring.firstInput(index));
-            if (!wiring.isSettlement(index)) {
-                merge.followForks(this::openFork);
-            }
-            machine.setAside(wiring.venue().placement().asideStamps(index));
+            feed = openInputs(state);
+            inputs = feed.streams;
+            merge = feed.merge;
         }
 
-        /** Takes each input from where, and as often as, suits a twin that is awaited or one that is not. */
         void followWiring() {
-            List<Wiring.Input> wired = inputs(inputs.size());
-            for (int i = 0; i < inputs.size(); i++) {
-                List<String> copies = live
-                        ? wired.get(i).copies()
-                        : wiring.forCatchingUp(index, wired.get(i).copies());
-                inputs.get(i).useCopies(awaited ? copies : wiring.forStandby(index, copies));
-                inputs.get(i).want(wired.get(i).stream());
-                inputs.get(i).slowTo(awaited ? 0 : wiring.standbyPaceNanos(index));
-            }
-        }
-
-        private Upstream openFork(int partition, Cursor start) {
-            Wiring.Input input = wiring.fundsInput(index, host.mesh().self(), partition);
-            inputs.add(host.upstreams().open(input.stream(), input.copies(), start));
-            skippedBytes += start.position();
-            followWiring();
-            return inputs.getLast();
+            feed.follow(live, awaited);
         }
 
         /** A shard that is set aside from where it failed starts again from its snapshot. */
@@ -372,7 +343,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         void close() {
             piece.takeBack();
-            inputs.forEach(Upstream::close);
+            feed.close();
             if (halt != null) {
                 halt.close();
             }
@@ -455,14 +426,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 watermark = Math.max(watermark, failure.stamp() - 1);
                 live = false;
             }
-        }
-
-        long inputPositions() {
-            long sum = -skippedBytes;
-            for (Upstream input : inputs) {
-                sum += input.position();
-            }
-            return sum;
         }
 
         private void checkLive() {

@@ -2,7 +2,6 @@ package kestrel.pipeline;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class Host {
     private final Upstreams upstreams;
     private final StreamServer streamServer;
     private final Map<String, Source> sources = new TreeMap<>();
-    private final Map<String, Map<String, Long>> pins = new HashMap<>();
+    final Pins pins;
     private final Set<Link> holders = new HashSet<>();
     private final List<Worker> loaders = new ArrayList<>();
     private final Block scrubBlock = new Block(0);
@@ -57,6 +56,7 @@ public final class Host {
     final Worker snapshotWorker;
     final SnapshotWriter snapshotWriter;
     final SequencedSet<SnapshotSchedule> snapshotQueue = new LinkedHashSet<>();
+    private @Nullable Worker archiveWorker;
     private int loads;
     private long diskBytes;
     private long snapshotStallNanos;
@@ -87,7 +87,7 @@ public final class Host {
         CopyServer.serve(this, mesh);
         mesh.on(MessageType.HOLD, (from, _) -> holders.add(from));
         mesh.onLinkChange(holders::remove);
-        mesh.on(MessageType.PIN, (_, message) -> pinsOn(message.text()).put(message.text(), message.varint()));
+        pins = new Pins(mesh);
     }
 
     public Mesh mesh() {
@@ -205,13 +205,9 @@ public final class Host {
         return sources.get(service);
     }
 
-    /** The first position that a consumer still needs. Until it has said, and while a backup runs, that is all of them. */
-    long pin(String service, String consumer) {
-        return holders.isEmpty() || shortOfDisk ? pinsOn(service).getOrDefault(consumer, 0L) : 0;
-    }
-
-    private Map<String, Long> pinsOn(String service) {
-        return pins.computeIfAbsent(service, _ -> new HashMap<>());
+    /** Whether a backup is running, for which nothing is trimmed. */
+    boolean isHeld() {
+        return !holders.isEmpty() && !shortOfDisk;
     }
 
     public boolean isShortOfDisk() {
@@ -223,6 +219,13 @@ public final class Host {
             loaders.add(platform().newWorker("loader-" + loaders.size()));
         }
         return loaders.get(loads++ % loaders.size());
+    }
+
+    Worker archiveWorker() {
+        if (archiveWorker == null) {
+            archiveWorker = platform().newWorker("archive");
+        }
+        return archiveWorker;
     }
 
     /** Only the read worker uses it. */
@@ -241,7 +244,7 @@ public final class Host {
         }
         // After a restart all logs are checked side by side, and share the pace.
         long allBytes = sources().stream()
-                .filter(source -> source.isLive() && !source.store().isWhole())
+                .filter(source -> source.isLive() && !source.store().wholeness().hasLog())
                 .mapToLong(source -> source.store().diskBytes())
                 .sum();
         long hurry =

@@ -1,20 +1,14 @@
 package kestrel.pipeline;
 
-import java.util.List;
 import java.util.Optional;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
-import kestrel.pipeline.mesh.Link;
-import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
-import kestrel.platform.RarePath;
-import kestrel.protocol.Decoder;
-import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a log from its start in the background, and repairs damage and holes from the other copies. */
+/** Reads a log from its start in the background, and has damage and holes mended. */
 final class Scrubber {
     private static final long YIELD_NANOS = 5_000_000_000L;
     private static final long RETRY_NANOS = 100_000_000;
@@ -23,6 +17,8 @@ final class Scrubber {
     private final Store<?> store;
     private final Log log;
     private final long intervalNanos;
+    private final Mender mender;
+    private final StartInquiry inquiry;
 
     /** Until then, a service that is catching up has the disk to itself. */
     private final long yieldsUntil;
@@ -38,25 +34,41 @@ final class Scrubber {
     /** How far the pass has verified, or null at the log's start. */
     private @Nullable Cursor cursor;
 
-    private int attempts;
-    private long peerStart;
-
     Scrubber(Host host, Store<?> store, Log log) {
         this.host = host;
         this.store = store;
         this.log = log;
+        mender = new Mender(
+                host,
+                store,
+                log,
+                changed -> resume(changed ? 0 : host.platform().nanos() + RETRY_NANOS));
+        inquiry = new StartInquiry(host, store, log);
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
         yieldsUntil = host.platform().nanos() + Math.min(YIELD_NANOS, intervalNanos);
     }
 
     /** Whether a pass has finished since the log was opened, and no damage has been found since. */
     boolean isWhole() {
-        return whole;
+        return whole && log.knowsStart();
+    }
+
+    boolean hasHole() {
+        return damageNoted || log.missingBytes() > 0;
+    }
+
+    /** Whether damage before a position may yet be found, or mended by a replay from a snapshot before that. */
+    boolean mayRegenerateBefore(long position) {
+        return !whole && !mender.cannotRegenerate() && (cursor == null || cursor.position() < position);
+    }
+
+    void close() {
+        mender.rest();
     }
 
     /** Where another copy said its log starts, when asked for damaged entries before that; otherwise zero. */
     long peerStart() {
-        return peerStart;
+        return mender.peerStart();
     }
 
     /** A read failed, so check the log soon. */
@@ -65,9 +77,15 @@ final class Scrubber {
     }
 
     long step(long nowNanos) {
-        if (busy) {
-            return Agent.IDLE;
+        boolean more = mender.step(nowNanos);
+        if (!busy && !log.knowsStart()) {
+            inquiry.step(nowNanos).ifPresent(this::onStartFound);
         }
+        long due = busy ? Agent.IDLE : checkNext(nowNanos);
+        return more ? nowNanos : due;
+    }
+
+    private long checkNext(long nowNanos) {
         if (nowNanos < dueAt && (inPass || !passAgain)) {
             return dueAt;
         }
@@ -101,12 +119,13 @@ final class Scrubber {
             store.verifySnapshots();
             log.mendIfEmpty();
         }
+        store.copyTailIfQuiet(log);
         if (damageNoted) {
             host.platform().note("the " + store.service() + " log is whole again");
         }
         damageNoted = false;
         inPass = false;
-        peerStart = 0;
+        mender.rest();
         whole = true;
         // Processes that started together should not all check together.
         dueAt = nowNanos + intervalNanos - host.platform().random().nextLong(intervalNanos / 2);
@@ -122,13 +141,12 @@ final class Scrubber {
     }
 
     private void onChecked(@Nullable Cursor known, long position, Optional<Cursor> reached) {
-        List<String> peers = store.peers();
         if (reached.isPresent()) {
             cursor = reached.get();
             resume(host.bookScrub(
                     cursor.position() - position,
                     urgent || passAgain || !whole ? Math.max(1, passEnd - log.start()) : 0));
-        } else if (position < log.start() || isClosed()) {
+        } else if (position < log.start() || !log.equals(store.log())) {
             resume(0);
         } else {
             whole = false;
@@ -136,52 +154,25 @@ final class Scrubber {
                 damageNoted = true;
                 host.platform()
                         .note("the " + store.service() + " log is damaged or missing at position " + position
-                                + "; repairing it from " + peers
+                                + "; repairing it from " + store.peers()
                                 + ". Keep them running until it is whole, and check this disk");
             }
-            if (peers.isEmpty()) {
-                retryLater();
-                return;
-            }
-            Link peer = host.mesh().link(peers.get(attempts % peers.size()));
-            peer.call(
-                    MessageType.READ_BLOCK,
-                    new Encoder().text(store.service()).varint(position),
-                    answer -> onAnswer(known, position, answer));
+            mender.mend(position, known);
         }
     }
 
-    private void onAnswer(@Nullable Cursor known, long position, @Nullable Decoder answer) {
-        if (isClosed()) {
-            retryLater();
-        } else if (answer == null || !answer.hasRemaining()) {
-            log.mendHeader(position, known, this::retryLater);
-        } else if (answer.u8() == CopyServer.TRIMMED) {
-            Cursor theirStart = Cursor.read(answer);
-            peerStart = theirStart.position();
-            if (theirStart.position() <= store.newestSnapshotEnd() && log.sealBefore(theirStart.position())) {
-                log.skipTo(theirStart, () -> resume(0));
-            } else {
-                retryLater();
-            }
-        } else {
-            Block block = new Block(answer.remaining()).read(answer);
-            if (known != null && block.chainAt(position) != known.chain()) {
-                retryLater();
-            } else {
-                host.platform().reached(RarePath.LOG_REPAIRED);
-                log.repair(block, store.settled(), () -> resume(0));
-            }
+    private void onStartFound(long start) {
+        if (start < log.start()) {
+            inPass = false;
+            whole = false;
+            dueAt = 0;
+            damageNoted = true;
+            host.platform()
+                    .note("the " + store.service() + " log starts later here than on another copy, and may have lost"
+                            + " files; copying it from position " + start);
         }
-    }
-
-    private boolean isClosed() {
-        return !log.equals(store.log());
-    }
-
-    private void retryLater() {
-        attempts++;
-        resume(host.platform().nanos() + RETRY_NANOS);
+        busy = true;
+        log.learnStart(start, () -> busy = false);
     }
 
     private void resume(long atNanos) {

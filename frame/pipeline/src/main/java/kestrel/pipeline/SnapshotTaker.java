@@ -1,11 +1,13 @@
 package kestrel.pipeline;
 
+import java.util.function.Supplier;
 import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.SnapshotWriter;
 import kestrel.log.Snapshots;
+import kestrel.log.TailCopy;
 import kestrel.state.Invariant;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ final class SnapshotTaker<M extends StateMachine> {
     private final Store.Owner<M> owner;
     private final Folder folder;
     private final SnapshotSchedule schedule;
+    private final TailCopy tail;
     private final Runnable onKept;
 
     private SnapshotWriter.@Nullable Job job;
@@ -30,11 +33,13 @@ final class SnapshotTaker<M extends StateMachine> {
     private boolean adding;
     private long stallNanos;
 
-    SnapshotTaker(Host host, Store.Owner<M> owner, Folder folder, SnapshotSchedule schedule, Runnable onKept) {
+    SnapshotTaker(
+            Host host, Store.Owner<M> owner, Folder folder, SnapshotSchedule schedule, TailCopy tail, Runnable onKept) {
         this.host = host;
         this.owner = owner;
         this.folder = folder;
         this.schedule = schedule;
+        this.tail = tail;
         this.onKept = onKept;
     }
 
@@ -80,19 +85,34 @@ final class SnapshotTaker<M extends StateMachine> {
         return pendingEnd >= 0;
     }
 
-    void keepIfSettled(long settled, Log log, Snapshots files) {
+    /** The snapshot to fall back on stays the same while it may be the one from which the log has to be mended. */
+    void keepIfSettled(long settled, Log log, Snapshots files, Scrubber scrubber) {
         if (settled < pendingEnd) {
             log.flush();
             return;
         }
+        long start = log.start();
+        long end = pendingEnd;
+        long nextFallback = files.newestEnd();
+        boolean wasWhole = scrubber.isWhole();
+        boolean suspect = scrubber.mayRegenerateBefore(nextFallback);
+        Supplier<Boolean> add = () -> {
+            boolean intact = end - nextFallback >= tail.bytes() || tail.save(log.segments(), start, end);
+            boolean newDamage = wasWhole && !intact;
+            files.add(folder.file(WRITING), !owner.holdsChoices() && (suspect || newDamage));
+            return newDamage;
+        };
         job = null;
         pendingEnd = -1;
         adding = true;
         schedule.finished(host.platform().nanos());
-        host.snapshotWorker.submit(() -> files.add(folder.file(WRITING)), () -> {
+        host.snapshotWorker.submit(add, newDamage -> {
             adding = false;
             schedule.onKept();
             onKept.run();
+            if (newDamage) {
+                scrubber.suspect();
+            }
         });
     }
 

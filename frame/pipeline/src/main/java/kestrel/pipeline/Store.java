@@ -13,12 +13,15 @@ import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.LogEnd;
 import kestrel.log.LogOptions;
+import kestrel.log.Mark;
 import kestrel.log.Proof;
 import kestrel.log.Restored;
 import kestrel.log.Segments;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
+import kestrel.log.TailCopy;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.Source;
@@ -96,6 +99,11 @@ public final class Store<M extends StateMachine> {
             return true;
         }
 
+        /** For a derived log: starts to make it again from a state of the past. */
+        default @Nullable Regeneration regenerate(Restored<M> state) {
+            return null;
+        }
+
         /** Entries before this position will never change. */
         long finalPosition();
 
@@ -128,7 +136,10 @@ public final class Store<M extends StateMachine> {
     private final Folder snapshotFolder;
     final SnapshotSchedule schedule;
     private final SnapshotTaker<M> taker;
-    private final Retention retention;
+    private final Mark startMark;
+    private final Mark archivedMark;
+    private final TailCopy tail;
+    final Retention retention;
     final @Nullable Archiver archiver;
     private final Worker loader;
     private final ArrayDeque<String> notes = new ArrayDeque<>();
@@ -153,9 +164,13 @@ public final class Store<M extends StateMachine> {
         logFolder = host.folder(logPath(service));
         snapshotFolder = host.folder(snapshotPath(service));
         schedule = new SnapshotSchedule(host);
-        taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, this::tellNotes);
-        retention = new Retention(host, service, graceNanos);
-        archiver = archive == null ? null : new Archiver(host, this, archive);
+        Folder marks = host.folder("marks/" + service);
+        startMark = new Mark(marks, ".start");
+        archivedMark = new Mark(marks, ".archived");
+        tail = new TailCopy(marks, options);
+        taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, tail, this::tellNotes);
+        retention = new Retention(host, service, owner, graceNanos);
+        archiver = archive == null ? null : new Archiver(host, this, archive, archivedMark);
         loader = host.loader();
         recover();
     }
@@ -184,9 +199,10 @@ public final class Store<M extends StateMachine> {
 
     /**
      * What this copy lets its upstream trim: what its fallback snapshot covers, once its own log is known to be whole.
+     * The archive holds nothing that upstream could still give.
      */
     public SnapshotHeader covered() {
-        SnapshotHeader fallback = snapshots == null || !isWhole() ? null : snapshots.fallback();
+        SnapshotHeader fallback = snapshots == null || !wholeness().hasLog() ? null : snapshots.fallback();
         return fallback != null ? fallback : SnapshotHeader.empty(owner.inputCount());
     }
 
@@ -202,7 +218,7 @@ public final class Store<M extends StateMachine> {
             return Agent.IDLE;
         }
         if (taker.isPending()) {
-            taker.keepIfSettled(settled(), log, snapshots);
+            taker.keepIfSettled(settled(), log, snapshots, scrubber);
         }
         if (nowNanos >= tickAt) {
             tickAt = Upkeep.nextTick(nowNanos);
@@ -211,7 +227,8 @@ public final class Store<M extends StateMachine> {
             if (archiver != null && scrubber.isWhole()) {
                 archiver.step(nowNanos, log, scrubber::suspect);
             }
-            trim(nowNanos, log, snapshots.fallback());
+            retention.tick(nowNanos, log, fallbackEnd());
+            trim(log);
         }
         long due = Math.min(tickAt, scrubber.step(nowNanos));
         return archiver == null ? due : Math.min(due, archiver.scrub(nowNanos, log));
@@ -311,6 +328,9 @@ public final class Store<M extends StateMachine> {
                 () -> {
                     snapshotFolder.deleteAll();
                     logFolder.deleteAll();
+                    tail.delete();
+                    startMark.clear();
+                    archivedMark.clear();
                 },
                 () -> {});
         host.snapshotWorker.drain();
@@ -321,7 +341,7 @@ public final class Store<M extends StateMachine> {
         return new ServiceStatus(
                 service,
                 source.isLive(),
-                isWhole(),
+                wholeness(),
                 log == null ? 0 : log.start(),
                 log == null ? 0 : source.visible(),
                 settled(),
@@ -336,7 +356,7 @@ public final class Store<M extends StateMachine> {
     }
 
     long diskBytes() {
-        long bytes = log == null ? 0 : log.diskBytes();
+        long bytes = tail.diskBytes() + (log == null ? 0 : log.diskBytes());
         if (snapshots != null) {
             for (Snapshots.Kept kept : snapshots.kept()) {
                 bytes += kept.bytes();
@@ -370,8 +390,72 @@ public final class Store<M extends StateMachine> {
     }
 
     long newestSnapshotEnd() {
-        List<Snapshots.Kept> kept = snapshots == null ? List.of() : snapshots.kept();
-        return kept.isEmpty() ? 0 : kept.getLast().header().output().position();
+        return snapshots == null ? 0 : snapshots.newestEnd();
+    }
+
+    private long fallbackEnd() {
+        SnapshotHeader fallback = snapshots == null ? null : snapshots.fallback();
+        return fallback == null ? 0 : fallback.output().position();
+    }
+
+    /** As {@link #read}, for another copy's archive. */
+    void readForArchive(Cursor cursor, long limit, Block into, Consumer<Boolean> done) {
+        Log current = Objects.requireNonNull(log);
+        if (archiver == null || cursor.position() < current.start()) {
+            read(cursor, limit, into, done);
+            return;
+        }
+        // If the storage is away on both, the other would take an empty folder for it, and fill that from this log.
+        archiver.isThere(there -> {
+            if (there && current.equals(log)) {
+                read(cursor, limit, into, done);
+            } else {
+                done.accept(false);
+            }
+        });
+    }
+
+    /** Looks for entries that the log cannot read in the copy of its tail, and then in the archive. */
+    void readOwnCopies(Log current, long position, Block into, Consumer<Boolean> done) {
+        host.snapshotWorker.submit(() -> tail.read(position, into), found -> {
+            // A new copy's log is one hole from zero on, which is not to be filled with the whole archive.
+            if (found || archiver == null || (position == 0 && current.missingBytes() > options.segmentBytes() * 2L)) {
+                done.accept(found);
+            } else {
+                archiver.readAt(position, options, into, done);
+            }
+        });
+    }
+
+    /** Starts to make the log again from the newest snapshot that ends at or before a position, if it can be. */
+    void regenerate(long position, Consumer<@Nullable Regeneration> started) {
+        Snapshots files = Objects.requireNonNull(snapshots);
+        if (owner.holdsChoices()) {
+            started.accept(null);
+            return;
+        }
+        host.snapshotWorker.submit(() -> loadState(files, position), state -> {
+            tellNotes();
+            started.accept(owner.regenerate(state));
+        });
+    }
+
+    /** Before entries that another copy has trimmed are given up: says whether all that can be read of them is archived. */
+    void archiveReadable(Log current, long end, Consumer<Boolean> done) {
+        if (archiver == null) {
+            done.accept(true);
+        } else {
+            archiver.rescue(current, end, done);
+        }
+    }
+
+    /** For a log that has just been verified, and whose snapshots may have been taken while it had a hole. */
+    void copyTailIfQuiet(Log current) {
+        long start = current.start();
+        long end = newestSnapshotEnd();
+        if (end - fallbackEnd() < tail.bytes()) {
+            host.snapshotWorker.submit(() -> tail.save(current.segments(), start, end), _ -> {});
+        }
     }
 
     /** Reads entries that have left memory, from the log's files or the archive. */
@@ -442,14 +526,20 @@ public final class Store<M extends StateMachine> {
         return reached >= end ? "" : "the log does not verify at position " + reached;
     }
 
-    /** Whether this copy could do without the others: its log has been checked, and it can restart from its files. */
+    /** Whether this copy could do without the others. */
     public boolean isWhole() {
-        return scrubber != null && scrubber.isWhole() && schedule.hasFirst();
+        return wholeness() == Wholeness.WHOLE;
     }
 
-    /** Whether some of what the log has trimmed is known not to be readable in this copy's archive. */
-    public boolean lacksArchive() {
-        return archiver != null && archiver.isLacking();
+    public Wholeness wholeness() {
+        if (log == null || scrubber == null) {
+            return Wholeness.LOG_UNCHECKED;
+        }
+        if (!scrubber.isWhole() || !schedule.hasFirst()) {
+            return scrubber.hasHole() ? Wholeness.LOG_HOLE : Wholeness.LOG_UNCHECKED;
+        }
+        // An archive of the funds log may have been turned on late, and then lacks its start for good.
+        return archiver != null && isArchived() ? archiver.wholeness(log) : Wholeness.WHOLE;
     }
 
     /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */
@@ -473,7 +563,16 @@ public final class Store<M extends StateMachine> {
     private void readLog(Found found) {
         found.readLog();
         LogEnd end = owner.opensLogFirst() ? found.logAfterNewest() : null;
-        found.openedFirst = end == null ? null : Log.open(end, host.writeWorker, host.upkeepWorker);
+        found.openedFirst = end == null ? null : openLog(end);
+    }
+
+    private Log openLog(LogEnd end) {
+        return Log.open(end, startMark, host.writeWorker, host.upkeepWorker);
+    }
+
+    /** A derived log stays when another copy's snapshot is taken, since it may have entries that the other lacks. */
+    private @Nullable Folder replacedLog() {
+        return owner.holdsChoices() ? logFolder : null;
     }
 
     private void useLogFirst(Found found) {
@@ -509,7 +608,10 @@ public final class Store<M extends StateMachine> {
 
     private Found findFiles() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
-        files.finishReplacing(logFolder);
+        files.finishReplacing(replacedLog());
+        if (archiver == null) {
+            archivedMark.clear();
+        }
         Segments segments = new Segments(logFolder);
         // This stops the process if the files are another cluster's.
         segments.starts().forEach(segments::startCursor);
@@ -518,12 +620,15 @@ public final class Store<M extends StateMachine> {
 
     private Opened<M> open(Found found, Restored<M> state) {
         LogEnd end = found.logAfter(state.header().output());
-        return new Opened<>(
-                found.snapshots, end == null ? null : Log.open(end, host.writeWorker, host.upkeepWorker), state);
+        return new Opened<>(found.snapshots, end == null ? null : openLog(end), state);
     }
 
     private Restored<M> loadState(Snapshots files) {
-        Restored<M> loaded = files.loadNewest(owner::newMachine, this::expectState);
+        return loadState(files, Long.MAX_VALUE);
+    }
+
+    private Restored<M> loadState(Snapshots files, long position) {
+        Restored<M> loaded = files.loadNewestUpTo(position, owner::newMachine, this::expectState);
         if (loaded != null) {
             return loaded;
         }
@@ -598,7 +703,7 @@ public final class Store<M extends StateMachine> {
         if (keepsLog) {
             files.add(snapshotFolder.file(FETCHING));
         } else {
-            files.replaceAll(snapshotFolder.file(FETCHING), logFolder);
+            files.replaceAll(snapshotFolder.file(FETCHING), replacedLog());
         }
         return keepsLog;
     }
@@ -612,14 +717,21 @@ public final class Store<M extends StateMachine> {
         if (log != null) {
             log.close();
         }
+        if (scrubber != null) {
+            scrubber.close();
+        }
         log = null;
         scrubber = null;
     }
 
-    private void trim(long nowNanos, Log current, @Nullable SnapshotHeader fallback) {
-        long floor = Math.min(owner.neededFrom(), retention.floor(nowNanos, current, owner.consumers()));
-        floor = Math.min(floor, fallback == null ? 0 : fallback.output().position());
-        if (current.trim(archiver == null ? floor : Math.min(floor, archiver.archived()))) {
+    /** Before this position nobody needs the log: no consumer, no restart, and no archive. */
+    long unneededBefore(Log current) {
+        long floor = Math.min(retention.floor(current), fallbackEnd());
+        return archiver == null ? floor : Math.min(floor, archiver.archived());
+    }
+
+    private void trim(Log current) {
+        if (current.end() - current.start() >= options.segmentBytes() / 2 && current.trim(unneededBefore(current))) {
             host.platform().reached(RarePath.LOG_TRIMMED);
         }
     }

@@ -4,8 +4,10 @@ import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.RarePath;
@@ -56,6 +58,68 @@ class StoreTest {
         rig.world.network().healAll();
         rig.await(() -> restarted.store().covered().output().position() == b.visible());
         assertThat(disk.readAll(segment)).isEqualTo(intact);
+    }
+
+    /** Without the mark, as after an upgrade, only the twin can tell. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostOldestFileIsMendedBeforeTheCopyIsWhole(boolean withoutMark) {
+        rig.world.host("a").kill();
+        disk.delete(disk.files(Store.logPath("tape")).getFirst());
+        if (withoutMark) {
+            disk.files("marks").forEach(disk::delete);
+        }
+        rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("b"));
+        Tape restarted = rig.tape("a", "tape");
+        rig.runMillis(2000);
+        assertThat(restarted.status().whole()).isFalse();
+
+        rig.world.network().healAll();
+        rig.await(() -> restarted.status().whole());
+        assertThat(restarted.status().start()).isZero();
+    }
+
+    @Test
+    void aQuietTailThatIsTornOnBothTwinsIsMendedFromItsCopy() {
+        String last = disk.files(Store.logPath("tape")).getLast();
+        byte[] intact = disk.readAll(last);
+        damageBothTwins(own -> own.cut(last, intact.length - 7));
+
+        List<Tape> restarted = List.of(rig.tape("a", "tape"), rig.tape("b", "tape"));
+        rig.await(() -> restarted.stream().allMatch(twin -> twin.status().whole()));
+        assertThat(disk.readAll(last)).isEqualTo(intact);
+    }
+
+    @Test
+    void aQuietLogGivesUpDamageThatNobodyCanMendOnceNobodyNeedsIt() {
+        String last = disk.files(Store.logPath("tape")).getLast();
+        damageBothTwins(own -> {
+            own.cut(last, own.readAll(last).length - 7);
+            own.delete("marks/tape/tail");
+        });
+        Tape restarted = rig.tape("a", "tape");
+        rig.tape("b", "tape");
+        rig.runMillis(3000);
+        assertThat(restarted.status().wholeness()).isEqualTo(Wholeness.LOG_HOLE);
+
+        stream.pin(Tape.CONSUMER, a.visible());
+        rig.await(() -> restarted.status().whole());
+    }
+
+    @Test
+    void trimsByThePinOfAConsumerThatReachesOnlyItsTwin() {
+        rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("tool"));
+        stream.pin(Tape.CONSUMER, 2000);
+
+        rig.await(() -> a.status().start() > 0);
+        assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
+    }
+
+    private void damageBothTwins(Consumer<SimDisk> harm) {
+        for (String twin : List.of("a", "b")) {
+            rig.world.host(twin).kill();
+            harm.accept(rig.world.host(twin).disk());
+        }
     }
 
     @Test

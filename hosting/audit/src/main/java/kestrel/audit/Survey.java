@@ -104,7 +104,7 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
                 if (!copy.status.live() || copy.status.watermark() < stamp) {
                     return Optional.of(copy.name() + " has not caught up");
                 }
-                if (!copy.status.whole()) {
+                if (!copy.status.wholeness().hasLog()) {
                     return Optional.of(copy.name() + " has a log that is damaged or not yet checked");
                 }
             }
@@ -115,7 +115,9 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
     /** Changes while any copy moves towards a stamp. */
     List<Long> progressTowards(long stamp) {
         return allCopies().stream()
-                .flatMap(copy -> Stream.of(Math.min(stamp, copy.status.watermark()), copy.status.whole() ? 1L : 0L))
+                .flatMap(copy -> Stream.of(
+                        Math.min(stamp, copy.status.watermark()),
+                        copy.status.wholeness().hasLog() ? 1L : 0L))
                 .toList();
     }
 

@@ -87,8 +87,8 @@ class AuditTest {
             int settlement = venue.placement().settlementIndex();
             venue.operate(new MoveTwin(settlement, "settlement-0", "matching-0"));
             TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()
-                    .anyMatch(copy ->
-                            copy.process().equals("matching-0") && copy.status().whole()));
+                    .anyMatch(copy -> copy.process().equals("matching-0")
+                            && copy.status().wholeness().hasLog()));
             venue.send(100);
             venue.drain();
             TestVenue.awaitRest(cluster);

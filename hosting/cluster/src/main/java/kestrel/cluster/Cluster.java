@@ -99,12 +99,19 @@ public final class Cluster implements AutoCloseable {
                     .filter(isReady.negate())
                     .map(ProcessState::name)
                     .toList();
+            List<String> holes =
+                    states.stream().flatMap(state -> state.holes().stream()).toList();
             if (behind.isEmpty()) {
+                holes.forEach(Progress::say);
                 return;
             }
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new CommandException("not live after %d s: %s; see %s"
-                        .formatted(timeout.toSeconds(), some(behind), folder.outputFile(behind.getFirst())));
+                throw new CommandException("not live after %d s: %s; %ssee %s"
+                        .formatted(
+                                timeout.toSeconds(),
+                                some(behind),
+                                holes.isEmpty() ? "" : holes.getFirst() + "; ",
+                                folder.outputFile(behind.getFirst())));
             }
             progress.update(some(behind));
             LockSupport.parkNanos(POLL_GAP_NANOS);

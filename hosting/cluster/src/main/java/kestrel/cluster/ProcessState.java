@@ -6,6 +6,7 @@ import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.health.Warming;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.ProcessSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public record ProcessState(
         @Nullable ProcessStatus status) {
     public enum Health {
         LIVE,
-        /** Running, but starting, catching up, warming up at a planned start, or not answering. */
+        /** Running, but starting, catching up, mending a log, warming up at a planned start, or not answering. */
         RECOVERING,
         DOWN
     }
@@ -36,7 +37,8 @@ public record ProcessState(
         if (status == null) {
             return pid.isPresent() ? Health.RECOVERING : Health.DOWN;
         }
-        return status.live() && status.warming() != Warming.BEFORE_LIVE ? Health.LIVE : Health.RECOVERING;
+        boolean mending = status.services().stream().anyMatch(service -> service.wholeness() == Wholeness.LOG_HOLE);
+        return status.live() && !mending && status.warming() != Warming.BEFORE_LIVE ? Health.LIVE : Health.RECOVERING;
     }
 
     /** Whether it has caught up, although it may not be warm yet. */
@@ -60,6 +62,22 @@ public record ProcessState(
                 : status.services().stream()
                         .filter(service -> !service.deadEnd().isEmpty())
                         .toList();
+    }
+
+    /** A sentence for each service here whose log or archive is known to have a hole. */
+    public List<String> holes() {
+        return status == null
+                ? List.of()
+                : status.services().stream()
+                        .filter(service -> service.wholeness().isHole())
+                        .map(service -> service.service() + " on " + name() + " "
+                                + service.wholeness().describe())
+                        .toList();
+    }
+
+    /** Whether a copy here that has caught up could not yet do without the others. */
+    public boolean isUnproven() {
+        return status != null && status.services().stream().anyMatch(service -> service.live() && !service.whole());
     }
 
     public boolean isLeader() {

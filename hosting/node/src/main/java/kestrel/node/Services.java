@@ -196,7 +196,7 @@ final class Services implements Agent {
                         diskShort,
                         twins.liveIndexes(),
                         twins.wholeIndexes(),
-                        twins.lacksArchive(),
+                        twins.lacksOnlyArchive(),
                         condition.sickness());
         refusedForDisk = replica != null ? replica.isAnyDiskShort(now) : leaders.isShortOfDisk();
         host.setShortOfDisk(diskShort || low || refusedForDisk);

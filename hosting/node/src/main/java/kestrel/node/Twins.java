@@ -101,9 +101,12 @@ final class Twins implements Agent {
         return sizes;
     }
 
-    boolean lacksArchive() {
+    boolean lacksOnlyArchive() {
         DerivedService settlement = byIndex.get(settlementIndex);
-        return settlement != null && settlement.store().lacksArchive();
+        return settlement != null
+                && settlement.isLive()
+                && settlement.store().wholeness().hasLog()
+                && !settlement.store().isWhole();
     }
 
     private List<Integer> indexesOf(Predicate<DerivedService> wanted) {

@@ -1,26 +1,34 @@
 package kestrel.operations;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.audit.Survey;
 import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.QuorumView;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 
-/** Decides whether one process can stop now without an order being refused or a partition losing its majority. */
+/**
+ * Decides whether one process can stop now without an order being refused or a partition losing its majority, and whether
+ * the other copies could do without its disk.
+ */
 public final class Readiness {
     /** A twin that is further behind would keep clients waiting once it is alone. */
     private static final long LAG_MICROS = 500_000;
@@ -42,7 +50,72 @@ public final class Readiness {
     /** Fails, with the reason, if the site's time runs out first. */
     public static void await(Site site, String name) {
         ProcessSpec process = site.folder.member(name);
-        site.await("the others to cover for " + name, () -> new Readiness(site).obstacle(process));
+        await(site, name, readiness -> readiness.obstacle(process).or(() -> readiness.dataObstacle(process)));
+    }
+
+    /** As {@link #await}, for a process that keeps its disk. One that does not serve may be what the others wait for. */
+    static void awaitRestart(Site site, String name) {
+        ProcessSpec process = site.folder.member(name);
+        await(
+                site,
+                name,
+                readiness -> readiness
+                        .obstacle(process)
+                        .or(() ->
+                                readiness.isLive(List.of(name)) ? readiness.dataObstacle(process) : Optional.empty()));
+    }
+
+    private static void await(Site site, String name, Function<Readiness, Optional<String>> obstacle) {
+        site.await("the others to cover for " + name, () -> obstacle.apply(new Readiness(site)));
+    }
+
+    /** Both other members must be whole, or one other twin. A retired twin's files count until then too. */
+    private Optional<String> dataObstacle(ProcessSpec process) {
+        if (process.role() == Role.FUNDS) {
+            String service = ServiceNames.funds(process.partition());
+            return flaws(service, process.name()).stream().findFirst();
+        }
+        if (process.role() == Role.GATEWAY) {
+            return Optional.empty();
+        }
+        Wiring wiring = survey.wiring();
+        for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
+            String service = wiring.service(index);
+            List<String> twins = wiring.twins(index);
+            boolean placed = twins.contains(process.name());
+            List<String> flaws = flaws(service, process.name());
+            if (flaws.size() == twins.size() - (placed ? 1 : 0) && (placed || mayHold(process.name(), service))) {
+                return Optional.of(flaws.isEmpty() ? service + " has no other twin" : flaws.getFirst());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A sentence for each copy that is not whole, but for that of one process. */
+    private List<String> flaws(String service, String leaver) {
+        List<String> flaws = new ArrayList<>();
+        for (String holder : survey.holders().getOrDefault(service, List.of())) {
+            Optional<ServiceStatus> copy = Site.status(survey, holder).flatMap(status -> status.service(service));
+            if (!holder.equals(leaver)
+                    && copy.filter(status -> status.live() && status.whole()).isEmpty()) {
+                flaws.add(service + " on " + holder + " "
+                        + copy.filter(ServiceStatus::live)
+                                .map(status -> status.wholeness().describe())
+                                .orElse("is not live"));
+            }
+        }
+        return flaws;
+    }
+
+    /** One that does not answer may. */
+    private boolean mayHold(String process, String service) {
+        return site.remote
+                .call(
+                        process,
+                        MessageType.ASK_START,
+                        new Encoder().text(service).varint(0),
+                        Decoder::hasRemaining)
+                .orElse(true);
     }
 
     private Optional<String> obstacle(ProcessSpec process) {

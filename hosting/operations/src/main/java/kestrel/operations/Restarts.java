@@ -81,7 +81,7 @@ public final class Restarts {
                         .isPresent()));
         for (ProcessSpec process : chosen) {
             List<String> one = List.of(process.name());
-            Readiness.await(site, process.name());
+            Readiness.awaitRestart(site, process.name());
             site.cluster.processes().stop(one);
             site.cluster.start(one, site.timeout());
             LockSupport.parkNanos(REDIAL.toNanos());

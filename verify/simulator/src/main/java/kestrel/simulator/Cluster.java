@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import kestrel.log.Folder;
 import kestrel.node.Defect;
@@ -21,6 +23,7 @@ import kestrel.protocol.History;
 import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
 
 /** The production nodes on simulated machines, watched from a machine that no fault touches. */
 final class Cluster {
@@ -29,11 +32,12 @@ final class Cluster {
 
     final Blueprint blueprint;
     final List<Machine> machines = new ArrayList<>();
-    final SimDisk archive;
     final Host watcher;
     final Inspector inspector;
     final LogAgreement logs = new LogAgreement();
     private final Map<String, Machine> byName = new HashMap<>();
+    private final SimDisk sharedArchive;
+    private final @Nullable Map<String, SimDisk> ownArchives;
     private final World world;
     private final boolean hastyHelper;
 
@@ -43,9 +47,14 @@ final class Cluster {
     private boolean beyondRepair;
 
     Cluster(World world, Blueprint blueprint) {
+        this(world, blueprint, false);
+    }
+
+    Cluster(World world, Blueprint blueprint, boolean hostsOwnArchives) {
         this.world = world;
         this.blueprint = blueprint;
-        archive = new SimDisk(world.newRandom());
+        sharedArchive = new SimDisk(world.newRandom());
+        ownArchives = hostsOwnArchives ? new TreeMap<>() : null;
         // No run has the load at which a helper thread would take shards by itself.
         hastyHelper = Math.floorMod(blueprint.spec().id() >> 2, 4) == 0;
         latest = blueprint.spec();
@@ -101,6 +110,15 @@ final class Cluster {
                 .toList();
     }
 
+    List<SimDisk> archives() {
+        return ownArchives == null ? List.of(sharedArchive) : List.copyOf(ownArchives.values());
+    }
+
+    /** Empty if the archive is shared. */
+    Optional<SimDisk> archiveOf(Machine machine) {
+        return Optional.ofNullable(ownArchives == null ? null : ownArchives.get(machine.name()));
+    }
+
     /** Whether a service has in fact had two bad copies at once. Only that excuses staying down. */
     boolean isBeyondRepair() {
         return beyondRepair;
@@ -120,6 +138,10 @@ final class Cluster {
 
     private Machine addMachine(ClusterSpec file, ProcessSpec process) {
         SimDisk disk = world.host(process.name()).disk();
+        SimDisk archive = ownArchives == null
+                ? sharedArchive
+                : ownArchives.computeIfAbsent(
+                        process.name(), _ -> world.host(process.name()).disk("archive"));
         Folder data = new Folder(disk, "", file.id());
         Machine machine = new Machine(
                 world,

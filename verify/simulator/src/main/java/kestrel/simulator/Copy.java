@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import java.util.Optional;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -27,6 +28,18 @@ record Copy(String service, Machine machine) {
             }
         }
         return false;
+    }
+
+    /** What the copy says of itself, if its process runs it. */
+    Optional<ServiceStatus> status() {
+        return machine.sources().stream()
+                .filter(source -> source.store().service().equals(service))
+                .map(source -> source.store().status(source))
+                .findFirst();
+    }
+
+    boolean claimsWhole() {
+        return status().filter(status -> status.live() && status.whole()).isPresent();
     }
 
     /** Zero while its process is down. */

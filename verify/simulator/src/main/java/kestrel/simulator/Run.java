@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -69,13 +70,15 @@ public final class Run {
     private final @Nullable Grower grower;
     private final boolean usesControls;
     private @Nullable FixFirms fix;
+    private @Nullable Drill drill;
+    private boolean stormless;
     private boolean funded;
 
     private Run(long seed, int machines, Controls controls, @Nullable Trace trace) {
-        this(seed, machines, controls, false, trace);
+        this(seed, machines, controls, false, false, trace);
     }
 
-    private Run(long seed, int machines, Controls controls, boolean grows, @Nullable Trace trace) {
+    private Run(long seed, int machines, Controls controls, boolean grows, boolean ownArchives, @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -96,7 +99,7 @@ public final class Run {
         Blueprint plain = Blueprint.draw(scenario, controls.allowance(), random);
         Blueprint blueprint = controls.used() ? plain.withProtection() : plain;
         spec = blueprint.spec();
-        cluster = new Cluster(world, blueprint);
+        cluster = new Cluster(world, blueprint, ownArchives);
         redundancy = new Redundancy(cluster);
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
@@ -119,16 +122,28 @@ public final class Run {
         return new Run(seed, machines, Controls.draw(seed), trace).play();
     }
 
-    /** What the command runs for a seed: one story in four is of a small cluster that grows. */
+    /** What the command runs for a seed: one story in four is of a small cluster that grows, and another has a {@link Drill}.
+     * In one of eight, each host has an archive of its own. */
     public static Result forSeed(long seed, int machines, boolean withFix, @Nullable Trace trace) {
         boolean grows = machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 0;
-        Run run = new Run(seed, machines, Controls.draw(seed), grows, trace);
+        boolean drills = machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 1;
+        boolean ownArchives = drills && Math.floorMod(seed, 2 * GROWING_ONE_IN) == 1;
+        Run run = new Run(seed, machines, Controls.draw(seed), grows, ownArchives, trace);
+        run.drill = drills ? Dice.pick(new SplittableRandom(seed), List.of(Drill.values())) : null;
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
     /** The seed's story, in which funds partitions are added and shards are isolated. */
     static Result withGrowth(long seed, @Nullable Trace trace) {
-        return new Run(seed, 0, Controls.draw(seed), true, trace).play();
+        return new Run(seed, 0, Controls.draw(seed), true, false, trace).play();
+    }
+
+    /** The seed's cluster and traffic, with a drill in place of the storm. An odd seed gives each host its own archive. */
+    static Result ofDrill(long seed, Drill drill, @Nullable Trace trace) {
+        Run run = new Run(seed, 0, Controls.draw(seed), false, seed % 2 != 0, trace);
+        run.drill = drill;
+        run.stormless = true;
+        return run.play();
     }
 
     /** The same cluster and storm, with no controls in the traffic. */
@@ -181,6 +196,10 @@ public final class Run {
         try {
             weatherStorm();
             recover();
+            if (drill != null && !cluster.isBeyondRepair()) {
+                new Drills(seed, world, scenario, cluster, traders, this::await).play(drill);
+                recover();
+            }
             operator.maybeRescueShard(this::await);
             ward.maybeRequireProgress(this::await);
             if (scenario.losesMachines()) {
@@ -220,10 +239,12 @@ public final class Run {
             }
         });
         world.runFor(Dice.millis(random, 50, 1000));
-        storm.start();
-        wrongClocks.start();
-        ward.joinStorm();
-        operator.start();
+        if (!stormless) {
+            storm.start();
+            wrongClocks.start();
+            ward.joinStorm();
+            operator.start();
+        }
         if (grower != null) {
             grower.start();
         }

@@ -161,7 +161,7 @@ final class Storm {
             victim.stop(powerLost, random.nextBoolean() ? outage : outage.plus(Dice.millis(random, 1, 300)));
         }
         if (powerLost && victims.size() == cluster.machines.size()) {
-            cluster.archive.losePower();
+            cluster.archives().forEach(SimDisk::losePower);
         }
     }
 

@@ -38,6 +38,9 @@ class ReplacementTest {
         absent.stop(false, LONGER_THAN_REPLACING);
         SimDisk disk = survivor.host.disk();
         disk.flipBit(disk.files(Store.logPath(SERVICE)).getFirst(), Segments.HEADER_BYTES + 2, 0);
+        // Nor can it take the entry from the copy of its tail, or make it again.
+        disk.delete("marks/" + SERVICE + "/tail");
+        cluster.holders(ServiceNames.TRANSFERS).forEach(lane -> lane.stop(false, LONGER_THAN_REPLACING));
         survivor.sources().forEach(source -> source.store().suspectDamage());
 
         world.runFor(LONGER_THAN_REPLACING);

@@ -9,20 +9,20 @@ import org.jspecify.annotations.Nullable;
  * What each process tells the funds members about itself.
  *
  * @param liveServices the placement indexes of the derived services that it runs and that have caught up
- * @param wholeServices those of them whose log has no hole or known damage, so that they could do without their twin
- * @param lacksArchive whether it runs settlement, and cannot read some of the ledger from its archive
+ * @param wholeServices those of them that are {@link Wholeness#WHOLE}
+ * @param lacksOnlyArchive whether it runs settlement, which is live and would be whole but for its archive
  * @param shortOfDisk whether its own logs are taking up its room, so that no more orders may be added to them
  */
 public record Health(
         boolean shortOfDisk,
         List<Integer> liveServices,
         List<Integer> wholeServices,
-        boolean lacksArchive,
+        boolean lacksOnlyArchive,
         @Nullable Sickness sickness) {
     public void write(Encoder out) {
         out.flag(shortOfDisk).list(liveServices, (index, item) -> item.varint(index));
         out.list(wholeServices, (index, item) -> item.varint(index));
-        Sickness.write(sickness, out.flag(lacksArchive));
+        Sickness.write(sickness, out.flag(lacksOnlyArchive));
     }
 
     public static Health read(Decoder in) {

@@ -9,7 +9,6 @@ import kestrel.protocol.Encoder;
 /**
  * One copy of one service, for operators and tools. Positions are in its own log.
  *
- * @param whole whether its log has been checked from its start and has no known damage, and, for a twin, whether it has taken a snapshot since it caught up
  * @param settled the end of what is final and durable
  * @param loadedAt where the snapshot that it started from ended, or zero
  * @param regeneratedBytes log that it produced again after starting, and found identical
@@ -20,7 +19,7 @@ import kestrel.protocol.Encoder;
 public record ServiceStatus(
         String service,
         boolean live,
-        boolean whole,
+        Wholeness wholeness,
         long start,
         long end,
         long settled,
@@ -32,10 +31,14 @@ public record ServiceStatus(
         long snapshotStallNanos,
         String deadEnd,
         List<Snapshots.Kept> snapshots) {
+    public boolean whole() {
+        return wholeness == Wholeness.WHOLE;
+    }
+
     public void write(Encoder out) {
         out.text(service)
                 .flag(live)
-                .flag(whole)
+                .code(wholeness)
                 .varint(start)
                 .varint(end)
                 .varint(settled)
@@ -51,7 +54,7 @@ public record ServiceStatus(
         return new ServiceStatus(
                 in.text(),
                 in.flag(),
-                in.flag(),
+                in.code(Wholeness.values()),
                 in.varint(),
                 in.varint(),
                 in.varint(),

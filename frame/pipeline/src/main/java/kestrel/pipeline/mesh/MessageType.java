@@ -16,6 +16,11 @@ public enum MessageType {
     STREAM_END,
     PIN,
 
+    /** Asks another copy of a log for the pins that it has from its consumers. */
+    ASK_PINS,
+    /** Asks another copy of a log how far back from a position its files reach. */
+    ASK_START,
+
     READ_BLOCK,
     READ_SNAPSHOT,
     VERIFY,

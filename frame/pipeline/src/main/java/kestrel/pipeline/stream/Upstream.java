@@ -255,9 +255,12 @@ public final class Upstream {
         stir();
     }
 
-    void onEntries(UpstreamCopy from, Decoder message) {
+    /** Returns false if the copy has only repeated the cursor, which it does before it tries to read. */
+    boolean onEntries(UpstreamCopy from, Decoder message) {
         Invariant.check(from.equals(active), "entries come from the copy in use");
+        Cursor before = buffer.received();
         receivedBytes += buffer.receive(message);
+        return before == null || !before.equals(buffer.received()) || from.tipPosition <= before.position();
     }
 
     long step(long nowNanos) {

@@ -115,11 +115,9 @@ final class UpstreamCopy {
         tipWatermark = message.i64();
         answered = true;
         stream.stir();
-        if (ended != StreamEnd.UNREADABLE || message.hasRemaining()) {
+        boolean reads = message.hasRemaining() && stream.onEntries(this, message);
+        if (ended != StreamEnd.UNREADABLE || reads) {
             ended = null;
-        }
-        if (message.hasRemaining()) {
-            stream.onEntries(this, message);
         }
     }
 

@@ -79,9 +79,9 @@ public final class Census {
         return health != null && health.wholeServices().contains(service);
     }
 
-    boolean lacksArchive(String process) {
+    boolean lacksOnlyArchive(String process) {
         Health health = present.get(process);
-        return health != null && health.lacksArchive();
+        return health != null && health.lacksOnlyArchive();
     }
 
     public Map<String, Health> present() {

@@ -33,15 +33,12 @@ public final class TwinReplacement {
         List<List<String>> twins = new ArrayList<>(venue.placement().twins());
         for (int service = 0; service < twins.size(); service++) {
             if (twins.get(service).size() > Placement.TWINS) {
-                if (service == venue.placement().settlementIndex() && isPassingOnArchive(census, twins.get(service))) {
-                    continue;
-                }
                 twins.set(
                         service,
                         afterMove(
                                 census,
                                 service,
-                                twins.get(service),
+                                venue.placement().withTwins(twins),
                                 name -> census.absentNanos(name, nowNanos) > patience));
                 continue;
             }
@@ -49,7 +46,7 @@ public final class TwinReplacement {
                 List<String> holders = twins.get(service);
                 // The new twin copies a whole one. Without one, the absent twin's disk is needed.
                 if (census.absentNanos(holders.get(copy), nowNanos) > patience
-                        && hasWholeTwin(census, service, holders)) {
+                        && canSpareAbsent(census, venue.placement(), service)) {
                     twins.set(
                             service, moved(spec, census, venue.placement().withTwins(twins), service, copy, _ -> true));
                 } else if (census.sickNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
@@ -77,29 +74,29 @@ public final class TwinReplacement {
     }
 
     /** Of three copies, the leaver goes once the others are whole, or else one that stays away. */
-    private static List<String> afterMove(Census census, int service, List<String> holders, Predicate<String> isLost) {
+    private static List<String> afterMove(Census census, int service, Placement placement, Predicate<String> isLost) {
+        List<String> holders = placement.twins().get(service);
         List<String> rest = new ArrayList<>(holders);
         if (holders.stream().skip(1).allMatch(holder -> census.isWhole(service, holder))) {
             rest.removeFirst();
-        } else if (hasWholeTwin(census, service, holders)) {
+        } else if (canSpareAbsent(census, placement, service)) {
             holders.stream().filter(isLost).findFirst().ifPresent(rest::remove);
         }
         return List.copyOf(rest);
-    }
-
-    /** Where hosts have archives of their own, the leaver's is one of only two until the newcomer has copied it. */
-    private static boolean isPassingOnArchive(Census census, List<String> holders) {
-        return holders.stream().allMatch(census::isPresent)
-                && !census.lacksArchive(holders.getFirst())
-                && holders.stream().anyMatch(census::lacksArchive);
     }
 
     private static boolean isSound(Census census, int service, String process) {
         return census.isWhole(service, process) && !census.isSick(process);
     }
 
-    private static boolean hasWholeTwin(Census census, int service, List<String> holders) {
-        return holders.stream().anyMatch(holder -> census.isWhole(service, holder));
+    /**
+     * An absent twin's pins stop the venue in the end, and an archive can take hours to read or be damaged for good. So once
+     * a disk is short, a whole log is enough. The twin is still asked for its archive if it returns.
+     */
+    private static boolean canSpareAbsent(Census census, Placement placement, int service) {
+        boolean pressed = service == placement.settlementIndex() && census.isShortOfDisk();
+        return placement.twins().get(service).stream()
+                .anyMatch(holder -> census.isWhole(service, holder) || (pressed && census.lacksOnlyArchive(holder)));
     }
 
     private static List<String> moved(

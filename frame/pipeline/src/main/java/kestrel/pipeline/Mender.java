@@ -1,0 +1,216 @@
+package kestrel.pipeline;
+
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Log;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the entries that a log cannot read: from another copy, from this one's tail copy or archive, or from upstream. It
+ * gives them up only once nobody needs them.
+ */
+final class Mender {
+    /** Links open and copies start within this time, and copying costs less than a replay. */
+    private static final long PATIENCE_NANOS = 1_000_000_000;
+
+    private static final long REGENERATE_AGAIN_NANOS = 5_000_000_000L;
+
+    private final Host host;
+    private final Store<?> store;
+    private final Log log;
+    private final Consumer<Boolean> done;
+    private final Block block = new Block(0);
+
+    private long position = -1;
+    private @Nullable Cursor known;
+    private long stuckSince;
+    private long lookAtHomeAt;
+    private int attempts;
+    private long peerStart;
+
+    private @Nullable Regeneration regeneration;
+    private boolean loading;
+    private boolean regenerationFailed;
+    private long regenerateAt;
+
+    /** {@code done} ends each {@link #mend}, with true if the log has changed. */
+    Mender(Host host, Store<?> store, Log log, Consumer<Boolean> done) {
+        this.host = host;
+        this.store = store;
+        this.log = log;
+        this.done = done;
+    }
+
+    /** Where another copy said its log starts, when asked for damaged entries before that; otherwise zero. */
+    long peerStart() {
+        return peerStart;
+    }
+
+    /** Whether upstream has turned out not to have the input of the entries that are wanted. */
+    boolean cannotRegenerate() {
+        return regenerationFailed;
+    }
+
+    /** {@code verified} is the cursor at the position, if the entries before it have given that. */
+    void mend(long at, @Nullable Cursor verified) {
+        if (at != position) {
+            stuckSince = host.platform().nanos();
+            lookAtHomeAt = 0;
+        }
+        position = at;
+        known = verified;
+        if (regeneration != null && regeneration.isPast(position)) {
+            stopRegenerating();
+        }
+        List<String> peers = store.peers();
+        if (regeneration != null && regeneration.read(position, block) && follows()) {
+            host.platform().reached(RarePath.HOLE_REGENERATED);
+            repair();
+        } else if (peers.isEmpty()) {
+            doWithoutPeers();
+        } else {
+            host.mesh()
+                    .link(peers.get(attempts % peers.size()))
+                    .call(
+                            MessageType.READ_BLOCK,
+                            new Encoder().text(store.service()).varint(position),
+                            this::onAnswer);
+        }
+    }
+
+    /** Returns true if it could do more at once. */
+    boolean step(long nowNanos) {
+        if (regeneration != null && regeneration.hasFailed()) {
+            stopRegenerating();
+            regenerationFailed = true;
+            regenerateAt = nowNanos + REGENERATE_AGAIN_NANOS;
+        }
+        return regeneration != null && regeneration.step(nowNanos);
+    }
+
+    /** The log is whole, or closed. */
+    void rest() {
+        stopRegenerating();
+        position = -1;
+        peerStart = 0;
+        regenerationFailed = false;
+    }
+
+    private void onAnswer(@Nullable Decoder answer) {
+        if (isClosed()) {
+            fail();
+        } else if (answer == null || !answer.hasRemaining()) {
+            doWithoutPeers();
+        } else if (answer.u8() == CopyServer.TRIMMED) {
+            onTrimmed(Cursor.read(answer));
+        } else {
+            block.read(answer);
+            repairOr(follows(), this::doWithoutPeers);
+        }
+    }
+
+    /** The other copy trimmed by every consumer's pin. But what it archived, this copy may have to archive too. */
+    private void onTrimmed(Cursor theirStart) {
+        peerStart = theirStart.position();
+        if (peerStart > store.newestSnapshotEnd() || !log.sealBefore(peerStart)) {
+            doWithoutPeers();
+            return;
+        }
+        store.archiveReadable(log, peerStart, safe -> {
+            if (safe && !isClosed() && peerStart <= log.segments().starts().last()) {
+                log.skipTo(theirStart, () -> done.accept(true));
+            } else {
+                fail();
+            }
+        });
+    }
+
+    private void doWithoutPeers() {
+        long nowNanos = host.platform().nanos();
+        if (nowNanos < lookAtHomeAt) {
+            doWithoutCopies();
+            return;
+        }
+        lookAtHomeAt = nowNanos + PATIENCE_NANOS;
+        store.readOwnCopies(log, position, block, found -> repairOr(found && follows(), this::doWithoutCopies));
+    }
+
+    private void doWithoutCopies() {
+        long nowNanos = host.platform().nanos();
+        if (nowNanos - stuckSince >= PATIENCE_NANOS) {
+            if (skipUnneeded()) {
+                return;
+            }
+            if (regeneration == null && !loading && nowNanos >= regenerateAt) {
+                startRegenerating();
+            }
+        }
+        log.mendHeader(position, known, this::fail);
+    }
+
+    /** Trimming would do this too, but a quiet log never gets to the end of its segment. */
+    private boolean skipUnneeded() {
+        long unneeded = store.unneededBefore(log);
+        if (unneeded == log.end()) {
+            log.sealBefore(unneeded);
+        }
+        Long segment = log.segments().starts().floor(unneeded);
+        if (segment == null || segment <= position) {
+            return false;
+        }
+        log.skipTo(new Cursor(segment, 0), () -> done.accept(true));
+        return true;
+    }
+
+    private void startRegenerating() {
+        loading = true;
+        store.regenerate(position, started -> {
+            loading = false;
+            regeneration = started;
+            if (isClosed() || position < 0) {
+                stopRegenerating();
+            }
+        });
+    }
+
+    private void stopRegenerating() {
+        if (regeneration != null) {
+            regeneration.close();
+            regeneration = null;
+        }
+    }
+
+    private boolean follows() {
+        return known == null || block.chainAt(position) == known.chain();
+    }
+
+    private void repairOr(boolean usable, Runnable otherwise) {
+        if (isClosed()) {
+            fail();
+        } else if (usable) {
+            repair();
+        } else {
+            otherwise.run();
+        }
+    }
+
+    private void repair() {
+        host.platform().reached(RarePath.LOG_REPAIRED);
+        log.repair(block, store.settled(), () -> done.accept(true));
+    }
+
+    private void fail() {
+        attempts++;
+        done.accept(false);
+    }
+
+    private boolean isClosed() {
+        return !log.equals(store.log());
+    }
+}

@@ -1,0 +1,23 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each drill by itself, with no storm before it. Odd seeds give each host an archive of its own. */
+@Tag("slow")
+class DrillsTest {
+    private static final int SEEDS = 12;
+
+    @ParameterizedTest
+    @EnumSource
+    void nothingIsLost(Drill drill) {
+        for (long seed = 1; seed <= SEEDS; seed++) {
+            assertThat(Run.ofDrill(seed, drill, null).failure())
+                    .as("seed " + seed)
+                    .isEmpty();
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import kestrel.cli.Invocation;
+import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.spec.ServiceNames;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the operator's commands say of copies that are live and cannot do without the others. */
+@Timeout(600)
+class WholeCopiesTest {
+    private static final String HOLE = "cannot read part of the ledger in its archive";
+    private static final List<String> TWINS = List.of("settlement-0", "settlement-1");
+
+    @Test
+    void noTwinIsReadyToStopWhileTheArchiveIsAway(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(dir.resolve("k"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
+            cluster.upAndFund();
+            cluster.trade(2000);
+            TestCluster.await(() ->
+                    TWINS.stream().allMatch(twin -> ledger(cluster, twin).start() > 0));
+            cluster.succeed("down");
+            Path storage = Files.move(cluster.folder.archiveDir(), dir.resolve("storage"));
+            cluster.succeed("up");
+            TestCluster.await(() ->
+                    TWINS.stream().allMatch(twin -> ledger(cluster, twin).wholeness() == Wholeness.ARCHIVE_HOLE));
+
+            assertThat(cluster.succeed("status")).contains("settlement on settlement-1 " + HOLE);
+            assertThat(cluster.succeed("status", "--json")).contains("\"whole\":false,\"hole\":\"" + HOLE);
+            TestCluster.await(() -> {
+                Invocation asked = cluster.run("ready-to-stop", "settlement-0", "--timeout=0.2");
+                assertThat(asked.err()).contains("in vain");
+                return asked.err().contains("settlement on settlement-1 " + HOLE);
+            });
+
+            cluster.succeed("down");
+            Files.createDirectories(cluster.folder.archiveDir());
+            cluster.deleteArchiveFolder();
+            Files.move(storage, cluster.folder.archiveDir());
+            cluster.succeed("up");
+            cluster.succeed("ready-to-stop", "settlement-0");
+            assertThat(ledger(cluster, "settlement-1").whole()).isTrue();
+        }
+    }
+
+    private static ServiceStatus ledger(TestCluster cluster, String twin) {
+        return cluster.logOf(twin, ServiceNames.SETTLEMENT);
+    }
+}

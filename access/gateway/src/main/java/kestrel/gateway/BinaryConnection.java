@@ -115,10 +115,15 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void endEntry() {
+        send(Objects.requireNonNull(frame));
+        sendNews();
+        dropEntry();
+    }
+
+    @Override
+    public void dropEntry() {
         Encoder full = Objects.requireNonNull(frame);
         frame = null;
-        send(full);
-        sendNews();
         if (full.size() <= MAX_SPARE_FRAME_BYTES) {
             door.spareFrames.push(full);
         }
@@ -137,11 +142,6 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     @Override
     public void onExpired(int shard) {
         close(Closure.CURSOR_EXPIRED, "the log of shard " + shard + " does not hold the cursor's position");
-    }
-
-    @Override
-    public void onTooManyCopies() {
-        close(Closure.TOO_MANY_CONNECTIONS, "too many of the key's connections follow the same busy accounts");
     }
 
     @Override
@@ -274,8 +274,6 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                     close(Closure.NOT_READY, "the gateway may not have had the latest keys");
                 }
             });
-        } else if (!services.reports.admitsLogon(key)) {
-            onTooManyCopies();
         } else if (connection != null && !door.shares.tryTake(key.id())) {
             close(Closure.TOO_MANY_CONNECTIONS, "the key has its share of the gateway's connections");
         } else if (connection != null) {

@@ -1,7 +1,9 @@
 package kestrel.gateway;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.PlainResult;
@@ -17,6 +19,9 @@ final class EntryRouter implements Router {
     private final SubscriptionIndex.Matches requesters = new SubscriptionIndex.Matches();
     private final SubscriptionIndex.Matches makers = new SubscriptionIndex.Matches();
     private final List<Subscription> served = new ArrayList<>();
+
+    /** The keys that have subscriptions set aside. */
+    final Set<FanOut> crowded = new LinkedHashSet<>();
 
     long nowNanos;
     private long crowdedEvents;
@@ -34,7 +39,7 @@ final class EntryRouter implements Router {
         }
         if (result.wrap(entry).isContinued()) {
             index.find(result.request.account, feed, requesters);
-            for (int i = 0, count = afforded(requesters); i < count; i++) {
+            for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
                 reports(requesters.found[i], feed).forRequester(LaneRecord.REQUEST, result);
             }
         }
@@ -46,8 +51,13 @@ final class EntryRouter implements Router {
             }
         }
         for (int i = 0; i < served.size(); i++) {
-            served.get(i).inEntry = null;
-            served.get(i).sink.endEntry();
+            Subscription each = served.get(i);
+            each.inEntry = null;
+            if (each.setAsideIn.get(feed.shard)) {
+                each.sink.dropEntry();
+            } else {
+                each.sink.endEntry();
+            }
         }
         return served;
     }
@@ -55,7 +65,7 @@ final class EntryRouter implements Router {
     private void route(Feed feed, PlainResult plain) {
         stopwatch.onResult(plain.account, plain.clientOrderId);
         index.find(plain.account, feed, requesters);
-        for (int i = 0, count = afforded(requesters); i < count; i++) {
+        for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
             reports(requesters.found[i], feed).forRequester(plain);
         }
     }
@@ -69,39 +79,41 @@ final class EntryRouter implements Router {
         }
         boolean endsMaker = kind == LaneRecord.DONE && result.subject == Subject.MAKER;
         if (!endsMaker) {
-            for (int i = 0, count = afforded(requesters); i < count; i++) {
+            for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
                 reports(requesters.found[i], feed).forRequester(kind, result);
             }
         }
         if (endsMaker || kind == LaneRecord.TRADE) {
-            for (int i = 0, count = afforded(makers); i < count; i++) {
+            for (int i = 0, count = afforded(makers, feed); i < count; i++) {
                 reports(makers.found[i], feed).forMaker(kind, result);
             }
         }
     }
 
     /** Returns how many of them get the next event. */
-    private int afforded(SubscriptionIndex.Matches matches) {
+    private int afforded(SubscriptionIndex.Matches matches, Feed feed) {
         if (matches.count > FanOut.FREE_COPIES) {
-            closeSurplus(matches);
+            setSurplusAside(matches, feed);
         }
         return matches.count;
     }
 
-    private void closeSurplus(SubscriptionIndex.Matches matches) {
+    private void setSurplusAside(SubscriptionIndex.Matches matches, Feed feed) {
         crowdedEvents++;
         int kept = 0;
         for (int i = 0; i < matches.count; i++) {
             Subscription each = matches.found[i];
-            if (!each.closed && each.fanOut.affords(crowdedEvents, each.inEntry == null, nowNanos)) {
+            if (each.feeds[feed.shard] != feed) {
+                continue;
+            }
+            if (each.fanOut.affords(crowdedEvents, each.inEntry == null, nowNanos)) {
                 matches.found[kept++] = each;
             } else {
-                each.sink.onTooManyCopies();
+                feed.leaveBeforeEntry(each);
+                each.setAsideIn.set(feed.shard);
+                each.fanOut.setAside.add(each);
+                crowded.add(each.fanOut);
             }
-        }
-        if (matches.count - kept > FanOut.FREE_COPIES) {
-            // Every later event would search past them.
-            index.removeClosed();
         }
         matches.count = kept;
     }

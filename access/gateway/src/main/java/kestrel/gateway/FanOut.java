@@ -1,8 +1,12 @@
 package kestrel.gateway;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
 /**
  * One key's share of the work of writing an event many times over, for connections that follow the same account. The
- * first few copies of each are free. A key that runs out loses its further connections, which resume from their cursors.
+ * first few copies of each are free. When a key runs out, its further subscriptions are set aside, and catch up in
+ * turn. Their connections stay, since those carry requests and the renewals of timers.
  */
 final class FanOut {
     static final int FREE_COPIES = 16;
@@ -12,15 +16,18 @@ final class FanOut {
     private static final int FRAME_COST = 30;
     /** About a quarter of the gateway's time. */
     private static final long NANOS_PER_CREDIT = 125;
-    /** Those who were closed come back this far apart at first, since each has the same events to catch up on. */
-    private static final long LOGON_GAP_NANOS = 100_000_000;
+    /** Those that were set aside come back this far apart at first, since each has the same events to catch up on. */
+    private static final long TURN_GAP_NANOS = 100_000_000;
 
     private static final long GAP_HALF_LIFE_NANOS = 5_000_000_000L;
+
+    /** In the order of their turns. */
+    final SequencedSet<Subscription> setAside = new LinkedHashSet<>();
 
     private long credit = MOST_CREDIT;
     private long earnedNanos = Long.MIN_VALUE / 2;
     private long spentNanos = Long.MIN_VALUE / 2;
-    private long nextLogonNanos = Long.MIN_VALUE;
+    private long nextTurnNanos = Long.MIN_VALUE;
     private long event;
     private int copies;
 
@@ -37,19 +44,20 @@ final class FanOut {
         }
         if (credit <= 0) {
             spentNanos = nowNanos;
-            nextLogonNanos = nowNanos + LOGON_GAP_NANOS;
+            nextTurnNanos = nowNanos + TURN_GAP_NANOS;
             return false;
         }
         credit -= startsFrame ? FRAME_COST : 1;
         return true;
     }
 
-    boolean admitsLogon(long nowNanos) {
-        if (nowNanos < nextLogonNanos) {
+    /** Whether the next of those that are set aside may come back now. */
+    boolean givesTurn(long nowNanos) {
+        if (nowNanos < nextTurnNanos) {
             return false;
         }
-        nextLogonNanos =
-                nowNanos + (LOGON_GAP_NANOS >> Math.min(Long.SIZE - 1, (nowNanos - spentNanos) / GAP_HALF_LIFE_NANOS));
+        nextTurnNanos =
+                nowNanos + (TURN_GAP_NANOS >> Math.min(Long.SIZE - 1, (nowNanos - spentNanos) / GAP_HALF_LIFE_NANOS));
         return true;
     }
 }

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,11 @@ final class Feed {
     private final PriorityQueue<Joiner> joiners = new PriorityQueue<>();
     private int members;
 
+    // Where the stream was before its latest entry.
+    private long positionBefore;
+    private int chainBefore;
+    private long stampBefore;
+
     Feed(int shard, Backend.ShardStream stream) {
         this.shard = shard;
         this.stream = stream;
@@ -42,6 +48,14 @@ final class Feed {
 
     void advance(ReportCursor cursor) {
         cursor.advance(shard, stream.position(), stream.chain(), stream.stamp());
+    }
+
+    @Nullable
+    Decoder next() {
+        positionBefore = stream.position();
+        chainBefore = stream.chain();
+        stampBefore = stream.stamp();
+        return stream.next();
     }
 
     /** The subscription must not be behind the stream. */
@@ -67,6 +81,16 @@ final class Feed {
 
     void leave(Subscription member) {
         advance(member.cursor);
+        remove(member);
+    }
+
+    /** For a member that is to have none of the latest entry. */
+    void leaveBeforeEntry(Subscription member) {
+        member.cursor.advance(shard, positionBefore, chainBefore, stampBefore);
+        remove(member);
+    }
+
+    private void remove(Subscription member) {
         member.feeds[shard] = null;
         members--;
         blocker = blocker == member ? null : blocker;

@@ -12,6 +12,9 @@ interface ReportSink {
 
     void endEntry();
 
+    /** In place of {@link #endEntry}: the entry will come again, whole. */
+    void dropEntry();
+
     /** Whether old reports should wait. Live ones never do. */
     boolean isCongested();
 
@@ -19,9 +22,6 @@ interface ReportSink {
     void onStarted();
 
     void onExpired(int shard);
-
-    /** The key has used up its {@link FanOut}, so the subscription must close. */
-    void onTooManyCopies();
 
     /** The cursor names entries that the log has never had. */
     void onAheadOfLog(int shard);

@@ -17,6 +17,7 @@ import kestrel.protocol.client.ReportCursor;
 /** Follows every shard's log, and gives each subscription its accounts' events once and in order, for every door. */
 final class Reports implements Agent {
     private static final long TIDY_NANOS = 100_000_000;
+    private static final long TURN_NANOS = 1_000_000;
 
     private static final class Sync {
         final long id;
@@ -95,12 +96,6 @@ final class Reports implements Agent {
         return subscription;
     }
 
-    /** A key that has lately used up its {@link FanOut} gets new connections slowly. */
-    boolean admitsLogon(Key key) {
-        FanOut fanOut = fanOuts.get(key.id());
-        return fanOut == null || fanOut.admitsLogon(router.nowNanos);
-    }
-
     void close(Subscription subscription) {
         if (!subscription.closed) {
             interest.remove(subscription.accounts);
@@ -112,6 +107,7 @@ final class Reports implements Agent {
             }
         }
         all.remove(subscription);
+        subscription.fanOut.setAside.remove(subscription);
         syncs.remove(subscription);
         untidy = true;
     }
@@ -128,9 +124,13 @@ final class Reports implements Agent {
     public long step(long nowNanos) {
         router.nowNanos = nowNanos;
         long due = IDLE;
+        if (!router.crowded.isEmpty()) {
+            router.crowded.removeIf(key -> !giveTurns(key, nowNanos));
+        }
         for (ShardFeeds shard : shards) {
             due = Math.min(due, shard.step(nowNanos));
         }
+        due = router.crowded.isEmpty() ? due : Math.min(due, nowNanos + TURN_NANOS);
         due = Math.min(due, gaps.step(nowNanos));
         due = Math.min(due, horizon.step(nowNanos));
         interest.review(nowNanos);
@@ -144,6 +144,16 @@ final class Reports implements Agent {
             Arrays.stream(shards).forEach(ShardFeeds::removeClosed);
         }
         return untidy ? Math.min(due, tidyNanos) : due;
+    }
+
+    /** Returns whether any of the key's subscriptions are still set aside. */
+    private boolean giveTurns(FanOut key, long nowNanos) {
+        if (!key.setAside.isEmpty() && key.givesTurn(nowNanos)) {
+            Subscription next = key.setAside.removeFirst();
+            next.setAsideIn.stream().forEach(shard -> shards[shard].add(next));
+            next.setAsideIn.clear();
+        }
+        return !key.setAside.isEmpty();
     }
 
     /** One with no place in the lane starts where its reports do, so that it misses the reversal of none of their fills. */

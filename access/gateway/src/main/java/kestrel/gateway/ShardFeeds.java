@@ -107,7 +107,7 @@ final class ShardFeeds {
         }
         feed.blocker = null;
         for (long spent = 0; spent < budgetBytes; ) {
-            Decoder entry = feed.stream.next();
+            Decoder entry = feed.next();
             if (entry == null) {
                 return false;
             }
@@ -125,7 +125,7 @@ final class ShardFeeds {
     private boolean setAsideCongested(Feed feed, List<Subscription> served) {
         for (int i = 0; i < served.size(); i++) {
             Subscription member = served.get(i);
-            if (member.closed || !member.sink.isCongested()) {
+            if (member.feeds[shard] != feed || !member.sink.isCongested()) {
                 continue;
             }
             if (feed.users() == 1) {

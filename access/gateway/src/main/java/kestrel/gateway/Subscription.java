@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.BitSet;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportWriter;
@@ -26,6 +27,9 @@ final class Subscription {
     /** Where its part of the entry being routed goes, once it has one. */
     @Nullable
     ReportWriter inEntry;
+
+    /** The shards in which it waits for its turn, with no feed. See {@link FanOut}. */
+    final BitSet setAsideIn = new BitSet(0);
 
     long lastLookup;
 

@@ -218,7 +218,7 @@ class DoorTest {
     }
 
     @Test
-    void aKeyWhoseConnectionsAllFollowABusyAccountLosesTheSurplusAndNoEvent() {
+    void aKeyWhoseConnectionsAllFollowABusyAccountHasTheSurplusWaitAndLosesNoConnectionOrEvent() {
         Rig roomy = new Rig();
         List<Rig.User> onlookers = Stream.generate(() -> roomy.connect(Rig.optionsFor(0)))
                 .limit(200)
@@ -227,10 +227,14 @@ class DoorTest {
 
         other.send(LongStream.rangeClosed(1, 7000).mapToObj(id -> buy(1, id, 0)).toArray(Request[]::new));
         other.finish();
+        roomy.run(100);
+        assertThat(onlookers)
+                .filteredOn(user -> user.reports.size() == 2 * 7000)
+                .hasSizeBetween(FanOut.FREE_COPIES, 199);
         roomy.await(() -> onlookers.stream().allMatch(user -> user.reports.size() == 2 * 7000));
 
         assertThat(other.client.reconnects()).isZero();
-        assertThat(onlookers).filteredOn(user -> user.client.reconnects() == 0).hasSizeBetween(FanOut.FREE_COPIES, 199);
+        assertThat(onlookers).allMatch(user -> user.client.reconnects() == 0);
     }
 
     /** A connection to the first gateway that sends whatever it is told to. */

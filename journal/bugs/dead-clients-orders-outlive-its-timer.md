@@ -15,3 +15,6 @@ otherwise a firm that missed them would resend the orders to an open session. Th
 **Cost.** After a firing, a firm that had orders in flight is refused as `timer_fired` for two round trips, and one that never answers pings for good.
 
 **Tests.** `ProxyTest`, and `WebTradingTest.anOrderFromAClientThatHasNotHeardOfItsTimersFiringIsRefusedAndSoIsItsResend`.
+
+**On FIX** the questions are TestRequests, which count only when their answers have their turn among the firm's messages. The tests are
+`FixCopiesTest.anOrderThatWasOnItsWayWhenTheTimerFiredIsRefusedAfterAMove`, `ordersThatAPausedGatewayHadNotReadAreRefusedUntilTheClientHasHeard` and `aConnectionThatHasBeenTakenOverSetsNoTimer`.

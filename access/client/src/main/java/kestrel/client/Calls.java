@@ -193,6 +193,9 @@ final class Calls {
                             new ClientException(
                                     reason,
                                     "funds has no room for another account or balance until it gets more memory or partitions"));
+        } else if (reason == Reason.AT_CAPACITY && call.call instanceof AccountCall.CancelAfter) {
+            // And this, until another timer ends.
+            remove(call).completeExceptionally(new ClientException(reason, "there is no room for another timer"));
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;

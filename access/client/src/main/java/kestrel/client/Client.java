@@ -106,7 +106,7 @@ public final class Client implements Agent {
         calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
         syncs = new Syncs(gateway);
         valve = new ReportValve(gateway);
-        reporter = new Reporter(listener, accounts, this::fateOfFirst, this::whileMidFrame);
+        reporter = new Reporter(listener, accounts, options.promptAnswers, this::fateOfFirst, this::whileMidFrame);
         sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
         isNewSession = options.checkpoint == null && options.session.isEmpty();
         if (options.checkpoint == null) {
@@ -246,7 +246,12 @@ public final class Client implements Agent {
 
     /** All the key's resting orders, read a page at a time. */
     public CompletableFuture<Void> listOrders(Consumer<OpenOrder> rows) {
-        return query(queries -> queries.listOrders(rows));
+        return query(queries -> queries.listOrderPages(page -> page.rows().forEach(rows)));
+    }
+
+    /** For the venue's own doors: the same, with the cursor at which each page is true. A page's rows have no order. */
+    public CompletableFuture<Void> listOrderPages(Consumer<AccountOrders> pages) {
+        return query(queries -> queries.listOrderPages(pages));
     }
 
     /** How far the shards have got with all that funds has answered, and whether settlement has caught up. */

@@ -27,6 +27,7 @@ public final class ClientOptions {
     int window = 1 << 16;
     boolean inOrder;
     boolean shared;
+    boolean promptAnswers;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
     long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
@@ -130,6 +131,12 @@ public final class ClientOptions {
     /** For the venue's own doors: the session carries unrelated senders, so no timer fences it and no call depends on it. */
     public ClientOptions shared() {
         shared = true;
+        return this;
+    }
+
+    /** For the venue's own doors: a replace is accepted as soon as funds says so, without the side that its shard would add. */
+    public ClientOptions promptAnswers() {
+        promptAnswers = true;
         return this;
     }
 

@@ -96,11 +96,12 @@ final class Queries {
                         .thenApply(page -> new Page<>(page.rows(), page.nextCursor())));
     }
 
-    CompletableFuture<Void> listOrders(Consumer<OpenOrder> rows) {
+    CompletableFuture<Void> listOrderPages(Consumer<AccountOrders> pages) {
         return list(
-                rows,
+                pages,
                 (partition, cursor) -> calls.make(partition, id -> new Call.ListOrders(id, cursor), Reply.Orders.class)
-                        .thenApply(page -> new Page<>(page.rows(), page.nextCursor())));
+                        .thenApply(page ->
+                                new Page<>(List.of(new AccountOrders(page.trueAt(), page.rows())), page.nextCursor())));
     }
 
     CompletableFuture<Reply.Progress> progress() {

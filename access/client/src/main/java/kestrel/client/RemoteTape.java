@@ -69,6 +69,16 @@ public final class RemoteTape {
         return opened.keyHasLostTapes();
     }
 
+    /** How long funds could let the tape be, when it was opened. */
+    public long roomBytes() {
+        return opened.roomBytes();
+    }
+
+    /** The venue's time at which it was opened. */
+    public long openedMicros() {
+        return opened.nowMicros();
+    }
+
     /** As it was when opened. */
     public long start() {
         return opened.start();

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Reporter {
     private final ReportListener listener;
     private final Accounts accounts;
+    private final boolean promptAnswers;
     private final Report report = new Report();
     private final AnswerRun answers = new AnswerRun();
     private final ReportReader events = new ReportReader();
@@ -56,12 +57,14 @@ final class Reporter {
     Reporter(
             ReportListener listener,
             Accounts accounts,
+            boolean promptAnswers,
             Function<Request, CompletableFuture<Fate>> fates,
             Consumer<Runnable> later) {
         this.fates = fates;
         this.later = later;
         this.listener = listener;
         this.accounts = accounts;
+        this.promptAnswers = promptAnswers;
     }
 
     /** Returns whether any request now waits for events that may never come. */
@@ -236,7 +239,7 @@ final class Reporter {
         }
         if (!accounts.contains(slot.request.account)) {
             window.close(slot);
-        } else if (slot.request.action == Action.REPLACE && answers.locked != 0) {
+        } else if (slot.request.action == Action.REPLACE && answers.locked != 0 && !promptAnswers) {
             // Only the shard's event has the order's side, which says what asset was locked.
             slot.state = Window.State.ACCEPTED_QUIETLY;
             return;

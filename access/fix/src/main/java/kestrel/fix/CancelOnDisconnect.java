@@ -14,26 +14,31 @@ import org.jspecify.annotations.Nullable;
 final class CancelOnDisconnect {
     private final VenueSession venue;
     private final Logon logon;
+    private final MessageStore store;
     private final OrderTable orders;
     private final Set<Long> armed = new HashSet<>();
 
-    CancelOnDisconnect(VenueSession venue, Logon logon, OrderTable orders) {
+    CancelOnDisconnect(VenueSession venue, Logon logon, MessageStore store) {
         this.venue = venue;
         this.logon = logon;
-        this.orders = orders;
+        this.store = store;
+        orders = store.orders;
     }
 
-    /** Call it as soon as the client is ready, since the timers of the last connection are running out. */
+    /** Call it as soon as the client is ready, since the timers of the last connection are running out. Those of
+     * accounts that the session has given up are stopped. */
     void start() {
         armed.clear();
         Set<Long> accounts = orders.guardedAccounts();
-        if (logon.cancelGrace().isZero()) {
-            accounts.forEach(account -> venue.then(
-                    venue.client().cancelAfter(account, logon.name(), Duration.ZERO),
-                    _ -> orders.setGuarded(account, false)));
-        } else {
-            accounts.addAll(orders.accountsWithOrders());
-            accounts.forEach(account -> arm(account, _ -> {}));
+        accounts.addAll(logon.cancelGrace().isZero() ? Set.of() : store.accountsInUse());
+        for (long account : accounts) {
+            if (isMissing(account) && logon.accounts().contains(account)) {
+                arm(account, _ -> {});
+            } else {
+                venue.then(
+                        venue.client().cancelAfter(account, logon.name(), Duration.ZERO),
+                        _ -> orders.setGuarded(account, false));
+            }
         }
     }
 

@@ -39,7 +39,8 @@ final class Confirmations {
 
     Confirmations(MessageStore store, long limitBytes) {
         this.store = store;
-        this.limitBytes = limitBytes;
+        // Funds says that it is short of room only as it takes a block, so the first must fit without that warning.
+        this.limitBytes = Math.min(limitBytes, Math.max(TIGHT_LIMIT_BYTES, store.tape.roomBytes() / 2));
         restart();
     }
 
@@ -74,15 +75,18 @@ final class Confirmations {
         unanswered.add(new Question(seq, askedPosition));
     }
 
-    void onHeartbeat(Fields message, long sentSeq) {
+    /** Returns the number of the message that it confirms, or zero. */
+    long onHeartbeat(Fields message, long sentSeq) {
         String id = message.text(FIX44Tags.TestReqID, "");
         long seq = id.startsWith(PREFIX) ? Fields.parse(id.substring(PREFIX.length())) : 0;
         if (seq > 0 && seq <= sentSeq) {
-            store.confirm(seq);
+            store.confirm(seq, Fields.parse(message.asSent(FIX44Tags.MsgSeqNum)));
             while (!unanswered.isEmpty() && unanswered.element().seq <= seq) {
                 confirmedPosition = unanswered.remove().position;
             }
+            return seq;
         }
+        return 0;
     }
 
     /** Returns false if the client has kept the session stalled for too long. */

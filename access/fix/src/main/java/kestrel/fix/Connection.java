@@ -9,6 +9,8 @@ import kestrel.doors.Login;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
+import kestrel.fix.wire.Kestrel;
+import kestrel.fix.wire.Oversized;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,7 @@ public final class Connection {
     private static final String KEYS_IN_DOUBT = "not_ready: the gateway may not have had the latest keys; log on again";
 
     final ClientSocket socket;
-    final DoorThread thread;
+    final GuardedThread thread;
     final Wire wire;
     private final Seats seats;
     private final Framer framer = new Framer();
@@ -37,11 +39,11 @@ public final class Connection {
     /** The wire is the thread's, and the seats are the gateway's. */
     public Connection(ClientSocket socket, DoorThread thread, Wire wire, Seats seats) {
         this.socket = socket;
-        this.thread = thread;
+        this.thread = new GuardedThread(thread, this::onBug);
         this.wire = wire;
         this.seats = seats;
         deadlineNanos = thread.platform().nanos() + PATIENCE_NANOS;
-        thread.after(Duration.ofNanos(TICK_NANOS), this::tick);
+        this.thread.after(Duration.ofNanos(TICK_NANOS), this::tick);
     }
 
     public void onBytes(ByteBuf bytes) {
@@ -49,8 +51,10 @@ public final class Connection {
             framer.add(bytes);
         }
         if (session == null) {
-            read();
+            thread.run(this::read);
         } else {
+            // A session reads only in some of its stages.
+            pauseIfFull();
             session.wake();
         }
     }
@@ -94,10 +98,17 @@ public final class Connection {
                 onFrame(frame);
             }
             left = readAhead(left);
+        } catch (Oversized e) {
+            if (session != null && !session.useUp(e.seq)) {
+                deadlineNanos = NEVER;
+                session.wake();
+                return true;
+            }
+            refuse(String.valueOf(e.getMessage()));
         } catch (MalformedException e) {
             refuse(String.valueOf(e.getMessage()));
         }
-        socket.pauseReading(!deaf && framer.waitingBytes() >= MAX_WAITING_BYTES);
+        pauseIfFull();
         return left == 0;
     }
 
@@ -105,14 +116,41 @@ public final class Connection {
         return TimeUnit.MICROSECONDS.toMillis(thread.platform().wallMicros());
     }
 
+    /**
+     * Some engines count any Logout from the venue, whatever its number, and would then skip one of the session's messages.
+     * So where the client may go on with its numbers, the Logout comes from outside the session.
+     */
+    void refuseLogon(String venue, String firm, long logonSeq, String why) {
+        turnAway(logonSeq > 1 && !LogonRules.needsReset(why) ? Kestrel.REFUSING_COMP_ID : venue, firm, 1, why);
+    }
+
     /** A Logout that no tape records, for a peer that has no session to carry on. */
     void turnAway(String venue, String firm, long seq, String why) {
         ByteBuf out = socket.buffer(Wire.MAX_VALUE_BYTES);
         wire.begin(venue, firm, "5", seq, nowMillis()).put(FIX44Tags.Text, why).end(out);
         socket.write(out);
+        closeSoon();
+    }
+
+    /** Drops what the peer sends from now on, and waits only so long for it to take what has been written. */
+    void closeSoon() {
         deaf = true;
         deadlineNanos = thread.platform().nanos() + PATIENCE_NANOS;
+        pauseIfFull();
         socket.closeSoon();
+    }
+
+    private void pauseIfFull() {
+        socket.pauseReading(!deaf && framer.waitingBytes() >= MAX_WAITING_BYTES);
+    }
+
+    /** The session's last block stands, and nothing that it has done since is written. */
+    private void onBug() {
+        deaf = true;
+        socket.close();
+        if (session != null) {
+            session.abort();
+        }
     }
 
     /** Returns what is left of the limit. */
@@ -152,6 +190,7 @@ public final class Connection {
         } catch (InvalidField e) {
             throw new MalformedException("the first message must be a Logon");
         }
+        long seq = Fields.parse(message.asSent(FIX44Tags.MsgSeqNum));
         try {
             String keyId = message.text(FIX44Tags.Username, firm);
             String secret = message.text(FIX44Tags.Password, "");
@@ -159,7 +198,7 @@ public final class Connection {
             if (login == null) {
                 deaf = true;
                 var _ = thread.isSurelyBad(keyId, secret)
-                        .thenAccept(bad -> turnAway(venue, firm, 1, bad ? BAD_KEY : KEYS_IN_DOUBT));
+                        .thenAccept(bad -> refuseLogon(venue, firm, seq, bad ? BAD_KEY : KEYS_IN_DOUBT));
                 return;
             }
             Logon logon = Logon.read(message, login, thread.platform().wallMicros());
@@ -169,7 +208,7 @@ public final class Connection {
             }
             session = new Session(this, logon, seat);
         } catch (InvalidField | Logon.Refused e) {
-            turnAway(venue, firm, 1, String.valueOf(e.getMessage()));
+            refuseLogon(venue, firm, seq, String.valueOf(e.getMessage()));
         }
     }
 

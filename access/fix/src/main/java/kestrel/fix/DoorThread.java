@@ -29,4 +29,7 @@ public interface DoorThread {
     void atEndOfTurn(Runnable task);
 
     void after(Duration delay, Runnable task);
+
+    /** Tells the operator of what is about to end a connection. */
+    void onBug(RuntimeException bug);
 }

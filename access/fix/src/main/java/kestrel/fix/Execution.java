@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.math.BigDecimal;
@@ -24,6 +25,9 @@ final class Execution {
     /** The last byte of a report after which its order rests. */
     static final int WORKING = 1;
 
+    /** In the same byte, for a report that may have been sent under another number. */
+    private static final int POSS_RESEND = 2;
+
     /** The Text of a fill that comes from the ledger. */
     static final String MISSED = "missed";
 
@@ -38,6 +42,7 @@ final class Execution {
     long account;
     long orderId;
     int pair;
+    /** For the rejection of an order that has this one's ClOrdID, the report's first MsgSeqNum. */
     long pairSeq;
     /** The venue's time of the event, or zero where there is none, as for a status. */
     long timeMicros;
@@ -68,7 +73,7 @@ final class Execution {
     int index;
     int count;
 
-    private boolean working;
+    private int flags;
 
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
         type = execType;
@@ -98,10 +103,23 @@ final class Execution {
         maker = fill.maker;
     }
 
+    /** Whether it tells of a change to its order. */
+    boolean isOfEvent() {
+        return type != ExecTypeValues.OrderStatus
+                && type != ExecTypeValues.TradeCancel
+                && type != ExecTypeValues.Rejected;
+    }
+
     static char openStatus(OrderState state) {
         return state.filled() == 0
                 ? OrdStatusValues.New
                 : state.filled() < state.total() ? OrdStatusValues.PartiallyFilled : OrdStatusValues.Filled;
+    }
+
+    static boolean isFinal(char status) {
+        return status == OrdStatusValues.Filled
+                || status == OrdStatusValues.Canceled
+                || status == OrdStatusValues.Expired;
     }
 
     static char finalStatus(Outcome outcome) {
@@ -114,6 +132,10 @@ final class Execution {
 
     static char code(Side side) {
         return side == Side.BUY ? '1' : '2';
+    }
+
+    static void markPossResend(Encoder record) {
+        record.array()[record.size() - 1] |= POSS_RESEND;
     }
 
     void write(Encoder out, long madeMillis) {
@@ -144,7 +166,7 @@ final class Execution {
                 out.text(statusRequestId).varint(index).varint(count);
             default -> {}
         }
-        out.flag(false);
+        out.u8(0);
     }
 
     void read(Decoder in, long madeMillis) {
@@ -177,7 +199,7 @@ final class Execution {
             }
             default -> {}
         }
-        working = in.flag();
+        flags = in.u8();
     }
 
     void render(Wire wire, Markets markets, long madeMillis) {
@@ -187,6 +209,9 @@ final class Execution {
         Pair market = markets.pair(pair);
         Step tick = markets.tickSize(pair);
         Step lot = markets.lotSize(pair);
+        if ((flags & POSS_RESEND) != 0) {
+            wire.put(FIX44Tags.PossResend, 'Y');
+        }
         wire.put(FIX44Tags.OrderID, orderId);
         if (!order.label().isEmpty()) {
             wire.put(FIX44Tags.ClOrdID, order.label());
@@ -199,9 +224,10 @@ final class Execution {
         if (reversal) {
             wire.put(FIX44Tags.ExecRefID, execId(wire.text(), history));
         }
-        wire.put(FIX44Tags.ExecID, execId(wire.text(), history).ascii(reversal ? ".X" : ""))
-                .put(FIX44Tags.ExecType, type)
-                .put(FIX44Tags.OrdStatus, status);
+        TextBuffer execId = type == ExecTypeValues.Rejected
+                ? wire.text().put('R').number(madeMillis).put('.').number(pairSeq)
+                : execId(wire.text(), history).ascii(reversal ? ".X" : "");
+        wire.put(FIX44Tags.ExecID, execId).put(FIX44Tags.ExecType, type).put(FIX44Tags.OrdStatus, status);
         wire.put(FIX44Tags.Account, account)
                 .put(FIX44Tags.Symbol, market.name())
                 .put(FIX44Tags.Side, code(side));
@@ -216,7 +242,7 @@ final class Execution {
         wire.put(FIX44Tags.LeavesQty, ended ? 0 : order.total() - order.filled(), lot)
                 .put(FIX44Tags.CumQty, order.filled(), lot);
         wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);
-        if (working) {
+        if ((flags & WORKING) != 0) {
             wire.put(FIX44Tags.WorkingIndicator, 'Y');
         }
         TextBuffer text = wire.text().ascii(reason);
@@ -238,6 +264,7 @@ final class Execution {
                 wire.put(FIX44Tags.CommCurrency, markets.asset(received).name());
             }
             case ExecTypeValues.OrderStatus -> renderStatusRequest(wire);
+            case ExecTypeValues.Rejected -> wire.put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder);
             default -> {}
         }
     }

@@ -72,16 +72,26 @@ final class Executions {
         }
         Request cause = request != null && request.order() == event.clientOrderId ? request : null;
         int row = orders.find(event.account, event.clientOrderId, event.pair);
+        if (orders.hasHad(row, event.position)) {
+            return;
+        }
         if (row == NONE && side != null && wasPlacedInGap(event, cause)) {
             OrderState state = requireNonNull(event.order);
             orders.putOrder(event.account, event.clientOrderId, event.pair, side, state);
-            orders.putAlias(event.account, orders.idOf(event.account, state.label()), event.clientOrderId);
+            orders.putAlias(event.account, state.label(), event.clientOrderId);
             row = orders.find(event.account, event.clientOrderId, event.pair);
         }
         OrderState state = row != NONE || (cause != null && own) || dropCopy ? stateAfter(event, cause, row) : null;
         if (state != null && side != null) {
-            report(event, cause, side, state, row != NONE);
+            report(event, cause, side, asKnown(state, row), row != NONE);
         }
+    }
+
+    /** The shard's label is not the session's name for an order, if the session had that name for another. */
+    private OrderState asKnown(OrderState state, int row) {
+        return dropCopy || row == NONE || store.tableState() != TableState.EXACT
+                ? state
+                : labelled(state, orders.nameOf(row));
     }
 
     /** Whether the event is about an order of this session's whose first events are gone. */
@@ -119,22 +129,24 @@ final class Executions {
         orders.putOrder(account, id, event.pair, fill.side(), after);
         if (after.filled() == after.total()) {
             orders.removeOrder(account, id, event.pair);
-            removeAlias(account, after.label(), id);
         }
     }
 
     private void begin(Report event, Request request) {
         pair = event.pair;
         pairSeq = event.pairSeq;
-        own = !dropCopy && store.isOwn(request);
+        own = !dropCopy && (event.own || store.isOwn(request, event.continued));
         announced = event.continued;
         lastReport = NO_REPORT;
-        if (event.continued || request.action != Action.NEW || !(own || dropCopy)) {
+        if (event.continued
+                || request.action != Action.NEW
+                || !(own || dropCopy)
+                || orders.hasHad(orders.find(request.account, request.clientOrderId, pair), event.position)) {
             return;
         }
         OrderState state = new OrderState(request.options.label(), request.price, request.quantity, 0, 0);
         if (own || !request.options.isTracked()) {
-            orders.putOrder(request.account, request.clientOrderId, pair, request.side, state);
+            orders.putPlaced(request, state);
         }
         execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side, state);
         execution.locked = request.locked;
@@ -172,17 +184,14 @@ final class Executions {
         boolean amends = cause != null && cause.action != Action.NEW;
         // A cancel from elsewhere comes unasked, under the name by which this session knows the order.
         boolean renames = cause != null && amends && (own || dropCopy || cause.action == Action.REPLACE);
-        String label =
-                cause != null && renames && !cause.options.label().isEmpty() ? cause.options.label() : state.label();
+        String given = cause != null && renames ? cause.options.label() : "";
+        boolean takesName = !given.isEmpty() && (own || dropCopy || orders.mayBeCalled(account, id, given));
+        String label = takesName ? given : state.label();
         String before = !renames ? "" : state.label().isEmpty() ? Long.toString(id) : state.label();
         OrderState named = labelled(state, label);
         boolean cancelled = event.outcome == Outcome.CANCELLED;
         if (cause != null && amends && !cancelled && !announced) {
             announceReplace(event, cause, side, named, before);
-            if (held && !dropCopy && !label.equals(state.label())) {
-                removeAlias(account, state.label(), id);
-                orders.putAlias(account, cause.clientOrderId, id);
-            }
         }
         long position = NO_REPORT;
         if (event.event == Event.FILL) {
@@ -193,9 +202,7 @@ final class Executions {
             reportEnd(event, side, named, cancelled ? before : "");
             orders.removeOrder(account, id, event.pair);
             if (!dropCopy) {
-                removeAlias(account, state.label(), id);
-                removeAlias(account, label.equals(state.label()) || !announced ? "" : label, id);
-                rejects.noteEnded(account, id, state.label(), execution.status);
+                store.ended.note(execution);
             }
         } else if (lastReport != NO_REPORT) {
             store.markWorking(lastReport);
@@ -249,20 +256,15 @@ final class Executions {
             rejects.onFailed(done, request);
         }
         rejects.forgetTarget(request.clientOrderId);
-        boolean lasts =
-                done.outcome == Outcome.APPLIED && orders.find(request.account, request.target, done.pair) != NONE;
-        if (request.action == Action.REPLACE && !lasts) {
-            orders.removeAlias(request.account, request.clientOrderId, request.target);
-        }
-    }
-
-    private void removeAlias(long account, String label, long order) {
-        if (!label.isEmpty()) {
-            orders.removeAlias(account, orders.idOf(account, label), order);
+        if (request.action == Action.REPLACE && store.names.isPending(request.account, request.clientOrderId)) {
+            store.names.retire(request.account, request.clientOrderId, request.target);
         }
     }
 
     private long send(Report event) {
+        if (event.missed == null && store.predatesReports(event.shard, event.position)) {
+            return NO_REPORT;
+        }
         execution.setCause(event);
         return store.send(execution);
     }

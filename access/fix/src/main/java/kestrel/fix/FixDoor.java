@@ -1,6 +1,8 @@
 package kestrel.fix;
 
 import io.netty.channel.Channel;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,10 +62,17 @@ public final class FixDoor implements Door {
             loop.atEndOfTurn(task);
         }
 
-        /** Netty would swallow what a timer throws. At the end of a turn, a bug stops the gateway. */
+        /** Netty would swallow what a timer throws. At the end of a turn, it is heard of. */
         @Override
         public void after(Duration delay, Runnable task) {
             var _ = timers.schedule(() -> loop.atEndOfTurn(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public void onBug(RuntimeException bug) {
+            StringWriter trace = new StringWriter();
+            bug.printStackTrace(new PrintWriter(trace));
+            platform().note("a FIX connection was ended by a fault in the gateway: " + trace);
         }
     }
 }

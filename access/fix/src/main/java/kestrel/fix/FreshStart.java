@@ -1,38 +1,33 @@
 package kestrel.fix;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import kestrel.client.AccountOrders;
 import kestrel.client.Report;
 import kestrel.fix.wire.Kestrel;
-import kestrel.protocol.Request;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.RecordTable;
 
 /**
  * Starts a session's reports at the present. Its table is first made to agree with the venue's open orders, while the
- * events that arrive meanwhile wait. Those that the listing of their account already reflects are then left out.
+ * events that arrive meanwhile wait. The orders come a page at a time, each true at a later place in the logs, so a row
+ * notes which events it has had. A drop copy's reports start after the last page, so that none of them is missing.
  */
 final class FreshStart {
     static final String TOO_MANY =
             "at_capacity: these accounts have too many orders for one session; name fewer in tag " + Kestrel.ACCOUNTS;
 
-    private static final int MAX_ACCOUNTS = 50_000;
     private static final int MAX_WAITING_EVENTS = 1 << 18;
 
     private final VenueSession venue;
     private final SessionContext context;
     private final Logon logon;
     private final MessageStore store;
-    private final Map<Long, ReportCursor> listedAt = new HashMap<>();
-    private final List<OpenOrder> open = new ArrayList<>();
+    private final List<AccountOrders> pages = new ArrayList<>();
     private final List<Report> waiting = new ArrayList<>();
+    private int listed;
     private boolean done;
 
     FreshStart(VenueSession venue, SessionContext context, Logon logon, MessageStore store) {
@@ -46,78 +41,66 @@ final class FreshStart {
         return done;
     }
 
-    /** Whether the event is to be reported now. */
-    boolean passes(Report event) {
-        if (!done) {
-            if (waiting.size() < MAX_WAITING_EVENTS) {
-                waiting.add(event.copy());
-            }
-            return false;
+    /** Call it for each event until it is done. */
+    void keep(Report event) {
+        if (waiting.size() < MAX_WAITING_EVENTS) {
+            waiting.add(event.copy());
         }
-        ReportCursor listed = listedAt.isEmpty() ? null : listedAt.get(event.account);
-        return listed == null || !listed.covers(event.shard, event.position);
     }
 
     void run(Consumer<Report> events, Runnable sequel) {
-        if (!logon.isDropCopy()) {
-            Set<Long> accounts = store.orders.accountsWithOrders();
-            accounts.addAll(store.sent.accounts());
-            accounts.removeIf(account -> !logon.accounts().contains(account));
-            list(accounts, events, sequel);
-            return;
+        if (logon.isDropCopy() || store.accountsInUse().stream().anyMatch(logon.accounts()::contains)) {
+            venue.then(venue.client().listOrderPages(this::onPage), _ -> finish(events, sequel));
+        } else {
+            finish(events, sequel);
         }
-        Set<Long> accounts = new HashSet<>();
-        CompletableFuture<Void> found = venue.client().listOrders(order -> {
-            if (isFollowedByCopy(order)
-                    && logon.accounts().contains(order.account())
-                    && accounts.size() <= MAX_ACCOUNTS) {
-                accounts.add(order.account());
-            }
-        });
-        venue.then(found.thenApply(_ -> accounts), _ -> list(accounts, events, sequel));
     }
 
-    private void list(Set<Long> accounts, Consumer<Report> events, Runnable sequel) {
-        if (accounts.size() > MAX_ACCOUNTS) {
-            giveUp();
-            return;
-        }
-        CompletableFuture<?>[] calls = accounts.stream()
-                .map(account -> venue.client()
-                        .openOrders(account, Request.ALL_PAIRS)
-                        .thenAccept(orders -> {
-                            listedAt.put(account, orders.cursor());
-                            if (open.size() <= OrderTable.MAX_ROWS) {
-                                open.addAll(orders.rows());
-                            }
-                        }))
-                .toArray(CompletableFuture<?>[]::new);
-        venue.then(CompletableFuture.allOf(calls).thenApply(_ -> open), _ -> finish(events, sequel));
+    private void onPage(AccountOrders page) {
+        List<OpenOrder> followed = listed > OrderTable.MAX_ORDERS
+                ? List.of()
+                : page.rows().stream().filter(this::isFollowed).toList();
+        listed += followed.size();
+        pages.add(new AccountOrders(page.cursor(), followed));
+    }
+
+    private boolean isFollowed(OpenOrder order) {
+        long account = order.account();
+        return logon.accounts().contains(account)
+                && (logon.isDropCopy()
+                        ? isFollowedByCopy(order)
+                        : store.orders.find(account, order.clientOrderId(), order.pair()) != RecordTable.NONE
+                                || store.sent.labelOf(account, order.clientOrderId()) != null);
     }
 
     private void finish(Consumer<Report> events, Runnable sequel) {
-        if (waiting.size() == MAX_WAITING_EVENTS || open.size() > OrderTable.MAX_ROWS) {
-            giveUp();
+        if (waiting.size() == MAX_WAITING_EVENTS || listed > OrderTable.MAX_ORDERS) {
+            context.logOut(TOO_MANY);
             return;
         }
-        store.orders.retain(logon.isDropCopy() ? List.of() : open);
-        for (OpenOrder order : open) {
-            boolean own = store.orders.find(order.account(), order.clientOrderId(), order.pair()) != RecordTable.NONE
-                    || store.sent.labelOf(order.account(), order.clientOrderId()) != null;
-            if (logon.isDropCopy() ? isFollowedByCopy(order) : own) {
-                store.orders.putListed(order, own);
+        store.orders.retain(
+                logon.isDropCopy()
+                        ? List.of()
+                        : pages.stream().flatMap(page -> page.rows().stream()).toList());
+        ReportCursor from = venue.client().cursor();
+        ReportCursor unreported = new ReportCursor(from.shards());
+        for (AccountOrders page : pages) {
+            page.rows().forEach(order -> store.orders.putListed(order, positionOf(order, page.cursor())));
+            for (int shard = 0; logon.isDropCopy() && shard < from.shards(); shard++) {
+                unreported.advance(shard, page.cursor());
             }
         }
-        store.startAfresh(logon.accounts(), venue.client().cursor());
+        store.startAfresh(logon.accounts(), from, unreported);
         done = true;
-        waiting.stream().filter(this::passes).forEach(events);
+        waiting.forEach(events);
         waiting.clear();
-        open.clear();
+        pages.clear();
         sequel.run();
     }
 
-    private void giveUp() {
-        context.logOut(TOO_MANY);
+    private long positionOf(OpenOrder order, ReportCursor cursor) {
+        return Math.max(
+                0, cursor.position(venue.client().markets().pair(order.pair()).shard()));
     }
 
     /** An order with a label is tracked by its shard. One without may be too, and then its row agrees with that. */

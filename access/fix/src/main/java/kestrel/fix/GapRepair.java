@@ -67,7 +67,7 @@ final class GapRepair {
         step(next, client.sync(), () -> {
             next.listing = true;
             CompletableFuture<Void> listed = client.listOrders(order -> {
-                if (logon.accounts().contains(order.account()) && next.listed.size() <= OrderTable.MAX_ROWS) {
+                if (logon.accounts().contains(order.account()) && next.listed.size() <= OrderTable.MAX_ORDERS) {
                     next.listed.put(new OrderTable.Id(order.account(), order.clientOrderId()), order);
                 }
             });
@@ -87,16 +87,14 @@ final class GapRepair {
             if (of.equals(attempt) && succeeded) {
                 sequel.run();
             } else if (of.equals(attempt)) {
-                CompletableFuture<Void> paused = new CompletableFuture<>();
-                context.after(RETRY_DELAY, () -> paused.complete(null));
-                step(of, paused, this::start);
+                step(of, venue.pause(RETRY_DELAY), this::start);
             }
         });
     }
 
     private void finish(Attempt done) {
         attempt = null;
-        if (done.listed.size() > OrderTable.MAX_ROWS) {
+        if (done.listed.size() > OrderTable.MAX_ORDERS) {
             context.logOut(FreshStart.TOO_MANY);
             return;
         }
@@ -120,7 +118,7 @@ final class GapRepair {
                 ? FreshStart.isFollowedByCopy(order)
                 : store.sent.labelOf(order.account(), order.clientOrderId()) != null;
         if (row != NONE || wanted) {
-            orders.putListed(order, !logon.isDropCopy());
+            orders.putListed(order, 0);
         }
     }
 }

@@ -22,7 +22,8 @@ final class Inbound {
     interface Listener {
         void onRequest(Fields message, long seq);
 
-        void onHeartbeat(Fields message);
+        /** One that has been read ahead comes again in its turn. */
+        void onHeartbeat(Fields message, boolean inTurn);
 
         void onTestRequest(String id);
 
@@ -153,6 +154,20 @@ final class Inbound {
         }
     }
 
+    /** Counts a message as answered, and returns whether it had not been. */
+    boolean useUp(long seq) {
+        boolean isNew = seq >= expected && !store.isAnswered(seq);
+        if (isNew) {
+            store.noteAnswered(seq);
+        }
+        if (seq == expected) {
+            expected++;
+        } else if (seq > expected && !isNew) {
+            keepEarly(seq, HANDLED);
+        }
+        return isNew;
+    }
+
     /** Messages were dropped unread. The answer to the last ResendRequest may have been among them. */
     void onDropped() {
         askedThrough = 0;
@@ -162,7 +177,7 @@ final class Inbound {
     void onMessageAhead(Fields message) {
         try {
             if (message.type() == FIX44MsgTypes.Heartbeat) {
-                listener.onHeartbeat(message);
+                listener.onHeartbeat(message, false);
             } else if (message.type() == FIX44MsgTypes.ResendRequest) {
                 Validator.check(message);
                 long seq = message.number(FIX44Tags.MsgSeqNum, 1, Logon.MAX_SEQ);
@@ -187,7 +202,7 @@ final class Inbound {
             checkFirstSent(message, type);
         }
         switch (type) {
-            case FIX44MsgTypes.Heartbeat -> listener.onHeartbeat(message);
+            case FIX44MsgTypes.Heartbeat -> listener.onHeartbeat(message, true);
             case FIX44MsgTypes.TestRequest -> listener.onTestRequest(message.text(FIX44Tags.TestReqID));
             case FIX44MsgTypes.ResendRequest -> onResendRequest(message, seq);
             case FIX44MsgTypes.SequenceReset -> expected = message.number(FIX44Tags.NewSeqNo, expected, Logon.MAX_SEQ);

@@ -18,7 +18,6 @@ import kestrel.protocol.funds.AccountCall;
  *
  * @param nextExpected the client's NextExpectedMsgSeqNum, or zero
  * @param cancelGrace zero unless orders are to be cancelled on disconnect
- * @param skewMicros how far the gateway's clock is ahead of the client's
  */
 record Logon(
         Login login,
@@ -29,8 +28,7 @@ record Logon(
         long nextExpected,
         int heartbeatSeconds,
         Accounts accounts,
-        Duration cancelGrace,
-        long skewMicros) {
+        Duration cancelGrace) {
     static final long MAX_SEQ = Long.MAX_VALUE / 2;
     static final long MAX_SKEW_MICROS = 120_000_000;
 
@@ -72,9 +70,8 @@ record Logon(
                         : 0,
                 (int) message.number(FIX44Tags.HeartBtInt, 1, MAX_HEARTBEAT_SECONDS),
                 accounts(message, login.key()),
-                Duration.ofMillis(graceMillis),
-                nowMicros - message.micros(FIX44Tags.SendingTime));
-        if (Math.abs(logon.skewMicros) > MAX_SKEW_MICROS) {
+                Duration.ofMillis(graceMillis));
+        if (Math.abs(nowMicros - message.micros(FIX44Tags.SendingTime)) > MAX_SKEW_MICROS) {
             throw new InvalidField(FIX44Tags.SendingTime, InvalidField.Fault.TIME);
         }
         if (graceMillis != 0 && logon.isDropCopy()) {
@@ -85,8 +82,13 @@ record Logon(
 
     boolean hasTermsOf(Logon other) {
         return heartbeatSeconds == other.heartbeatSeconds
-                && accounts.equals(other.accounts)
+                && SameAccounts.test(accounts, other.accounts)
                 && cancelGrace.equals(other.cancelGrace);
+    }
+
+    /** Silence for this long gets a TestRequest, and for twice as long a Logout. */
+    long allowanceNanos() {
+        return heartbeatSeconds * 1_200_000_000L + 200_000_000;
     }
 
     /** A key that cannot trade has no orders of its own to hear about, so it always gets the copy. */

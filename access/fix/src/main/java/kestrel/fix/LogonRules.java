@@ -40,12 +40,17 @@ final class LogonRules {
         if (logon.nextExpected() > nextSeq) {
             return "NextExpectedMsgSeqNum too high, as the next message is " + nextSeq;
         }
-        if (!again && store.cursor() != null && !store.accounts().equals(logon.accounts())) {
+        if (!again && store.cursor() != null && !SameAccounts.test(store.accounts(), logon.accounts())) {
             return "a session's accounts change only with ResetSeqNumFlag=Y";
         }
         return !again && store.tape.length() > MAX_TAPE_BYTES
                 ? "too_slow: too many messages are unconfirmed; " + RESET
                 : null;
+    }
+
+    /** Whether only a reset, and no later try, gets a Logon past this refusal. */
+    static boolean needsReset(String refusal) {
+        return refusal.startsWith("history_ended") || refusal.startsWith("session_expired");
     }
 
     static boolean startsAgain(Logon logon, MessageStore store, long history) {

@@ -1,15 +1,17 @@
 package kestrel.fix;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
@@ -27,44 +29,49 @@ import org.jspecify.annotations.Nullable;
  * gateway loads the tape next neither repeats nor skips a report.
  */
 final class MessageStore {
-    /** Messages stay for resending until the client has shown that it has them, and this much has followed them. */
-    private static final int HISTORY_BYTES = 1 << 20;
-
-    private static final int TIGHT_HISTORY_BYTES = 16 << 10;
-
-    /** A restatement holds up the reports behind it, so while it is small it is made rare. */
-    private static final int RARE_RESTATEMENT_BYTES = 4 << 20;
-
     private static final long NOWHERE = Long.MAX_VALUE;
 
-    /** The first had no stamps, labels or state of the table. The second had no history, sent orders or events' times. */
-    private static final int FORMAT_VERSION = 3;
+    /** The first had no stamps, labels or state of the table. The second had no history, sent orders or events' times.
+     * The third had no delivery or passing names, and less in a row. */
+    static final int FORMAT_VERSION = 4;
 
     /** A session's short numbers change only when funds evicts it, so older ones are long finished with. */
     private static final int MAX_SENDERS = 4 * Stamp.MAX_PARTITIONS;
 
-    /** Where a restatement starts, and the first message after it. */
-    private record Mark(long position, long seq) {}
-
-    /** A message's record, from after its MsgSeqNum. */
-    record Unsent(TapeRecord kind, Encoder rest) {}
+    /** The client had every message up to {@code outSeq} when it sent the one numbered {@code inSeq}. */
+    private record Confirmation(long outSeq, long inSeq) {}
 
     final Tape tape;
     final OrderTable orders;
     final SentOrders sent;
+    final PassingNames names;
+    final MassScopes scopes;
+    final EndedOrders ended = new EndedOrders();
+    final Delivery delivery = new Delivery();
     private final SessionContext context;
+    private final StoredMessages messages;
     private final NavigableSet<Long> answered = new TreeSet<>();
     private final SequencedSet<Long> senders = new LinkedHashSet<>();
-    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    /** The partitions that have had a sender. */
+    private final BitSet attached = new BitSet();
+    /** Whether orders may be on their way that a release before 0.3.0 sent, with no note on the tape. */
+    private final boolean predatesSentOrders;
+
+    /** For each shard, the position up to which events are from before the session's reports began. */
+    private final long[] reportsFrom;
+
     /** For each shard, where on the tape its present cursor was first written. */
     private final long[] startedAt;
 
     private Accounts accounts = Accounts.none();
     private ReportCursor recorded;
     private @Nullable ReportCursor cursor;
+    private long sendersEnd;
     private long nextSeq = 1;
     private long decidedSeq;
-    private long confirmedSeq;
+    /** One that waits for the requests before it to be decided. */
+    private @Nullable Confirmation confirmation;
+
     private boolean idle;
     /** The MsgSeqNum of the first Logon after a release before 0.3.0 had the session, or zero. */
     private long upgradeSeq;
@@ -72,22 +79,38 @@ final class MessageStore {
     private long history = History.FIRST;
     private TableState tableState = TableState.EXACT;
     private int loadedVersion = FORMAT_VERSION;
-    private long restatedBytes;
     private boolean changed;
 
     /** Throws {@link MalformedException} if the tape has another format. It writes nothing yet. */
-    MessageStore(SessionContext context, Tape tape, long salt) {
+    MessageStore(SessionContext context, Tape tape, boolean trades, long salt) {
         this.context = context;
         this.tape = tape;
         sent = new SentOrders(tape);
-        orders = new OrderTable(tape, sent, salt);
+        names = new PassingNames(tape, this::nextSeq);
+        scopes = new MassScopes(tape);
+        orders = new OrderTable(tape, sent, names, trades, salt);
+        messages = new StoredMessages(tape);
         recorded = new ReportCursor(context.markets().listing().shards());
+        reportsFrom = new long[recorded.shards()];
+        Execution report = new Execution();
         Decoder in = new Decoder();
         for (long position = tape.start(); position < tape.end(); ) {
             long at = position;
             position = tape.read(at, in);
-            load(tape.kindAt(at), in, at);
+            if (tape.kindAt(at).isMessage()) {
+                onMessage(tape.kindAt(at), in.varint(), position - at);
+                if (trades && tape.kindAt(at) == TapeRecord.EXECUTION) {
+                    report.read(in, in.varint());
+                    ended.note(report);
+                }
+            } else {
+                load(tape.kindAt(at), in, at);
+            }
         }
+        if (loadedVersion < FORMAT_VERSION) {
+            delivery.onSent(nextSeq - 1);
+        }
+        predatesSentOrders = loadedVersion < 3 || upgradeSeq > 0;
         startedAt = new long[recorded.transferLane() + 1];
         Arrays.setAll(startedAt, shard -> isRecorded(shard) ? tape.start() : NOWHERE);
         cursor = isNew() || !isAnyShardStarted() ? null : recorded.copy().inHistory(history);
@@ -96,22 +119,30 @@ final class MessageStore {
 
     /** Before the first write of a connection that goes on with the session's numbers. */
     void resume(long logonSeq) {
+        delivery.resume(nextSeq);
         if (loadedVersion != FORMAT_VERSION) {
-            upgradeSeq = logonSeq;
+            upgradeSeq = loadedVersion < 3 ? logonSeq : upgradeSeq;
+            upgrade();
             restate();
         }
     }
 
     /** The same for one that starts them again. What belongs to another history is dropped. */
-    void resetIn(long current) {
+    void resetIn(long current, Supplier<PlainMessage> reply) {
         if (history != current) {
             history = current;
             cursor = null;
             senders.clear();
+            attached.clear();
             sent.clear();
+            names.clear();
+            ended.clear();
+            delivery.restart();
+            delivery.onSent(nextSeq - 1);
             Arrays.fill(startedAt, NOWHERE);
         }
-        reset();
+        upgrade();
+        reset(reply);
     }
 
     /** Whether a release before 0.3.0 may have had the first copy of this incoming message. */
@@ -124,7 +155,7 @@ final class MessageStore {
     }
 
     boolean isNew() {
-        return marks.isEmpty();
+        return messages.isEmpty();
     }
 
     long nextSeq() {
@@ -165,15 +196,39 @@ final class MessageStore {
         return startedAt[shard] < tape.durable();
     }
 
-    boolean isOwn(Request accepted) {
+    /**
+     * Whether one of the session's connections sent the request. A partition that is added inherits its parent's short numbers,
+     * but gives away those that the parent hands out afterwards, so a number alone is not always proof.
+     */
+    boolean isOwn(Request accepted, boolean continued) {
         Listing listing = context.markets().listing();
+        boolean isNoted = accepted.action == Action.NEW && !continued && !predatesSentOrders;
+        if (isNoted && sent.labelOf(accepted.account, accepted.clientOrderId) == null) {
+            return false;
+        }
         // The request may be from before its account moved to a new partition.
         for (int splits = listing.splits().size(); splits >= 0; splits--) {
-            if (senders.contains(sender(splits, listing.partitionOf(accepted.account, splits), accepted.session))) {
+            int partition = listing.partitionOf(accepted.account, splits);
+            if (senders.contains(sender(partition, accepted.session))) {
                 return true;
+            }
+            if (!isNoted && attached.get(partition)) {
+                return false;
             }
         }
         return false;
+    }
+
+    /** Where the last record of a sender ends. No request may reach funds before it. */
+    long sendersEnd() {
+        return sendersEnd;
+    }
+
+    /** Those with orders of this session that are open, or have not had their first report. */
+    Set<Long> accountsInUse() {
+        Set<Long> inUse = orders.accountsWithOrders();
+        inUse.addAll(sent.accounts());
+        return inUse;
     }
 
     boolean isAnswered(long seq) {
@@ -184,26 +239,45 @@ final class MessageStore {
         return answered.size();
     }
 
-    /** Starts both sequences again. Orders and the cursor stay. */
-    void reset() {
+    /**
+     * Starts both sequences again, with the reply to the Logon. Orders and the cursor stay. What was not sent follows under new
+     * numbers, and so does a report that may not have been, marked as PossResend.
+     */
+    void reset(Supplier<PlainMessage> reply) {
+        List<StoredMessages.Copy> owed = messages.copy(seq -> delivery.of(seq) != Delivery.Sent.YES);
+        owed.removeIf(message -> message.kind() == TapeRecord.SESSION_MESSAGE
+                || (message.kind() == TapeRecord.NOTICE && delivery.of(message.seq()) == Delivery.Sent.PERHAPS));
+        owed.stream()
+                .filter(message -> delivery.of(message.seq()) == Delivery.Sent.PERHAPS)
+                .forEach(report -> Execution.markPossResend(report.rest()));
         nextSeq = 1;
         decidedSeq = 0;
-        confirmedSeq = 0;
         upgradeSeq = 0;
+        confirmation = null;
         answered.clear();
-        marks.clear();
+        scopes.dropThrough(Long.MAX_VALUE);
+        delivery.restart();
+        names.renumber(owed.size() + 1L);
         restate();
-        tape.trim(marks.element().position);
+        messages.trimAll();
+        send(reply.get());
+        owed.forEach(message -> write(message, nextSeq++));
     }
 
-    /** Reports go on from somewhere else, for these accounts. */
-    void startAfresh(Accounts wanted, ReportCursor from) {
+    /** Reports go on from somewhere else, for these accounts. Events up to {@code unreported} only change the table. */
+    void startAfresh(Accounts wanted, ReportCursor from, ReportCursor unreported) {
         accounts = wanted;
         cursor = from;
         tableState = TableState.EXACT;
         sent.clear();
+        Arrays.setAll(reportsFrom, unreported::position);
         Arrays.fill(startedAt, NOWHERE);
         restate();
+    }
+
+    /** Whether an event at this place in a shard's log happened before the session's reports began. */
+    boolean predatesReports(int shard, long position) {
+        return position <= reportsFrom[shard];
     }
 
     /** The store reads the cursor as it seals a block, which must be between two frames of reports. */
@@ -216,52 +290,29 @@ final class MessageStore {
         idle = value;
     }
 
-    void addSenders(List<Integer> shortSessions) {
-        for (int partition = 0; partition < shortSessions.size(); partition++) {
-            long sender = sender(
-                    shortSessions.size() - context.markets().listing().firstPartitions(),
-                    partition,
-                    shortSessions.get(partition));
-            if (!senders.contains(sender)) {
-                logNumber(TapeRecord.SENDER, sender);
-            }
-            addSender(sender);
+    void addSender(int partition, int shortSession) {
+        long sender = sender(partition, shortSession);
+        if (!senders.contains(sender)) {
+            logNumber(TapeRecord.SENDER, sender);
+            sendersEnd = tape.end();
+            context.wake();
         }
+        addSender(sender);
     }
 
-    /** Returns the message's MsgSeqNum. */
-    long send(PlainMessage message) {
+    void send(PlainMessage message) {
+        long position = tape.end();
         message.write(beginMessage(message.kind(), nowMillis()));
-        tape.finish();
-        return nextSeq - 1;
+        finishMessage(message.kind(), nextSeq++, position);
     }
 
     /** Returns the position for {@link #markWorking}. */
     long send(Execution execution) {
+        long position = tape.end();
         long nowMillis = nowMillis();
         execution.write(beginMessage(TapeRecord.EXECUTION, nowMillis), nowMillis);
-        tape.finish();
+        finishMessage(TapeRecord.EXECUTION, nextSeq++, position);
         return tape.end() - 1;
-    }
-
-    void send(Unsent message) {
-        tape.begin(message.kind).varint(nextSeq++).raw(message.rest);
-        tape.finish();
-    }
-
-    /** Copies of the messages from a position on, other than the session's own. */
-    List<Unsent> messagesFrom(long position) {
-        List<Unsent> messages = new ArrayList<>();
-        Decoder in = new Decoder();
-        for (long at = position; at < tape.end(); ) {
-            TapeRecord kind = tape.kindAt(at);
-            at = tape.read(at, in);
-            if (kind.isMessage() && kind != TapeRecord.SESSION_MESSAGE) {
-                in.varint();
-                messages.add(new Unsent(kind, new Encoder(0).raw(in)));
-            }
-        }
-        return messages;
     }
 
     /** Says of a report in the open block that its order now rests. */
@@ -275,15 +326,15 @@ final class MessageStore {
         logNumber(TapeRecord.ANSWERED, seq);
     }
 
-    /** The client has had every message up to this one. */
-    void confirm(long seq) {
-        confirmedSeq = Math.max(confirmedSeq, seq);
-        changed = true;
+    /** The client had every message up to {@code outSeq} when it sent the one numbered {@code inSeq}. */
+    void confirm(long outSeq, long inSeq) {
+        delivery.onConfirmed(outSeq);
+        confirmation = confirmation == null ? new Confirmation(outSeq, inSeq) : confirmation;
     }
 
     /** Whether a block is due although nothing is to be sent. {@code lazily} leaves out mere movement. */
     boolean hasNews(long decided, boolean lazily) {
-        boolean news = changed || tape.hasUnsealed() || (!lazily && decided != decidedSeq);
+        boolean news = changed || delivery.isDue() || tape.hasUnsealed() || (!lazily && decided != decidedSeq);
         for (int shard = 0; !news && cursor != null && shard <= cursor.transferLane(); shard++) {
             news = cursor.position(shard) != recorded.position(shard) && !(lazily && isRecorded(shard));
         }
@@ -291,29 +342,59 @@ final class MessageStore {
     }
 
     int historyBytes() {
-        return tape.isTight() ? TIGHT_HISTORY_BYTES : HISTORY_BYTES;
+        return messages.historyBytes();
     }
 
-    void seal(long decided) {
+    /** Returns whether the messages have been moved, which they are only if {@code mayMove}. */
+    boolean seal(long decided, boolean mayMove) {
         setDecided(Math.max(decided, decidedSeq));
-        if (tape.end() - marks.getLast().position > historyBytes() + spacingBytes()) {
-            restate();
+        if (confirmation != null && confirmation.inSeq <= decidedSeq) {
+            names.expire(confirmation.outSeq);
+            confirmation = null;
         }
+        boolean moved = messages.isRestatementDue() && restateAndMove(mayMove);
+        delivery.record(tape);
         logProgress();
-        for (Mark mark : marks) {
-            if (mark.seq <= confirmedSeq + 1 && tape.end() - mark.position >= historyBytes()) {
-                tape.trim(mark.position);
-            }
-        }
-        while (marks.element().position < tape.start()) {
-            marks.remove();
-        }
+        messages.trim(delivery.confirmedSeq());
         changed = false;
-        tape.seal(idle);
+        tape.seal(idle && !delivery.hasUnconfirmedReports());
+        return moved;
     }
 
-    private long spacingBytes() {
-        return Math.max(2 * restatedBytes, tape.isTight() ? 0 : Math.min(16 * restatedBytes, RARE_RESTATEMENT_BYTES));
+    private boolean restateAndMove(boolean mayMove) {
+        long first = mayMove ? messages.firstToMove(delivery.confirmedSeq(), nextSeq) : 0;
+        List<StoredMessages.Copy> kept = first == 0 ? List.of() : messages.copy(seq -> seq >= first);
+        restate();
+        if (first != 0) {
+            messages.trimAll();
+            kept.forEach(message -> write(message, message.seq()));
+        }
+        return first != 0;
+    }
+
+    private void upgrade() {
+        // The first format's rows have no labels to tell by.
+        if (loadedVersion > 1 && loadedVersion < FORMAT_VERSION && tableState != TableState.OLD_ROWS) {
+            orders.retireStrayAliases();
+        }
+    }
+
+    private void write(StoredMessages.Copy message, long seq) {
+        long position = tape.end();
+        tape.begin(message.kind()).varint(seq).raw(message.rest());
+        finishMessage(message.kind(), seq, position);
+    }
+
+    private void finishMessage(TapeRecord kind, long seq, long position) {
+        tape.finish();
+        onMessage(kind, seq, tape.end() - position);
+    }
+
+    private void onMessage(TapeRecord kind, long seq, long bytes) {
+        messages.onMessage(bytes);
+        if (kind == TapeRecord.EXECUTION) {
+            delivery.onReportMade(seq);
+        }
     }
 
     private long nowMillis() {
@@ -322,13 +403,12 @@ final class MessageStore {
 
     private Encoder beginMessage(TapeRecord kind, long nowMillis) {
         context.wake();
-        return tape.begin(kind).varint(nextSeq++).varint(nowMillis);
+        return tape.begin(kind).varint(nextSeq).varint(nowMillis);
     }
 
     /** The block's own record of progress completes it. */
     private void restate() {
-        long position = tape.align();
-        marks.add(new Mark(position, nextSeq));
+        messages.onRestatement(tape.align(), nextSeq);
         Encoder out = tape.begin(TapeRecord.RESTATEMENT).u8(FORMAT_VERSION).varint(nextSeq);
         accounts.write(out);
         out.varint(history).varint(upgradeSeq);
@@ -337,8 +417,17 @@ final class MessageStore {
         answered.forEach(seq -> logNumber(TapeRecord.ANSWERED, seq));
         orders.restate();
         sent.restate();
+        names.restate();
+        scopes.restate();
+        delivery.restate(tape);
+        for (int shard = 0; shard < reportsFrom.length; shard++) {
+            if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
+                tape.begin(TapeRecord.REPORTS_FROM).varint(shard).varint(reportsFrom[shard]);
+                tape.finish();
+            }
+        }
         recorded = new ReportCursor(recorded.shards());
-        restatedBytes = tape.end() - position;
+        messages.onRestated();
     }
 
     private void logProgress() {
@@ -371,12 +460,13 @@ final class MessageStore {
                 if (loadedVersion > FORMAT_VERSION) {
                     throw new MalformedException("the tape has another format");
                 }
-                marks.add(new Mark(position, in.varint()));
+                messages.onRestatement(position, in.varint());
                 accounts = Accounts.read(in);
                 history = loadedVersion > 2 ? in.varint() : History.FIRST;
                 upgradeSeq = loadedVersion > 2 ? in.varint() : 0;
                 senders.clear();
                 answered.clear();
+                Arrays.fill(reportsFrom, 0);
                 recorded = new ReportCursor(recorded.shards());
             }
             case PROGRESS -> {
@@ -387,17 +477,22 @@ final class MessageStore {
                     // Whether every request had had its report.
                     in.flag();
                 }
-                tableState = loadedVersion > 1 ? TableState.ofCode(in.u8()) : TableState.EXACT;
+                tableState = loadedVersion > 1 ? TableState.ofCode(in.u8(), loadedVersion) : TableState.EXACT;
                 while (in.hasRemaining()) {
                     loadPlace(in.count(), in);
                 }
             }
-            case SENDER -> addSender(in.varint());
+            // Earlier formats had a count of splits above the partition.
+            case SENDER -> addSender(in.varint() % sender(Stamp.MAX_PARTITIONS, 0));
             case ANSWERED -> answered.add(in.varint());
+            case DELIVERY -> delivery.load(in);
+            case REPORTS_FROM -> reportsFrom[in.count()] = in.varint();
             default -> {}
         }
         sent.load(kind, in);
-        orders.load(kind, in);
+        names.load(kind, in);
+        scopes.load(kind, in);
+        orders.load(kind, in, loadedVersion);
     }
 
     private void loadPlace(int shard, Decoder in) {
@@ -413,6 +508,7 @@ final class MessageStore {
 
     private void setDecided(long seq) {
         decidedSeq = seq;
+        scopes.dropThrough(seq);
         while (!answered.isEmpty() && answered.first() <= seq) {
             answered.removeFirst();
         }
@@ -420,6 +516,7 @@ final class MessageStore {
 
     private void addSender(long sender) {
         senders.addLast(sender);
+        attached.set((int) (sender >> Integer.SIZE));
         if (senders.size() > MAX_SENDERS) {
             senders.removeFirst();
         }
@@ -433,7 +530,7 @@ final class MessageStore {
         return recorded.position(shard) != ReportCursor.UNSET;
     }
 
-    private static long sender(int splits, int partition, int shortSession) {
-        return ((long) splits * Stamp.MAX_PARTITIONS + partition) << Integer.SIZE | shortSession;
+    private static long sender(int partition, int shortSession) {
+        return (long) partition << Integer.SIZE | shortSession;
     }
 }

@@ -6,7 +6,7 @@ import static kestrel.state.RecordTable.NONE;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.Set;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import kestrel.client.ClientException;
 import kestrel.client.Markets;
@@ -39,8 +39,10 @@ final class OrderEntry {
     /** The same for those that wait for a shard, or were answered ahead of an undecided one. */
     private static final int MAX_UNFINISHED = 1 << 16;
 
-    private static final int MAX_MASS_ACCOUNTS = 1 << 14;
-    /** Leaves a margin for the drift of the client's clock, and for the Logon's time on its way. */
+    /** How long an order waits for the answer to a mass cancel before it. */
+    private static final Duration MASS_CANCEL_WAIT = Duration.ofSeconds(2);
+
+    /** Leaves a margin for the drift and the grain of the client's clock. */
     private static final long RESEND_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(Fate.MIN_WINDOW.toSeconds() - 10);
 
     final CancelOnDisconnect cancelOnDisconnect;
@@ -53,7 +55,14 @@ final class OrderEntry {
     private final StatusRequests statusRequests;
     private final Undecided undecided = new Undecided();
     private final Request request = new Request();
+    private final MassCancels massCancels;
+    private final CopyClock clock;
+    /** An order that waits in {@link #request}. No other message is read meanwhile, so nothing overtakes it. */
+    private @Nullable Ticket parked;
+
     private boolean arming;
+    /** Whether an order has waited in vain for the mass cancels that are open, so that the next need not. */
+    private boolean waitedInVain;
 
     OrderEntry(
             VenueSession venue,
@@ -61,19 +70,22 @@ final class OrderEntry {
             Logon logon,
             MessageStore store,
             Rejects rejects,
-            StatusRequests statusRequests) {
+            StatusRequests statusRequests,
+            CopyClock clock) {
+        this.clock = clock;
+        massCancels = new MassCancels(this, venue, logon, store);
         this.venue = venue;
         this.context = context;
         this.logon = logon;
         this.store = store;
         this.rejects = rejects;
         this.statusRequests = statusRequests;
-        writeAhead = new WriteAhead(store.tape, this::send);
-        cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store.orders);
+        writeAhead = new WriteAhead(store.tape, venue::noteSenders, this::send);
+        cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store);
     }
 
     boolean hasRoom() {
-        return !arming
+        return parked == null
                 && undecided.size() < MAX_UNDECIDED
                 && undecided.size() + store.answeredAhead() < MAX_UNFINISHED
                 && venue.client().outstanding() + undecided.size() < MAX_UNFINISHED
@@ -106,6 +118,9 @@ final class OrderEntry {
             deny(ticket, requireNonNull(e.reason()));
         } catch (Denied e) {
             deny(ticket, e.reason);
+        } catch (InvalidField e) {
+            release(ticket, false);
+            throw e;
         }
     }
 
@@ -119,11 +134,11 @@ final class OrderEntry {
         switch (answer.event) {
             case ACCEPTED -> {
                 ticket.accepted = true;
-                onDecided(ticket, null);
+                onDecided(ticket, answer.account, null);
             }
             case REFUSED, REJECTED -> {
                 if (answer.fate != null && ticket.possDup) {
-                    onResentDenied(ticket, Reason.REPEATED, answer.fate);
+                    onResentDenied(ticket, answer.account, Reason.REPEATED, answer.fate);
                 } else {
                     onDenied(ticket, answer.account, requireNonNull(answer.reason));
                 }
@@ -165,6 +180,10 @@ final class OrderEntry {
         }
         RequestOptions options =
                 new RequestOptions(true, ticket.clOrdId, validUntil(message, ticket), 0, SelfTrade.CANCEL_TAKER);
+        if (reusesName(ticket)) {
+            turnDown(ticket, Reason.DUPLICATE_ID);
+            return;
+        }
         Markets markets = context.markets();
         switch (ticket.type.charAt(0)) {
             case FIX44MsgTypes.NewOrderSingle -> {
@@ -173,10 +192,14 @@ final class OrderEntry {
             }
             case FIX44MsgTypes.OrderCancelRequest -> {
                 request.cancel(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target);
-                offer(ticket, request.with(options));
+                offer(ticket, request.with(options), ticket.possDup);
             }
             case FIX44MsgTypes.OrderCancelReplaceRequest -> replace(message, ticket, options);
-            default -> massCancel(ticket, options);
+            default ->
+                massCancels.start(
+                        ticket,
+                        ticket.symbol.isEmpty() ? Request.ALL_PAIRS : markets.pairOrCode(ticket.symbol),
+                        options);
         }
     }
 
@@ -185,38 +208,88 @@ final class OrderEntry {
             ticket.target = message.number(FIX44Tags.OrderID, 1, Long.MAX_VALUE);
         } else {
             ticket.origClOrdId = message.text(FIX44Tags.OrigClOrdID);
-            ticket.target = store.orders.resolve(ticket.account, store.orders.idOf(ticket.account, ticket.origClOrdId));
+            ticket.target = store.orders.named(ticket.account, ticket.origClOrdId);
         }
         rejects.noteTarget(ticket);
+        if (ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest) && !logon.isDropCopy()) {
+            proposeName(ticket);
+        }
+    }
+
+    /** The next message may name the order by this replace, whatever becomes of it. */
+    private void proposeName(Ticket ticket) {
+        long earlier = store.names.orderOf(ticket.account, ticket.id);
+        boolean hasOutcome =
+                ticket.possDup && earlier == ticket.target && !store.names.isPending(ticket.account, ticket.id);
+        if (!hasOutcome && ticket.id != ticket.target && !store.orders.isInUse(ticket.account, ticket.id)) {
+            ticket.earlierOrder = earlier;
+            store.names.propose(ticket.account, ticket.id, ticket.target);
+        }
+    }
+
+    /** Funds forgets a replace's ClOrdID in time, although its order still goes by it. */
+    private boolean reusesName(Ticket ticket) {
+        return store.orders.isAlias(ticket.account, ticket.id)
+                && !((ticket.possDup || ticket.possResend)
+                        && ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)
+                        && store.orders.resolve(ticket.account, ticket.id) == ticket.target);
     }
 
     private long validUntil(Fields message, Ticket ticket) {
         long asked = message.has(FIX44Tags.ValidUntilTime) ? Math.max(1, message.micros(FIX44Tags.ValidUntilTime)) : 0;
+        ticket.validUntil = asked;
         if (!ticket.possDup) {
             return asked;
         }
-        ticket.rememberedUntil =
-                Math.max(1, message.micros(FIX44Tags.OrigSendingTime) + logon.skewMicros() + RESEND_WINDOW_MICROS);
+        long firstMicros = clock.firstSentMicros(
+                ticket.seq, message.micros(FIX44Tags.SendingTime), message.micros(FIX44Tags.OrigSendingTime));
+        ticket.rememberedUntil = Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
         return asked == 0 ? ticket.rememberedUntil : Math.min(asked, ticket.rememberedUntil);
     }
 
     private void place(Ticket ticket) {
-        if (!ticket.possDup && store.orders.size() >= OrderTable.MAX_ROWS - MAX_UNFINISHED * 2) {
+        if (!ticket.possDup && store.orders.orders() >= OrderTable.MAX_ORDERS - MAX_UNFINISHED * 2) {
             throw new Denied(Reason.TOO_MANY_ORDERS);
         }
+        if (!ticket.possDup && !store.orders.isInUse(ticket.account, ticket.id)) {
+            store.names.removeAllOf(ticket.account, ticket.id);
+        }
+        if (!massCancels.threaten(ticket.account)) {
+            armAndOffer(ticket);
+        } else if (waitedInVain) {
+            turnDown(ticket, Reason.OVERLOADED);
+        } else {
+            park(ticket);
+            venue.then(venue.pause(MASS_CANCEL_WAIT), _ -> {
+                if (ticket.equals(parked) && !arming) {
+                    parked = null;
+                    waitedInVain = true;
+                    turnDown(ticket, Reason.OVERLOADED);
+                }
+            });
+        }
+    }
+
+    private void park(Ticket ticket) {
+        parked = ticket;
+        undecided.add(ticket);
+    }
+
+    private void armAndOffer(Ticket ticket) {
         if (!cancelOnDisconnect.isMissing(ticket.account)) {
-            offer(ticket, request);
+            parked = null;
+            offer(ticket, request, ticket.possDup);
             return;
         }
-        // No other message is read meanwhile, so the request stays as it is, and nothing overtakes it.
+        park(ticket);
         arming = true;
-        undecided.add(ticket);
         cancelOnDisconnect.arm(ticket.account, denial -> {
+            parked = null;
             arming = false;
             if (denial == null) {
-                offer(ticket, request);
+                offer(ticket, request, ticket.possDup);
             } else {
-                onDenied(ticket, ticket.account, denial);
+                turnDown(ticket, denial);
             }
         });
     }
@@ -227,40 +300,29 @@ final class OrderEntry {
             throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
         }
         Terms.readReplace(message, ticket, context.markets(), request);
-        ticket.madeAlias = store.orders.putAlias(ticket.account, ticket.id, ticket.target);
-        offer(ticket, request.with(options));
-    }
-
-    private void massCancel(Ticket ticket, RequestOptions options) {
-        int pair =
-                ticket.symbol.isEmpty() ? Request.ALL_PAIRS : context.markets().pairOrCode(ticket.symbol);
-        Set<Long> accounts = ticket.account != 0 ? Set.of(ticket.account) : accountsInUse();
-        if (accounts.size() > MAX_MASS_ACCOUNTS) {
-            throw new Denied(Reason.TOO_MANY_ORDERS);
+        long expiresAt =
+                row == NONE ? store.sent.expiresAt(ticket.account, ticket.target) : store.orders.expiresAt(row);
+        // An engine may repeat the order's own expiry, but the venue cannot change it.
+        if (message.has(FIX44Tags.ExpireTime) && Math.max(1, message.micros(FIX44Tags.ExpireTime)) != expiresAt) {
+            turnDown(ticket, Reason.BAD_TIME);
+        } else {
+            offer(ticket, request.with(options), ticket.possDup);
         }
-        if (accounts.isEmpty() && UnlistedPair.isCode(pair)) {
-            // Only funds can judge the pair, and it needs a request for that.
-            accounts = Set.of(Math.max(1, logon.login().key().firstAccount()));
-        }
-        ticket.partsLeft += accounts.size();
-        accounts.forEach(account ->
-                offer(ticket, request.massCancel(account, ticket.id, pair).with(options)));
-        onDecided(ticket, null);
     }
 
-    /** Those with orders of this session that are open, or have not had their first report. */
-    private Set<Long> accountsInUse() {
-        Set<Long> accounts = store.orders.accountsWithOrders();
-        accounts.addAll(store.sent.accounts());
-        return accounts;
-    }
-
-    private void offer(Ticket ticket, Request next) {
+    /** For what the door turns down by what it knows now, which a first copy may not have met. */
+    private void turnDown(Ticket ticket, Reason reason) {
         undecided.add(ticket);
-        next.resent = ticket.possDup;
-        next.firstSentMicros = ticket.possDup ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
+        onDenied(ticket, ticket.account, reason);
+    }
+
+    void offer(Ticket ticket, Request next, boolean resent) {
+        undecided.add(ticket);
+        next.resent = resent;
+        next.firstSentMicros = resent ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
         if (next.action == Action.NEW) {
-            ticket.sent = store.sent.add(next.account, next.clientOrderId, ticket.clOrdId);
+            store.names.remove(next.account, next.clientOrderId);
+            ticket.sent = store.sent.add(next);
             context.wake();
         }
         writeAhead.send(ticket, next);
@@ -271,7 +333,7 @@ final class OrderEntry {
                 && !UnlistedPair.isCode(next.pair)
                 && !store.isStarted(context.markets().pair(next.pair).shard())) {
             onDenied(ticket, next.account, Reason.SHARD_RECOVERING);
-        } else if (!venue.client().offer(next, ticket.seq)) {
+        } else if (!venue.proxy().offer(next, ticket.seq, ticket.possDup || ticket.possResend)) {
             onDenied(ticket, next.account, Reason.OVERLOADED);
         }
     }
@@ -279,69 +341,93 @@ final class OrderEntry {
     /** What is said of a resent request must also be true of its first copy. */
     private void onDenied(Ticket ticket, long account, Reason reason) {
         if (ticket.possDup || (ticket.possResend && reason == Reason.REPEATED)) {
-            venue.then(
-                    Answer.of(venue.client().fate(account, ticket.id)),
-                    answer -> onResentDenied(ticket, reason, answer.value() == null ? Fate.UNKNOWN : answer.value()));
+            venue.persist(
+                    () -> Answer.of(venue.client().fate(account, ticket.id)),
+                    answer -> onResentDenied(
+                            ticket, account, reason, answer.value() == null ? Fate.UNKNOWN : answer.value()));
         } else {
-            onDecided(ticket, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
+            onDecided(ticket, account, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
         }
     }
 
-    private void onResentDenied(Ticket ticket, Reason reason, Fate first) {
+    private void onResentDenied(Ticket ticket, long account, Reason reason, Fate first) {
         Action action = switch (ticket.type.charAt(0)) {
             case FIX44MsgTypes.NewOrderSingle -> Action.NEW;
             case FIX44MsgTypes.OrderCancelRequest -> Action.CANCEL;
             case FIX44MsgTypes.OrderCancelReplaceRequest -> Action.REPLACE;
             default -> Action.MASS_CANCEL;
         };
-        // The first copy of a cancel or replace may have had another target, if its alias has gone since.
-        boolean same = first.action() == action && (reason != Reason.DUPLICATE_ID || action != Action.NEW);
-        boolean noTrace = first.state() == Fate.State.UNKNOWN || first.reason() == Reason.STALE;
-        if (noTrace && ticket.possDup && context.nowMicros() > ticket.rememberedUntil) {
-            rejects.business(
-                    ticket,
-                    BusinessRejectReasonValues.Other,
-                    "stale: this copy was not acted on; if an earlier one was, its reports stand");
-            release(ticket);
-            finish(ticket, true);
+        boolean same = first.action() == action && reason != Reason.DUPLICATE_ID;
+        boolean outlived = first.reason() == Reason.STALE
+                ? ticket.validUntil == 0
+                        || ticket.validUntil > ticket.rememberedUntil
+                        || clock.venueMicros() > ticket.rememberedUntil
+                : first.state() == Fate.State.UNKNOWN
+                        && (reason == Reason.STALE || clock.venueMicros() > ticket.rememberedUntil);
+        if (outlived && ticket.possDup) {
+            onStale(ticket, account);
         } else if (first.state() == Fate.State.UNKNOWN || !same) {
-            onDecided(ticket, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
+            onDecided(ticket, account, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
         } else if (first.state() == Fate.State.REJECTED || ticket.possDup || action == Action.MASS_CANCEL) {
-            onDecided(ticket, first.reason());
+            onDecided(ticket, account, first.reason());
         } else {
+            release(ticket, true);
             statusRequests.tellStatus(ticket, () -> finish(ticket, true));
         }
     }
 
-    private void onDecided(Ticket ticket, @Nullable Reason denial) {
-        ticket.denial = denial == null ? ticket.denial : denial;
-        if (--ticket.partsLeft > 0) {
-            return;
+    private void onStale(Ticket ticket, long account) {
+        if (ticket.mass == null) {
+            rejectStale(ticket);
+        } else {
+            ticket.mass.stale = true;
+            onDecided(ticket, account, Reason.STALE);
         }
-        if (ticket.denial != null) {
-            deny(ticket, ticket.denial);
-        } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
-            store.send(Rejects.massReport(ticket, ticket.massType));
-            finish(ticket, true);
+    }
+
+    private void onDecided(Ticket ticket, long account, @Nullable Reason denial) {
+        if (ticket.mass != null) {
+            massCancels.onAnswer(ticket, ticket.mass, account, denial);
+            waitedInVain &= !massCancels.isEmpty();
+            if (parked != null && !arming && !massCancels.threaten(parked.account)) {
+                armAndOffer(parked);
+            }
+        } else if (denial != null) {
+            deny(ticket, denial);
         } else {
             finish(ticket, false);
         }
     }
 
-    private void deny(Ticket ticket, Reason reason) {
-        rejects.deny(ticket, reason);
-        release(ticket);
+    void rejectStale(Ticket ticket) {
+        rejects.business(
+                ticket,
+                BusinessRejectReasonValues.Other,
+                "stale: this copy was not acted on; if an earlier one was, its reports stand");
+        release(ticket, false);
         finish(ticket, true);
     }
 
-    private void release(Ticket ticket) {
+    void deny(Ticket ticket, Reason reason) {
+        rejects.deny(ticket, reason);
+        release(ticket, reason == Reason.DUPLICATE_ID);
+        finish(ticket, true);
+    }
+
+    /** A ClOrdID that another request had first goes back to what it meant. */
+    private void release(Ticket ticket, boolean duplicate) {
         rejects.forgetTarget(ticket.id);
-        if (ticket.madeAlias) {
-            store.orders.removeAlias(ticket.account, ticket.id, ticket.target);
+        if (ticket.earlierOrder != Ticket.NO_PROPOSAL && store.names.isPending(ticket.account, ticket.id)) {
+            long order = duplicate ? ticket.earlierOrder : ticket.target;
+            if (order == 0) {
+                store.names.remove(ticket.account, ticket.id);
+            } else {
+                store.names.retire(ticket.account, ticket.id, order);
+            }
         }
     }
 
-    private void finish(Ticket ticket, boolean answered) {
+    void finish(Ticket ticket, boolean answered) {
         undecided.remove(ticket);
         if (ticket.sent != null) {
             store.sent.onDecided(ticket.sent, ticket.accepted);

@@ -15,6 +15,7 @@ import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
@@ -27,7 +28,7 @@ import kestrel.state.RecordTable;
  * <ul>
  *   <li>an open order of a trading session, or one that a drop copy must follow: because its reports carry no state, or
  *       because it has fills, which those from a gap would have to be added to;
- *   <li>an <em>alias</em>: the id of a replace, by which FIX names the order from then on;
+ *   <li>an <em>alias</em>: the id of the label that a replace gave a trading session's order, for as long as the order has it;
  *   <li>a <em>guard</em>: an account that has a timer running, to cancel its orders on disconnect.
  * </ul>
  *
@@ -35,7 +36,7 @@ import kestrel.state.RecordTable;
  * two orders of one id on different pairs, the second under a <em>twin key</em>, which is negative.
  */
 final class OrderTable {
-    static final int MAX_ROWS = 500_000;
+    static final int MAX_ORDERS = 500_000;
 
     /** The id of a guard's row, which no order can have. */
     private static final long GUARD = 0;
@@ -50,7 +51,17 @@ final class OrderTable {
     private static final int TOTAL = 3;
     private static final int FILLED = 4;
     private static final int VALUE = 5;
-    private static final int FIELDS = 6;
+
+    /** When the order expires, or zero if it does not, or that is not known. Tapes have it from their fourth format. */
+    private static final int EXPIRES_AT = 6;
+
+    /** The position in its shard's log up to which the row has had the events, if it was listed ahead of them. */
+    private static final int LISTED_AT = 7;
+
+    /** Once the order has another name: a check on the text whose hash its id is. Otherwise zero. */
+    private static final int FIRST_NAME = 8;
+
+    private static final int FIELDS = 9;
 
     /** A label's characters, eight to a field. */
     private static final int LABEL_FIELDS = RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
@@ -62,6 +73,8 @@ final class OrderTable {
 
     private final Tape tape;
     private final SentOrders sent;
+    private final PassingNames names;
+    private final boolean hasAliases;
     private final RecordTable rows;
     /** Of the orders whose label is not their own number. */
     private final RecordTable labels;
@@ -69,17 +82,15 @@ final class OrderTable {
     private int orders;
     private int twins;
 
-    OrderTable(Tape tape, SentOrders sent, long salt) {
+    OrderTable(Tape tape, SentOrders sent, PassingNames names, boolean hasAliases, long salt) {
+        this.names = names;
+        this.hasAliases = hasAliases;
         this.sent = sent;
         this.tape = tape;
         Memory memory = new Memory();
         rows = memory.newTable(FIELDS);
         labels = memory.newTable(LABEL_FIELDS);
         memory.salt(salt);
-    }
-
-    int size() {
-        return rows.size();
     }
 
     int orders() {
@@ -109,13 +120,65 @@ final class OrderTable {
             return number;
         }
         long wide = Ids.hash(clOrdId);
-        return rows.find(account, wide) == NONE ? Ids.narrow(wide) : wide;
+        return rows.find(account, wide) == NONE && names.orderOf(account, wide) == 0 ? Ids.narrow(wide) : wide;
     }
 
     /** The id of the order that a client means by this one. */
     long resolve(long account, long id) {
         int row = rows.find(account, id);
-        return row == NONE ? id : rows.get(row, ORDER);
+        long order = row == NONE ? names.orderOf(account, id) : rows.get(row, ORDER);
+        return order == 0 ? id : order;
+    }
+
+    /** The same for a ClOrdID. One that only shares its hash with an order's name gets an id that no order has. */
+    long named(long account, String clOrdId) {
+        long id = idOf(account, clOrdId);
+        long order = resolve(account, id);
+        int row = find(account, order);
+        String name = row == NONE ? sent.labelOf(account, order) : label(row);
+        if (name == null || name.equals(clOrdId) || Ids.numberOf(clOrdId) > 0) {
+            return order;
+        }
+        boolean isAnothers = (id == order && row != NONE && rows.get(row, FIRST_NAME) != 0)
+                ? rows.get(row, FIRST_NAME) != checkOf(clOrdId)
+                : !name.isEmpty() && idOf(account, name) == id;
+        return isAnothers ? Ids.hash(clOrdId) : order;
+    }
+
+    boolean isAlias(long account, long id) {
+        int row = rows.find(account, id);
+        return row != NONE && !isOrder(row);
+    }
+
+    /** Whether an order that is open, or on its way, goes by this id. */
+    boolean isInUse(long account, long id) {
+        return rows.find(account, id) != NONE || sent.labelOf(account, id) != null;
+    }
+
+    /** Whether the order can go by this label. Another API may give it one that the session has for another order. */
+    boolean mayBeCalled(long account, long order, String label) {
+        long id = idOf(account, label);
+        return !isInUse(account, id) || resolve(account, id) == order;
+    }
+
+    /** The ClOrdID by which the session knows the order. */
+    String nameOf(int row) {
+        String label = label(row);
+        return label.isEmpty() ? Long.toString(rows.get(row, ORDER)) : label;
+    }
+
+    /** Negative for a row from before release 0.3.0. */
+    int pair(int row) {
+        return (int) (rows.get(row, MARKET) >> 1) - 1;
+    }
+
+    long expiresAt(int row) {
+        return rows.get(row, EXPIRES_AT);
+    }
+
+    /** Whether the row was listed after the events of the entry that ends at this position of its shard's log. */
+    boolean hasHad(int row, long position) {
+        return row != NONE && position <= rows.get(row, LISTED_AT);
     }
 
     Side side(int row) {
@@ -130,6 +193,35 @@ final class OrderTable {
 
     void putOrder(long account, long id, int pair, Side side, OrderState state) {
         int old = find(account, id, pair);
+        putOrder(account, id, pair, side, state, old == NONE ? 0 : expiresAt(old), 0);
+    }
+
+    void putPlaced(Request order, OrderState state) {
+        removeOrder(order.account, order.clientOrderId, order.pair);
+        putOrder(order.account, order.clientOrderId, order.pair, order.side, state, order.options.expiresAt(), 0);
+    }
+
+    /** Takes the venue's word for an order, and keeps a value that only this table has. */
+    void putListed(OpenOrder order, long position) {
+        long account = order.account();
+        long id = order.clientOrderId();
+        int row = find(account, id, order.pair());
+        OrderState state = row == NONE ? order.state() : valued(order.state(), row);
+        if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
+            state = Executions.labelled(state, row == NONE ? "" : label(row));
+        }
+        putOrder(account, id, order.pair(), order.side(), state, order.expiresAt(), position);
+        putAlias(account, state.label(), id);
+    }
+
+    private void putOrder(long account, long id, int pair, Side side, OrderState state, long expiresAt, long listedAt) {
+        int old = find(account, id, pair);
+        String oldLabel = old == NONE || !hasAliases ? "" : label(old);
+        boolean renamed = old != NONE && hasAliases && !oldLabel.equals(state.label());
+        long firstName = old == NONE ? 0 : rows.get(old, FIRST_NAME);
+        if (renamed && firstName == 0 && !oldLabel.isEmpty() && idOf(account, oldLabel) == id) {
+            firstName = checkOf(oldLabel);
+        }
         long key = old != NONE ? rows.keyB(old) : find(account, id) == NONE ? id : twinKey(id, pair);
         int row = put(account, key, id);
         rows.set(row, MARKET, (pair + 1L) << 1 | (side == Side.SELL ? 1 : 0));
@@ -137,19 +229,14 @@ final class OrderTable {
         rows.set(row, TOTAL, state.total());
         rows.set(row, FILLED, state.filled());
         rows.set(row, VALUE, state.filledValue());
+        rows.set(row, EXPIRES_AT, expiresAt);
+        rows.set(row, LISTED_AT, listedAt);
+        rows.set(row, FIRST_NAME, firstName);
         putLabel(account, key, state.label());
         log(row);
-    }
-
-    /** Takes the venue's word for an order, and keeps a value that only this table has. */
-    void putListed(OpenOrder order, boolean withAlias) {
-        long account = order.account();
-        long id = order.clientOrderId();
-        int row = find(account, id, order.pair());
-        OrderState listed = order.state();
-        putOrder(account, id, order.pair(), order.side(), row == NONE ? listed : valued(listed, row));
-        if (withAlias && !listed.label().isEmpty()) {
-            putAlias(account, idOf(account, listed.label()), id);
+        if (renamed) {
+            retireAlias(account, oldLabel, id);
+            putAlias(account, state.label(), id);
         }
     }
 
@@ -166,17 +253,47 @@ final class OrderTable {
                 .mapToObj(this::orderOf)
                 .filter(hasEnded)
                 .collect(Collectors.toSet());
-        slots().filter(row -> ended.contains(orderOf(row)))
-                .forEach(row -> remove(rows.keyA(row), rows.keyB(row), rows.get(row, ORDER)));
+        slots().filter(row -> ended.contains(orderOf(row))).forEach(row -> {
+            if (isOrder(row)) {
+                remove(rows.keyA(row), rows.keyB(row), rows.get(row, ORDER));
+            } else {
+                retire(row);
+            }
+        });
     }
 
-    /** Returns false, having done nothing, if the id is in use. */
-    boolean putAlias(long account, long id, long order) {
-        boolean free = id != order && rows.find(account, id) == NONE;
-        if (free) {
+    /** Does nothing if the label's id is in use. */
+    void putAlias(long account, String label, long order) {
+        long id = hasAliases && !label.isEmpty() ? idOf(account, label) : order;
+        if (id != order && rows.find(account, id) == NONE) {
             log(put(account, id, order));
+            names.remove(account, id);
         }
-        return free;
+    }
+
+    /** Earlier releases made an alias as a replace was sent, and could leave it behind. */
+    void retireStrayAliases() {
+        slots().filter(row -> rows.keyB(row) != GUARD && !isOrder(row)).forEach(alias -> {
+            long account = rows.keyA(alias);
+            int order = find(account, rows.get(alias, ORDER));
+            if (order == NONE || idOf(account, nameOf(order)) != rows.keyB(alias)) {
+                retire(alias);
+            }
+        });
+    }
+
+    private void retireAlias(long account, String label, long order) {
+        int row = hasAliases && !label.isEmpty() ? rows.find(account, idOf(account, label)) : NONE;
+        if (row != NONE && !isOrder(row) && rows.get(row, ORDER) == order) {
+            retire(row);
+        }
+    }
+
+    private void retire(int alias) {
+        Id order = orderOf(alias);
+        long id = rows.keyB(alias);
+        remove(order.account, id, order.order);
+        names.retire(order.account, id, order.order);
     }
 
     /** Removes the row of that id, if it is the order's own or one of its aliases. */
@@ -189,16 +306,13 @@ final class OrderTable {
         }
     }
 
+    /** With its alias. */
     void removeOrder(long account, long id, int pair) {
         int row = find(account, id, pair);
         if (row != NONE) {
-            remove(account, rows.keyB(row), id);
-        }
-    }
-
-    void removeAlias(long account, long id, long order) {
-        if (id != order) {
-            remove(account, id, order);
+            long key = rows.keyB(row);
+            retireAlias(account, label(row), id);
+            remove(account, key, id);
         }
     }
 
@@ -237,14 +351,14 @@ final class OrderTable {
     }
 
     /** Takes a record of the tape as it is loaded. */
-    void load(TapeRecord kind, Decoder in) {
+    void load(TapeRecord kind, Decoder in, int format) {
         if (kind == TapeRecord.RESTATEMENT) {
             slots().forEach(this::drop);
         } else if (kind == TapeRecord.ROW) {
             long account = in.varint();
             long id = in.varint();
             int row = put(account, id, id ^ in.varint());
-            for (int field = ORDER + 1; field < FIELDS; field++) {
+            for (int field = ORDER + 1; field < (format < 4 ? EXPIRES_AT : FIELDS); field++) {
                 rows.set(row, field, in.varint());
             }
             putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
@@ -317,6 +431,10 @@ final class OrderTable {
     private boolean isOn(int row, int pair) {
         long stored = rows.get(row, MARKET) >> 1;
         return stored == 0 || stored == pair + 1L;
+    }
+
+    private static long checkOf(String name) {
+        return Integer.toUnsignedLong(name.hashCode()) + 1;
     }
 
     private static long twinKey(long id, int pair) {

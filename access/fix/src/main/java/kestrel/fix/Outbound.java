@@ -17,10 +17,13 @@ final class Outbound {
     private final Connection connection;
     private final Logon logon;
     private final Tape tape;
+    private final Delivery delivery;
     private final Decoder record = new Decoder();
     private final Execution execution = new Execution();
     private long position;
     private long sentSeq;
+    /** The number of the next message to send for the first time. */
+    private long nextSeq;
 
     // A resend: the next number owed, the last, and how far the search for them has come.
     private long owedSeq = 1;
@@ -29,12 +32,14 @@ final class Outbound {
     private long afterLogonSeq;
     private long resentMessages;
 
-    /** Starts with the next message that is written to the tape. */
-    Outbound(SessionContext context, Connection connection, Logon logon, Tape tape) {
+    /** Starts with the message of that number, which is yet to be written to the tape. */
+    Outbound(SessionContext context, Connection connection, Logon logon, MessageStore store, long firstSeq) {
         this.context = context;
         this.connection = connection;
         this.logon = logon;
-        this.tape = tape;
+        tape = store.tape;
+        delivery = store.delivery;
+        nextSeq = firstSeq;
         position = tape.end();
     }
 
@@ -44,6 +49,22 @@ final class Outbound {
 
     long sentSeq() {
         return sentSeq;
+    }
+
+    long nextSeq() {
+        return nextSeq;
+    }
+
+    /** For when the stored messages have been written again, from the tape's start. Not for use during a resend. */
+    void onMoved() {
+        Decoder in = new Decoder();
+        position = tape.start();
+        for (long next; position < tape.end(); position = next) {
+            next = tape.read(position, in);
+            if (tape.kindAt(position).isMessage() && in.varint() >= nextSeq) {
+                return;
+            }
+        }
     }
 
     long resentMessages() {
@@ -73,6 +94,8 @@ final class Outbound {
     /** Returns whether there is more to send at once. */
     boolean pump() {
         ClientSocket socket = connection.socket;
+        // Only what has been sent is confirmed, so a trim that passes this place takes no message with it.
+        position = Math.max(position, tape.start());
         for (int left = WRITES_PER_TURN; left > 0 && hasWork() && socket.isWritable(); left--) {
             write(socket);
         }
@@ -105,6 +128,8 @@ final class Outbound {
         position = tape.read(position, record);
         if (kind.isMessage()) {
             sentSeq = record.varint();
+            nextSeq = sentSeq + 1;
+            delivery.onSent(sentSeq);
             render(kind, sentSeq, false, out, nowMillis);
             if (afterLogonSeq != 0) {
                 resend(afterLogonSeq, 0);
@@ -126,19 +151,19 @@ final class Outbound {
             fillGap(Math.min(seq, lastOwedSeq + 1), out, nowMillis);
             if (isResending()) {
                 resentMessages++;
+                delivery.onResent(owedSeq, owedSeq);
                 render(kind, owedSeq++, true, out, nowMillis);
             }
         }
     }
 
-    private void fillGap(long nextSeq, ByteBuf out, long nowMillis) {
-        if (nextSeq > owedSeq) {
+    private void fillGap(long newSeq, ByteBuf out, long nowMillis) {
+        if (newSeq > owedSeq) {
             Wire wire = connection.wire.begin(logon.venue(), logon.firm(), "4", owedSeq, nowMillis);
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, nowMillis);
-            wire.put(FIX44Tags.GapFillFlag, 'Y')
-                    .put(FIX44Tags.NewSeqNo, nextSeq)
-                    .end(out);
-            owedSeq = nextSeq;
+            wire.put(FIX44Tags.GapFillFlag, 'Y').put(FIX44Tags.NewSeqNo, newSeq).end(out);
+            delivery.onResent(owedSeq, newSeq - 1);
+            owedSeq = newSeq;
         }
     }
 

@@ -22,29 +22,15 @@ import org.jspecify.annotations.Nullable;
 /** The answers to requests that had no effect. Each one's Text starts with the venue's word for the reason. */
 final class Rejects {
     private static final String NO_ORDER = "NONE";
-    private static final int RECENT_ORDERS = 2048;
     private static final int MAX_AMENDMENTS = 1 << 17;
 
     private final SessionContext context;
     private final MessageStore store;
-    // How some recent orders ended, for the cancels that raced with that. Each place holds the latest to hash there.
-    private final long[] endedAccounts = new long[RECENT_ORDERS];
-    private final long[] endedNames = new long[RECENT_ORDERS];
-    private final long[] endedIds = new long[RECENT_ORDERS];
-    private final char[] endedAs = new char[RECENT_ORDERS];
     private final Long2ObjectHashMap<Ticket> amendments = new Long2ObjectHashMap<>();
 
     Rejects(SessionContext context, MessageStore store) {
         this.context = context;
         this.store = store;
-    }
-
-    void noteEnded(long account, long id, String label, char status) {
-        noteEnded(account, id, id, status);
-        long name = label.isEmpty() ? id : Ids.of(label);
-        if (name != id) {
-            noteEnded(account, name, id, status);
-        }
     }
 
     /** The shard's log does not say how a client named a target. */
@@ -63,7 +49,9 @@ final class Rejects {
 
     void deny(Ticket ticket, Reason reason) {
         String text = Words.of(reason) + (reason.retryable() ? " retry=Y" : "");
-        if (ticket.is(FIX44MsgTypes.NewOrderSingle)) {
+        if (ticket.is(FIX44MsgTypes.NewOrderSingle) && reason == Reason.DUPLICATE_ID) {
+            denyDuplicate(ticket, text);
+        } else if (ticket.is(FIX44MsgTypes.NewOrderSingle)) {
             store.send(noOrder(ticket, ExecTypeValues.Rejected, orderReason(reason), text));
         } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
             PlainMessage report = massReport(ticket, '0').put(FIX44Tags.Text, text);
@@ -100,8 +88,7 @@ final class Rejects {
         ticket.account = request.account;
         ticket.target = request.target;
         ticket.symbol = context.markets().pair(done.pair).name();
-        int place = placeOf(request.account, request.target);
-        boolean ended = isAt(place, request.account, request.target);
+        boolean ended = store.ended.find(request.account, request.target) != null;
         ticket.origClOrdId = origClOrdId(request, done.order);
         int code = done.outcome != Outcome.TOO_LATE
                 ? CxlRejReasonValues.Other
@@ -117,21 +104,30 @@ final class Rejects {
 
     /** A report that is about no accepted order. */
     PlainMessage noOrder(Ticket ticket, char execType, int code, String text) {
+        return withoutTerms(ticket, execType, NO_ORDER, OrdStatusValues.Rejected)
+                .put(FIX44Tags.OrdRejReason, (long) code)
+                .put(FIX44Tags.Text, text);
+    }
+
+    /** A report about an order of the session's that has had none of its own yet. */
+    PlainMessage pendingNew(Ticket ticket, char execType) {
+        return withoutTerms(ticket, execType, Long.toString(ticket.target), OrdStatusValues.PendingNew);
+    }
+
+    private PlainMessage withoutTerms(Ticket ticket, char execType, String orderId, char ordStatus) {
         boolean status = execType == ExecTypeValues.OrderStatus;
         return new PlainMessage(FIX44MsgTypes.ExecutionReport)
-                .put(FIX44Tags.OrderID, NO_ORDER)
+                .put(FIX44Tags.OrderID, orderId)
                 .put(FIX44Tags.ClOrdID, ticket.clOrdId)
                 .put(FIX44Tags.ExecID, status ? "0" : "R" + context.nowMicros() + "." + store.nextSeq())
                 .put(FIX44Tags.ExecType, execType)
-                .put(FIX44Tags.OrdStatus, OrdStatusValues.Rejected)
-                .put(FIX44Tags.OrdRejReason, (long) code)
+                .put(FIX44Tags.OrdStatus, ordStatus)
                 .put(FIX44Tags.Account, accountOf(ticket))
                 .put(FIX44Tags.Symbol, ticket.symbol.isEmpty() ? "[N/A]" : ticket.symbol)
                 .put(FIX44Tags.Side, ticket.side)
                 .put(FIX44Tags.LeavesQty, 0L)
                 .put(FIX44Tags.CumQty, 0L)
-                .put(FIX44Tags.AvgPx, 0L)
-                .put(FIX44Tags.Text, text);
+                .put(FIX44Tags.AvgPx, 0L);
     }
 
     static PlainMessage massReport(Ticket ticket, char response) {
@@ -157,26 +153,67 @@ final class Rejects {
         };
     }
 
+    /** As the standard asks, the report has the state of the order that goes by the ClOrdID, if the session knows it. */
+    private void denyDuplicate(Ticket ticket, String text) {
+        ticket.target = store.orders.named(ticket.account, ticket.clOrdId);
+        int row = store.orders.find(ticket.account, ticket.target);
+        EndedOrders.Ended ended = store.ended.find(ticket.account, ticket.target);
+        Execution report = new Execution();
+        if (row != NONE && store.orders.pair(row) >= 0) {
+            report.start(
+                    ExecTypeValues.Rejected,
+                    ticket.account,
+                    ticket.target,
+                    store.orders.pair(row),
+                    store.orders.side(row),
+                    store.orders.state(row));
+        } else if (ended != null) {
+            report.start(
+                                    ExecTypeValues.Rejected,
+                                    ticket.account,
+                                    ticket.target,
+                                    ended.pair(),
+                                    ended.side(),
+                                    ended.state())
+                            .status =
+                    ended.status();
+        } else {
+            store.send(
+                    store.sent.isAccepted(ticket.account, ticket.target)
+                            ? pendingNew(ticket, ExecTypeValues.Rejected)
+                                    .put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder)
+                                    .put(FIX44Tags.Text, text)
+                            : noOrder(ticket, ExecTypeValues.Rejected, OrdRejReasonValues.DuplicateOrder, text));
+            return;
+        }
+        report.order = Executions.labelled(report.order, ticket.clOrdId);
+        report.pairSeq = store.nextSeq();
+        report.reason = text;
+        store.send(report);
+    }
+
     private String origClOrdId(Request request, @Nullable OrderState order) {
         Ticket sent = amendments.get(request.clientOrderId);
         if (sent != null && sent.account == request.account) {
             return sent.origClOrdId;
         }
-        return order == null ? "" : order.label();
+        EndedOrders.Ended ended = store.ended.find(request.account, request.target);
+        return order != null ? order.label() : ended != null ? ended.state().label() : "";
     }
 
     private void cancelReject(Ticket ticket, @Nullable OrderState order, int code, String text) {
         int row = store.orders.find(ticket.account, ticket.target);
-        int place = placeOf(ticket.account, ticket.target);
+        EndedOrders.Ended ended = store.ended.find(ticket.account, ticket.target);
         char status = OrdStatusValues.Rejected;
         String orderId = Long.toString(ticket.target);
         if (order != null) {
             status = Execution.openStatus(order);
         } else if (row != NONE) {
             status = store.orders.state(row).filled() == 0 ? OrdStatusValues.New : OrdStatusValues.PartiallyFilled;
-        } else if (isAt(place, ticket.account, ticket.target)) {
-            status = endedAs[place];
-            orderId = Long.toString(endedIds[place]);
+        } else if (ended != null) {
+            status = ended.status();
+        } else if (store.sent.labelOf(ticket.account, ticket.target) != null) {
+            status = OrdStatusValues.PendingNew;
         } else {
             orderId = NO_ORDER;
         }
@@ -191,22 +228,6 @@ final class Rejects {
                 .put(FIX44Tags.CxlRejResponseTo, ticket.is(FIX44MsgTypes.OrderCancelRequest) ? '1' : '2')
                 .put(FIX44Tags.CxlRejReason, (long) code)
                 .put(FIX44Tags.Text, text + " symbol=" + ticket.symbol));
-    }
-
-    private void noteEnded(long account, long name, long id, char status) {
-        int place = placeOf(account, name);
-        endedAccounts[place] = account;
-        endedNames[place] = name;
-        endedIds[place] = id;
-        endedAs[place] = status;
-    }
-
-    private boolean isAt(int place, long account, long name) {
-        return endedAs[place] != 0 && endedAccounts[place] == account && endedNames[place] == name;
-    }
-
-    private static int placeOf(long account, long name) {
-        return Long.hashCode(name + account * 31) & (RECENT_ORDERS - 1);
     }
 
     private static String accountOf(Ticket ticket) {

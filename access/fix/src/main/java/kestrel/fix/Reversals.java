@@ -5,10 +5,17 @@ import static kestrel.state.RecordTable.NONE;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import kestrel.client.Report;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.funds.Fate;
 
 /**
  * Reports a reversed trade as a trade cancel. Its order may have ended long ago, so the tape is searched for the fill.
@@ -18,32 +25,127 @@ final class Reversals {
     /** How far a gateway's clock may have been behind the venue's. */
     private static final long CLOCK_MARGIN_MILLIS = Logon.MAX_SKEW_MICROS / 1000;
 
+    /** For funds' word on an order. The session's other reports wait that long too. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final VenueSession venue;
+    private final SessionContext context;
     private final MessageStore store;
+    /** In order. All wait while the first does. */
+    private final ArrayDeque<Found> waiting = new ArrayDeque<>();
+
+    private final List<Runnable> sequels = new ArrayList<>();
     private final boolean dropCopy;
     private final Execution execution = new Execution();
 
-    /** What the tape says of the order, and of the fill. */
-    private static final class Findings {
+    /** What is known of a reversal's order, and of its fill. */
+    private static final class Found {
+        final Report reversal;
         OrderState order = new OrderState("", 0, 0, 0, 0);
         char status = OrdStatusValues.Canceled;
+        boolean hasOrder;
+        boolean isOwn;
         boolean hasFill;
         long firstMillis = Long.MAX_VALUE;
+
+        Found(Report reversal) {
+            this.reversal = reversal;
+        }
     }
 
-    Reversals(MessageStore store, boolean dropCopy) {
+    Reversals(VenueSession venue, SessionContext context, MessageStore store, boolean dropCopy) {
+        this.venue = venue;
+        this.context = context;
         this.store = store;
         this.dropCopy = dropCopy;
     }
 
+    boolean isWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    /** Runs the sequel once every reversal so far has been reported. */
+    void afterAll(Runnable sequel) {
+        sequels.add(sequel);
+        tellWhile(found -> found.hasOrder);
+    }
+
+    /** Waits for funds no longer. */
+    void tellAll() {
+        tellWhile(_ -> true);
+    }
+
     void onReversal(Report reversal) {
-        Findings found = search(reversal);
-        int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
-        boolean reachesTrade = store.tape.start() == 0
-                || TimeUnit.MICROSECONDS.toMillis(reversal.tradeTimeMicros) - CLOCK_MARGIN_MILLIS > found.firstMillis;
-        if (!dropCopy && !found.hasFill && reachesTrade) {
+        Found found = search(reversal);
+        if (!dropCopy && !found.hasFill && reachesTrade(found)) {
             return;
         }
-        OrderState order = row == NONE || found.hasFill ? found.order : store.orders.state(row);
+        waiting.add(found);
+        if (!recall(found)) {
+            venue.then(
+                    venue.within(PATIENCE, venue.client().fate(reversal.account, reversal.clientOrderId)), answer -> {
+                        if (!recall(found) && answer.value() != null) {
+                            adopt(found, answer.value());
+                        }
+                        found.hasOrder = true;
+                        tellWhile(each -> each.hasOrder);
+                    });
+        }
+        tellWhile(each -> each.hasOrder);
+    }
+
+    /** A tape starts with its session, unless funds dropped an earlier one, or a restore did. */
+    private boolean reachesTrade(Found found) {
+        long tradeMicros = found.reversal.tradeTimeMicros;
+        return (store.tape.start() == 0
+                        && !store.tape.mayBeForgotten()
+                        && context.markets().listing().historyAt(tradeMicros) == store.history())
+                || TimeUnit.MICROSECONDS.toMillis(tradeMicros) - CLOCK_MARGIN_MILLIS > found.firstMillis;
+    }
+
+    /** Takes what the session knows of the order now, and returns whether that is enough. */
+    private boolean recall(Found found) {
+        Report reversal = found.reversal;
+        int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
+        EndedOrders.Ended ended = store.ended.find(reversal.account, reversal.clientOrderId);
+        if (row != NONE) {
+            found.order = store.orders.state(row);
+            found.status = Execution.openStatus(found.order);
+        } else if (ended != null && ended.pair() == reversal.pair) {
+            found.order = ended.state();
+            found.status = ended.status();
+        } else {
+            return found.hasOrder;
+        }
+        found.isOwn |= row != NONE;
+        found.hasOrder = true;
+        return true;
+    }
+
+    private static void adopt(Found found, Fate fate) {
+        if (fate.action() == Action.NEW && fate.pair() == found.reversal.pair) {
+            if (fate.outcome() != null) {
+                found.status = Execution.finalStatus(fate.outcome());
+            } else if (fate.state() == Fate.State.OPEN) {
+                found.status = OrdStatusValues.PartiallyFilled;
+                found.order = fate.order();
+            }
+        }
+    }
+
+    private void tellWhile(Predicate<Found> isReady) {
+        while (!waiting.isEmpty() && isReady.test(waiting.element())) {
+            tell(waiting.remove());
+        }
+        while (waiting.isEmpty() && !sequels.isEmpty()) {
+            sequels.removeFirst().run();
+        }
+    }
+
+    private void tell(Found found) {
+        recall(found);
+        Report reversal = found.reversal;
+        OrderState order = found.order;
         execution.start(
                 ExecTypeValues.TradeCancel,
                 reversal.account,
@@ -51,19 +153,16 @@ final class Reversals {
                 reversal.pair,
                 requireNonNull(reversal.side),
                 order.label().isEmpty() ? Executions.labelled(order, Ids.textOf(reversal.clientOrderId)) : order);
-        if (row == NONE) {
-            boolean ended = found.status == OrdStatusValues.Filled || found.status == OrdStatusValues.Expired;
-            execution.status = ended ? found.status : OrdStatusValues.Canceled;
-        }
-        execution.reason = dropCopy || found.hasFill || row != NONE ? "reversed" : "reversed own=unknown";
+        execution.status = found.status;
+        execution.reason = dropCopy || found.hasFill || found.isOwn ? "reversed" : "reversed own=unknown";
         execution.setTrade(reversal);
         execution.tradeTimeMicros = reversal.tradeTimeMicros;
         execution.setCause(reversal);
         store.send(execution);
     }
 
-    private Findings search(Report reversal) {
-        Findings found = new Findings();
+    private Found search(Report reversal) {
+        Found found = new Found(reversal.copy());
         Tape tape = store.tape;
         Decoder in = new Decoder();
         for (long at = tape.start(); at < tape.end(); ) {
@@ -83,12 +182,14 @@ final class Reversals {
         return found;
     }
 
-    private void note(Report reversal, Findings found) {
-        if (execution.account == reversal.account
+    private void note(Report reversal, Found found) {
+        if (execution.isOfEvent()
+                && execution.account == reversal.account
                 && execution.orderId == reversal.clientOrderId
                 && execution.pair == reversal.pair) {
             found.order = execution.order;
-            found.status = execution.status;
+            found.hasOrder = Execution.isFinal(execution.status);
+            found.status = found.hasOrder ? execution.status : OrdStatusValues.Canceled;
             found.hasFill |= execution.type == ExecTypeValues.Trade && execution.tradeSeq == reversal.tradeSeq;
         }
     }

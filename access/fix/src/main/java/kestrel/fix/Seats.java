@@ -19,18 +19,21 @@ public final class Seats {
     private final long unconfirmedBytes;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<String, Share> shares = new HashMap<>();
+    private long loadingBytes;
     private int free = MAX_SESSIONS;
     private volatile int keys;
 
     private static final class Share {
         final AtomicLong bytes = new AtomicLong();
         volatile int seats;
+        long loadingBytes;
     }
 
     final class Seat {
         private final String keyId;
         private final Share share;
         private long bytes;
+        private long loadingBytes;
 
         private Seat(String keyId, Share share) {
             this.keyId = keyId;
@@ -51,6 +54,35 @@ public final class Seats {
             return share.bytes.get() <= shareBytes || bytes <= shareBytes / share.seats;
         }
 
+        /**
+         * Whether a Logon may copy a tape of this length now. The copies have room of their own, since one that is then refused
+         * must cost no session its place, and the last of that room is for keys that are loading none.
+         */
+        boolean mayLoad(long tapeBytes) {
+            synchronized (Seats.this) {
+                long all = Seats.this.loadingBytes;
+                boolean fits =
+                        all + tapeBytes <= budgetBytes / 8 || (share.loadingBytes == 0 && all <= budgetBytes / 4);
+                if (fits) {
+                    setLoading(tapeBytes);
+                }
+                return fits;
+            }
+        }
+
+        /** Or given up on. */
+        void onLoaded() {
+            synchronized (Seats.this) {
+                setLoading(0);
+            }
+        }
+
+        private void setLoading(long tapeBytes) {
+            Seats.this.loadingBytes += tapeBytes - loadingBytes;
+            share.loadingBytes += tapeBytes - loadingBytes;
+            loadingBytes = tapeBytes;
+        }
+
         /** How much of its tape the session's client may leave unconfirmed. */
         long unconfirmedBytes() {
             return unconfirmedBytes;
@@ -63,6 +95,7 @@ public final class Seats {
 
         void leave() {
             hold(0);
+            onLoaded();
             release(this);
         }
     }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class SentOrders {
         private final OrderTable.Id id;
         private final String label;
         private int undecidedCopies;
+        /** Zero also if an earlier connection sent it. */
+        private long expiresAt;
         /** By {@link #mark}. An order from an earlier connection may have been accepted at any time before. */
         private long acceptedAt;
 
@@ -39,15 +42,16 @@ final class SentOrders {
     }
 
     /** The order must not reach the funds log before the tape's present end. */
-    Sent add(long account, long id, String label) {
-        OrderTable.Id key = new OrderTable.Id(account, id);
+    Sent add(Request order) {
+        OrderTable.Id key = new OrderTable.Id(order.account, order.clientOrderId);
         Sent sent = orders.get(key);
         if (sent == null) {
-            sent = new Sent(key, label, NEVER);
+            sent = new Sent(key, order.options.label(), NEVER);
             orders.put(key, sent);
             log(sent);
         }
         sent.undecidedCopies++;
+        sent.expiresAt = order.options.expiresAt();
         return sent;
     }
 
@@ -65,6 +69,24 @@ final class SentOrders {
     String labelOf(long account, long id) {
         Sent sent = orders.isEmpty() ? null : orders.get(new OrderTable.Id(account, id));
         return sent == null ? null : sent.label;
+    }
+
+    /** Whether this connection has sent it, and it has been neither turned down nor reported. */
+    boolean isOnItsWay(long account, long id) {
+        Sent sent = orders.get(new OrderTable.Id(account, id));
+        return sent != null && (sent.undecidedCopies > 0 || sent.acceptedAt > 0);
+    }
+
+    /** Whether funds has accepted it from this connection. */
+    boolean isAccepted(long account, long id) {
+        Sent sent = orders.get(new OrderTable.Id(account, id));
+        return sent != null && sent.acceptedAt > 0;
+    }
+
+    /** Zero if it has no expiry, or is not known. */
+    long expiresAt(long account, long id) {
+        Sent sent = orders.get(new OrderTable.Id(account, id));
+        return sent == null ? 0 : sent.expiresAt;
     }
 
     /** Writes nothing, as the order's row on the tape says the same. */

@@ -6,7 +6,6 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +14,7 @@ import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Markets;
+import kestrel.client.RemoteTape;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.fix.wire.Fields;
@@ -43,6 +43,8 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final int MESSAGES_PER_TURN = 48;
 
     private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
+    private static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
+    private static final long HANG_UP_NANOS = 200_000_000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long DRAIN_NANOS = 1_000_000_000;
 
@@ -70,6 +72,11 @@ final class Session implements SessionContext, Inbound.Listener {
     /** A Logon on the open session, whose reset waits for the requests before it to be decided. */
     private @Nullable Logon resetting;
 
+    /** The Logout's text, which waits until the same block can say that all before it has been sent. */
+    private @Nullable String farewell;
+
+    private boolean clientLoggedOut;
+    private final CopyClock clock;
     private Markets markets;
     private boolean awake;
     private long stageNanos;
@@ -90,6 +97,7 @@ final class Session implements SessionContext, Inbound.Listener {
         markets = thread.directory().markets();
         heartbeatNanos = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stageNanos = thread.platform().nanos();
+        clock = new CopyClock(thread.platform(), logon.seq());
         // A client of its own, so that the last block can be written after trading has stopped.
         ClientOptions options = thread.clientOptions(logon.login());
         keeper = thread.connect(options.accounts(Accounts.none()).callTimeout(CALL_TIMEOUT), new ReportListener() {
@@ -136,27 +144,30 @@ final class Session implements SessionContext, Inbound.Listener {
 
     /** Keeps a stalled session's message for its turn. What would end the stall is also acted on now. */
     void onMessageAhead(Fields message, ByteBuffer frame) {
-        heardNanos = thread.platform().nanos();
-        probing = false;
+        onHeard();
         readAhead.add(frame, seat.readAheadBytes());
         requireNonNull(parts).inbound.onMessageAhead(message);
     }
 
     void onMessage(Fields message, ByteBuffer frame) {
-        heardNanos = thread.platform().nanos();
-        probing = false;
+        onHeard();
         if (stage == Stage.OPEN && parts != null) {
             parts.inbound.onMessage(message, frame);
         } else {
             // A client that was too slow can still make room, for when it comes back.
             try {
                 if (message.type() == FIX44MsgTypes.Heartbeat) {
-                    onHeartbeat(message);
+                    onHeartbeat(message, false);
                 }
             } catch (InvalidField _) {
                 connection.socket.close();
             }
         }
+    }
+
+    /** For a message that cannot be read. Returns false if an earlier copy has had its answer. */
+    boolean useUp(long seq) {
+        return seq == 0 || stage != Stage.OPEN || parts == null || parts.inbound.useUp(seq);
     }
 
     @Override
@@ -165,9 +176,10 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     @Override
-    public void onHeartbeat(Fields message) {
-        if (parts != null) {
-            parts.confirmations.onHeartbeat(message, parts.outbound.sentSeq());
+    public void onHeartbeat(Fields message, boolean inTurn) {
+        long confirmedSeq = parts == null ? 0 : parts.confirmations.onHeartbeat(message, parts.outbound.sentSeq());
+        if (parts != null && inTurn) {
+            parts.venue.onConfirmed(confirmedSeq);
         }
     }
 
@@ -184,6 +196,7 @@ final class Session implements SessionContext, Inbound.Listener {
 
     @Override
     public void onLogout() {
+        clientLoggedOut = true;
         enter(Stage.DRAINING);
     }
 
@@ -208,9 +221,7 @@ final class Session implements SessionContext, Inbound.Listener {
         } else if (stage.compareTo(Stage.ENDING) < 0) {
             resetting = null;
             parts.venue.stop();
-            if (connection.socket.isOpen()) {
-                parts.store.send(new PlainMessage(FIX44MsgTypes.Logout).put(FIX44Tags.Text, why));
-            }
+            farewell = why;
             enter(Stage.ENDING);
         }
     }
@@ -222,6 +233,8 @@ final class Session implements SessionContext, Inbound.Listener {
             // What a client wrote just before it closed still counts.
             connection.read();
             enter(stage == Stage.OPEN ? Stage.DRAINING : stage);
+        } else if (stage == Stage.ENDING && awaitsHangUp(parts)) {
+            parts.store.delivery.onConfirmed(parts.outbound.sentSeq());
         }
         wake();
     }
@@ -281,7 +294,8 @@ final class Session implements SessionContext, Inbound.Listener {
     @Override
     public void learn(Markets other) {
         if (other.listing().pairs().size() >= markets.listing().pairs().size()
-                && other.listing().assets().size() >= markets.listing().assets().size()) {
+                && other.listing().assets().size() >= markets.listing().assets().size()
+                && other.listing().partitions() >= markets.listing().partitions()) {
             markets = other;
         }
     }
@@ -297,6 +311,8 @@ final class Session implements SessionContext, Inbound.Listener {
             turnAway("bad_key: the key has been revoked or changed");
         } else if (stage == Stage.OPEN && parts != null) {
             parts.inbound.tick(nowNanos);
+            parts.venue.fenceQuestions.tick(nowNanos);
+            parts.store.delivery.recordSoon();
             keepAlive(parts, nowNanos);
         } else if (stage == Stage.DRAINING && inStageNanos > DRAIN_NANOS) {
             logOut("");
@@ -311,13 +327,19 @@ final class Session implements SessionContext, Inbound.Listener {
      * pass changes with the keys, so it is turned down while this gateway and funds differ about those.
      */
     private void openTape() {
+        if (stage == Stage.OVER) {
+            return;
+        }
+        seat.onLoaded();
         long pass = thread.directory().venue().digestOfKeys();
         then(Answer.of(keeper.openTape(logon.name(), pass)), answer -> {
-            if (answer.value() == null) {
+            RemoteTape remote = answer.value();
+            if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
                 after(RETRY_DELAY, this::openTape);
             } else {
+                clock.set(remote.openedMicros());
                 learn(keeper.markets());
-                Tape.load(this, answer.value(), copy -> withStore(copy, this::judge));
+                Tape.load(this, remote, copy -> withStore(copy, this::judge));
             }
         });
     }
@@ -329,7 +351,8 @@ final class Session implements SessionContext, Inbound.Listener {
         }
         MessageStore store;
         try {
-            store = new MessageStore(this, tape, thread.platform().random().nextLong());
+            store = new MessageStore(
+                    this, tape, !logon.isDropCopy(), thread.platform().random().nextLong());
         } catch (MalformedException _) {
             turnAway("unsupported_version: another release recorded this session; use another gateway or SenderCompID");
             return;
@@ -353,25 +376,33 @@ final class Session implements SessionContext, Inbound.Listener {
             turnAway(misfit);
             return;
         }
+        seat.onLoaded();
+        if (!seat.hold(store.tape.heldBytes())) {
+            turnAway(SHORT_OF_MEMORY);
+            return;
+        }
         PlainMessage news = LogonRules.newsOfHistory(store, history());
-        if (LogonRules.startsAgain(logon, store, history())) {
-            store.resetIn(history());
+        boolean again = LogonRules.startsAgain(logon, store, history());
+        long replySeq = again ? 1 : store.nextSeq();
+        Outbound outbound = new Outbound(this, connection, logon, store, replySeq);
+        if (again) {
+            store.resetIn(history(), () -> Inbound.reply(logon, store));
         } else {
             store.resume(logon.seq());
+            store.send(Inbound.reply(logon, store));
         }
-        Outbound outbound = new Outbound(this, connection, logon, store.tape);
         Confirmations confirmations = new Confirmations(store, seat.unconfirmedBytes());
-        VenueSession venue = new VenueSession(this, thread, logon, store, confirmations);
-        store.send(Inbound.reply(logon, store));
+        VenueSession venue = new VenueSession(this, thread, logon, store, confirmations, clock);
         if (logon.nextExpected() != 0) {
-            outbound.resendAfterLogon(logon.nextExpected(), store.nextSeq() - 1);
+            outbound.resendAfterLogon(logon.nextExpected(), replySeq);
         }
         if (news != null) {
             store.send(news);
         }
         parts = new Parts(store, outbound, new Inbound(this, logon, store, outbound, this), venue, confirmations);
         venue.start(() -> {
-            heardNanos = thread.platform().nanos();
+            onHeard();
+            clock.onLogonReply();
             enter(Stage.OPEN);
         });
     }
@@ -397,6 +428,9 @@ final class Session implements SessionContext, Inbound.Listener {
         long position = open.outbound.position();
         boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump();
         more |= connection.read(stage == Stage.OPEN ? MESSAGES_PER_TURN : Integer.MAX_VALUE);
+        if (!connection.socket.isOpen()) {
+            store.delivery.onEnded(open.outbound.nextSeq());
+        }
         if (resetting != null && open.venue.entry.isIdle()) {
             reset(open, resetting);
             return true;
@@ -408,39 +442,64 @@ final class Session implements SessionContext, Inbound.Listener {
         } else if (stage == Stage.DRAINING && open.venue.isSettled()) {
             logOut("");
         }
+        sayFarewell(open);
         long nowNanos = thread.platform().nanos();
         if (stage == Stage.ENDING && open.outbound.position() > position) {
             stageNanos = nowNanos;
         }
         boolean crowded = store.tape.isWriting() && nowNanos - sealedNanos < BLOCK_GAP_NANOS;
-        if (stage == Stage.OVER || crowded || !store.tape.canSeal()) {
+        if (stage == Stage.OVER || crowded || !store.tape.canSeal() || !open.venue.maySeal()) {
             return more;
         }
         long decided = open.venue.entry.decidedSeq(open.inbound.expected());
         boolean lazily = stage != Stage.ENDING && nowNanos - sealedNanos < PROGRESS_NANOS;
         if (store.hasNews(Math.max(decided, store.decidedSeq()), lazily)) {
             sealedNanos = nowNanos;
-            store.seal(decided);
+            if (store.seal(decided, !open.outbound.isResending())) {
+                open.outbound.onMoved();
+            }
             open.venue.writeAhead.release();
         } else if (stage == Stage.ENDING
                 && !store.tape.isWriting()
-                && (open.outbound.isDone() || !connection.socket.isOpen())) {
+                && (!connection.socket.isOpen() || isOverWith(open, nowNanos))) {
             finish();
-            connection.socket.closeSoon();
+            connection.closeSoon();
         }
         return more;
     }
 
-    /** What has not been sent yet follows the reply, under new numbers. */
+    private void sayFarewell(Parts open) {
+        if (farewell != null
+                && connection.socket.isOpen()
+                && open.outbound.nextSeq() == open.store.nextSeq()
+                && !open.outbound.isResending()) {
+            open.store.send(new PlainMessage(FIX44MsgTypes.Logout).put(FIX44Tags.Text, farewell));
+            farewell = null;
+        }
+    }
+
+    private boolean isOverWith(Parts open, long nowNanos) {
+        return open.outbound.isDone() && (!awaitsHangUp(open) || nowNanos - stageNanos > HANG_UP_NANOS);
+    }
+
+    /** An engine that has logged out hangs up once it has read the reply, and so confirms the last reports. */
+    private boolean awaitsHangUp(Parts open) {
+        return clientLoggedOut
+                && farewell == null
+                && open.outbound.nextSeq() == open.store.nextSeq()
+                && open.store.isIdle()
+                && open.store.delivery.hasUnconfirmedReports();
+    }
+
     private void reset(Parts open, Logon again) {
         MessageStore store = open.store;
-        List<MessageStore.Unsent> unsent = store.messagesFrom(open.outbound.position());
         resetting = null;
-        store.reset();
+        clock.onReset();
+        store.delivery.onEnded(open.outbound.nextSeq());
+        Outbound outbound = new Outbound(this, connection, logon, store, 1);
+        store.reset(() -> Inbound.reply(again, store));
         open.confirmations.restart();
-        Outbound outbound = new Outbound(this, connection, logon, store.tape);
-        store.send(Inbound.reply(again, store));
-        unsent.forEach(store::send);
+        open.venue.fenceQuestions.restart();
         parts = new Parts(
                 store, outbound, new Inbound(this, again, store, outbound, this), open.venue, open.confirmations);
     }
@@ -459,17 +518,23 @@ final class Session implements SessionContext, Inbound.Listener {
 
     private void checkLimits(MessageStore store) {
         if (!seat.hold(store.tape.heldBytes() + readAhead.heldBytes())) {
-            logOut("overloaded: the gateway is short of memory for unconfirmed messages");
+            logOut(SHORT_OF_MEMORY);
         } else if (store.tape.length() > LogonRules.MAX_TAPE_BYTES) {
             logOut(TOO_SLOW);
-        } else if (store.orders.size() > OrderTable.MAX_ROWS) {
-            logOut("at_capacity: a session follows at most " + OrderTable.MAX_ROWS + " orders; name fewer accounts");
+        } else if (store.orders.orders() > OrderTable.MAX_ORDERS) {
+            logOut("at_capacity: a session follows at most " + OrderTable.MAX_ORDERS + " orders; name fewer accounts");
         }
+    }
+
+    private void onHeard() {
+        heardNanos = thread.platform().nanos();
+        probing = false;
+        requireNonNull(parts).venue.onHeard();
     }
 
     private void keepAlive(Parts open, long nowNanos) {
         MessageStore store = open.store;
-        long allowanceNanos = heartbeatNanos + heartbeatNanos / 5 + TimeUnit.MILLISECONDS.toNanos(200);
+        long allowanceNanos = logon.allowanceNanos();
         if (!open.confirmations.tick(nowNanos, open.outbound)) {
             logOut(TOO_SLOW);
         } else if (nowNanos - heardNanos > 2 * allowanceNanos) {
@@ -495,10 +560,14 @@ final class Session implements SessionContext, Inbound.Listener {
     /** For a refused Logon, or a session that can never be resumed. The Logout uses up none of its numbers. */
     private void turnAway(String why) {
         finish();
-        connection.turnAway(logon.venue(), logon.firm(), parts == null ? 1 : parts.outbound.sentSeq() + 1, why);
+        if (parts == null || parts.outbound.sentSeq() == 0) {
+            connection.refuseLogon(logon.venue(), logon.firm(), logon.seq(), why);
+        } else {
+            connection.turnAway(logon.venue(), logon.firm(), parts.outbound.nextSeq(), why);
+        }
     }
 
-    private void abort() {
+    void abort() {
         finish();
         connection.socket.close();
     }

@@ -28,6 +28,7 @@ import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.OpenOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers status requests from funds. Reports go on meanwhile, so each question collects the latest event of the orders
@@ -98,7 +99,7 @@ final class StatusRequests {
 
     /** Reports on the order that the ticket's ClOrdID placed, replaced or cancelled. */
     void tellStatus(Ticket ticket, Runnable done) {
-        ticket.target = store.orders.resolve(ticket.account, ticket.id);
+        ticket.target = store.orders.named(ticket.account, ticket.clOrdId);
         watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
         venue.writeAhead.inTurn(() -> askFate(ticket, MAX_TRIES, done));
     }
@@ -116,8 +117,8 @@ final class StatusRequests {
 
     private void askFate(Ticket ticket, int triesLeft, Runnable done) {
         watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
-        venue.then(Answer.of(venue.client().fate(ticket.account, ticket.target)), answer -> {
-            boolean overtaken = !requireNonNull(watches.remove(ticket)).events.isEmpty();
+        venue.then(Answer.ofRead(venue.client().fate(ticket.account, ticket.target)), answer -> {
+            Report latest = requireNonNull(watches.remove(ticket)).events.get(ticket.target);
             Fate fate = answer.value();
             if (fate == null) {
                 rejects.deny(ticket, requireNonNull(answer.denial()));
@@ -125,18 +126,24 @@ final class StatusRequests {
                 ticket.target = fate.target();
                 askFate(ticket, triesLeft - 1, done);
                 return;
-            } else if (triesLeft > 0 && overtaken) {
+            } else if (latest != null && (triesLeft > 0 || (fate.state() == Fate.State.UNKNOWN && triesLeft == 0))) {
                 askFate(ticket, triesLeft - 1, done);
                 return;
             } else {
-                tell(ticket, fate);
+                tell(ticket, fate, latest);
             }
             done.run();
         });
     }
 
-    private void tell(Ticket ticket, Fate fate) {
+    /** {@code latest} is the order's last event since funds was asked. */
+    private void tell(Ticket ticket, Fate fate, @Nullable Report latest) {
         Reason rejection = fate.reason();
+        if (fate.state() == Fate.State.UNKNOWN && store.sent.isOnItsWay(ticket.account, ticket.target)) {
+            store.send(rejects.pendingNew(ticket, ExecTypeValues.OrderStatus)
+                    .put(FIX44Tags.OrdStatusReqID, ticket.statusRequestId));
+            return;
+        }
         if (fate.state() == Fate.State.UNKNOWN || rejection != null || fate.action() != Action.NEW) {
             int code = rejection == null ? OrdRejReasonValues.UnknownOrder : Rejects.orderReason(rejection);
             String text = rejection == null ? "unknown" : Words.of(rejection);
@@ -144,17 +151,28 @@ final class StatusRequests {
                     .put(FIX44Tags.OrdStatusReqID, ticket.statusRequestId));
             return;
         }
-        OrderState order = fate.order();
+        boolean overtaken = latest != null && fate.outcome() == null;
+        OrderState order = latest != null && overtaken ? notBefore(fate.order(), latest) : fate.order();
         String label = RequestOptions.isLabel(ticket.clOrdId) ? ticket.clOrdId : order.label();
         start(ticket, ticket.target, fate.pair(), fate.side(), label, order);
-        Outcome outcome = fate.outcome();
+        Outcome outcome = latest != null && overtaken && latest.event == Event.DONE ? latest.outcome : fate.outcome();
         if (outcome != null) {
             execution.status = Execution.finalStatus(outcome);
             execution.reason = Words.of(outcome);
-        } else if (fate.state() == Fate.State.PENDING) {
+        } else if (fate.state() == Fate.State.PENDING && !overtaken) {
             execution.status = OrdStatusValues.PendingNew;
         }
         store.send(execution);
+    }
+
+    /** A plain order's events carry no state, but a drop copy's row has counted them. */
+    private OrderState notBefore(OrderState state, Report event) {
+        int row = store.orders.find(event.account, event.clientOrderId, event.pair);
+        OrderState told = row != NONE ? store.orders.state(row) : event.order;
+        if (told == null && event.outcome == Outcome.FILLED) {
+            return new OrderState(state.label(), state.price(), state.total(), state.total(), 0);
+        }
+        return told == null || told.filled() < state.filled() ? state : told;
     }
 
     /** One at a time, since an answer can take a good part of the tape. */
@@ -176,7 +194,7 @@ final class StatusRequests {
 
     /** This gateway may not have heard of the pair yet. */
     private void findPair(Ticket ticket, Runnable done) {
-        venue.then(Answer.of(venue.client().latestMarkets()), answer -> {
+        venue.then(Answer.ofRead(venue.client().latestMarkets()), answer -> {
             int pair = answer.value() == null ? 0 : answer.value().pairOrCode(ticket.symbol);
             if (answer.value() != null && !UnlistedPair.isCode(pair)) {
                 context.learn(answer.value());
@@ -191,7 +209,7 @@ final class StatusRequests {
 
     private void askForOrders(Ticket ticket, int pair, Runnable done) {
         watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
-        venue.then(Answer.of(venue.client().openOrders(ticket.account, pair)), answer -> {
+        venue.then(Answer.ofRead(venue.client().openOrders(ticket.account, pair)), answer -> {
             listing = false;
             Watch watch = requireNonNull(watches.remove(ticket));
             if (answer.value() == null) {
@@ -203,14 +221,14 @@ final class StatusRequests {
         });
     }
 
-    private static List<OpenOrder> upToDate(AccountOrders listed, Watch watch) {
+    private List<OpenOrder> upToDate(AccountOrders listed, Watch watch) {
         List<OpenOrder> open = new ArrayList<>();
         for (OpenOrder row : listed.rows()) {
             Report event = watch.events.get(row.clientOrderId());
             if (event == null || listed.cursor().covers(event.shard, event.position)) {
                 open.add(row);
             } else if (event.event != Event.DONE) {
-                OrderState state = event.order == null ? row.state() : event.order;
+                OrderState state = notBefore(row.state(), event);
                 String label = event.request == null ? "" : event.request.options.label();
                 state = Executions.labelled(state, label.isEmpty() ? state.label() : label);
                 open.add(new OpenOrder(
@@ -229,17 +247,21 @@ final class StatusRequests {
         }
         for (int i = 0; i < open.size(); i++) {
             OpenOrder order = open.get(i);
-            start(
-                    ticket,
-                    order.clientOrderId(),
-                    order.pair(),
-                    order.side(),
-                    order.state().label(),
-                    order.state());
+            start(ticket, order.clientOrderId(), order.pair(), order.side(), nameOf(order), order.state());
             execution.index = i + 1;
             execution.count = open.size();
             store.send(execution);
         }
+    }
+
+    /** An order is not listed under a name that the session has for another. */
+    private String nameOf(OpenOrder order) {
+        String label = order.state().label();
+        if (logon.isDropCopy() || store.orders.mayBeCalled(order.account(), order.clientOrderId(), label)) {
+            return label;
+        }
+        int row = store.orders.find(order.account(), order.clientOrderId(), order.pair());
+        return row == NONE ? "" : store.orders.nameOf(row);
     }
 
     private void start(Ticket ticket, long id, int pair, Side side, String label, OrderState order) {

@@ -6,14 +6,16 @@ enum TableState {
     /** An earlier release kept it, with less in each row. */
     OLD_ROWS,
     /** Orders were placed, replaced or ended in a gap. */
-    GAP;
+    GAP,
+    /** The same, and the session was logged out because the ledger did not fill it. A reset now gives its fills up. */
+    LEDGER_AWAY;
 
     /** The tape's second format had two kinds of gap. */
-    static TableState ofCode(int code) {
-        return values()[Math.min(code, GAP.ordinal())];
+    static TableState ofCode(int code, int format) {
+        return values()[format == 2 ? Math.min(code, GAP.ordinal()) : code];
     }
 
     boolean isGap() {
-        return this == GAP;
+        return this == GAP || this == LEDGER_AWAY;
     }
 }

@@ -22,6 +22,7 @@ final class Tape {
     private static final TapeRecord[] KINDS = TapeRecord.values();
     private static final int LENGTH_BYTES = 2;
 
+    private static final int SPARE_BYTES = 4096;
     private static final int MAX_PIECES_IN_FLIGHT = 8;
 
     /** Part or all of a block, until funds has it. */
@@ -50,7 +51,7 @@ final class Tape {
     private final SessionContext context;
     private RemoteTape remote;
     private @Nullable TapeCarrier carrier;
-    private final Encoder bytes = new Encoder(4096);
+    private final Encoder bytes;
     /** The position of the first of {@link #bytes}. */
     private long base;
 
@@ -70,6 +71,7 @@ final class Tape {
         start = base;
         durable = remote.end();
         sealed = durable;
+        bytes = new Encoder((int) (durable - start) + SPARE_BYTES);
     }
 
     /** Copies a tape that another connection may be writing. The result is null if that one trimmed it meanwhile. */
@@ -98,6 +100,11 @@ final class Tape {
     /** Whether an empty tape may once have been a session's, which funds has dropped to make room. */
     boolean mayBeForgotten() {
         return remote.keyHasLostTapes();
+    }
+
+    /** How long funds could let it be, when it was taken over. */
+    long roomBytes() {
+        return remote.roomBytes();
     }
 
     long start() {
@@ -206,7 +213,8 @@ final class Tape {
         }
         for (long end = align(); sealed < end; sealed = pieces.getLast().to) {
             long to = Math.min(end, sealed + TapeCall.MAX_PIECE_BYTES);
-            pieces.add(new Piece(sealed, to, to == end, start, idle));
+            // The start may lie in a later piece, and counts only with the last.
+            pieces.add(new Piece(sealed, to, to == end, Math.min(start, to), idle));
         }
         writePieces();
     }

@@ -22,7 +22,15 @@ enum TapeRecord {
     /** One of the {@link SentOrders}. */
     ORDER_SENT,
     /** The key of one that will get no row. */
-    SENT_ORDER_GONE;
+    SENT_ORDER_GONE,
+    /** All of the {@link Delivery}. */
+    DELIVERY,
+    /** One of the {@link PassingNames}. */
+    NAME,
+    /** A shard, and the position in its log after which a drop copy's reports start. */
+    REPORTS_FROM,
+    /** One account of one of the {@link MassScopes}. */
+    MASS_SCOPE;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

@@ -1,18 +1,21 @@
 package kestrel.fix;
 
-import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** An incoming request, until it is decided, with what its answer must echo. */
 final class Ticket {
+    static final long NO_PROPOSAL = -1;
+
     final long seq;
     final String type;
     /** Whether an earlier copy may have reached the venue. */
     final boolean possDup;
 
     boolean possResend;
-    /** After this time the venue may have forgotten an earlier copy. */
+    /** After this time of its own, the venue may have forgotten an earlier copy. */
     long rememberedUntil;
+    /** Its ValidUntilTime, or zero. */
+    long validUntil;
 
     String clOrdId = "";
     String origClOrdId = "";
@@ -23,9 +26,11 @@ final class Ticket {
     long account;
     long id;
     long target;
-    boolean madeAlias;
-    /** A mass cancel has a part for each account. */
-    int partsLeft = 1;
+    /** For a replace whose ClOrdID has been proposed as its order's name: what that meant before, or zero. */
+    long earlierOrder = NO_PROPOSAL;
+
+    @Nullable
+    MassCancel mass;
 
     /** For a new order that is on its way. */
     SentOrders.@Nullable Sent sent;
@@ -38,9 +43,6 @@ final class Ticket {
 
     @Nullable
     Ticket later;
-
-    @Nullable
-    Reason denial;
 
     Ticket(long seq, String type, boolean possDup) {
         this.seq = seq;

@@ -3,15 +3,19 @@ package kestrel.fix;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Gap;
+import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
+import kestrel.protocol.Reason;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,7 @@ final class VenueSession implements ReportListener {
 
     final OrderEntry entry;
     final WriteAhead writeAhead;
+    final FenceQuestions fenceQuestions;
     private final SessionContext context;
     private final DoorThread thread;
     private final Logon logon;
@@ -38,6 +43,7 @@ final class VenueSession implements ReportListener {
     private final GapRepair repair;
     private final Reversals reversals;
     private @Nullable Client client;
+    private @Nullable Proxy proxy;
     private @Nullable FreshStart fresh;
     private @Nullable Runnable onOpen;
     private int syncs;
@@ -46,24 +52,31 @@ final class VenueSession implements ReportListener {
     private int knownPartitions;
 
     VenueSession(
-            SessionContext context, DoorThread thread, Logon logon, MessageStore store, Confirmations confirmations) {
+            SessionContext context,
+            DoorThread thread,
+            Logon logon,
+            MessageStore store,
+            Confirmations confirmations,
+            CopyClock clock) {
         this.confirmations = confirmations;
         this.context = context;
         this.thread = thread;
         this.logon = logon;
         this.store = store;
-        reversals = new Reversals(store, logon.isDropCopy());
+        reversals = new Reversals(this, context, store, logon.isDropCopy());
+        fenceQuestions = new FenceQuestions(store, confirmations);
         Rejects rejects = new Rejects(context, store);
         executions = new Executions(store, rejects, logon.isDropCopy());
         statusRequests = new StatusRequests(this, logon, store, rejects, context);
         repair = new GapRepair(this, context, logon, store);
-        entry = new OrderEntry(this, context, logon, store, rejects, statusRequests);
+        entry = new OrderEntry(this, context, logon, store, rejects, statusRequests, clock);
         writeAhead = entry.writeAhead;
     }
 
     void start(Runnable whenOpen) {
         onOpen = whenOpen;
-        if (store.accounts().equals(logon.accounts())) {
+        boolean givesUp = logon.reset() && store.tableState() == TableState.LEDGER_AWAY;
+        if (SameAccounts.test(store.accounts(), logon.accounts()) && !givesUp) {
             connect(store.cursor(), store.cursor() == null);
         } else {
             skipToPresent();
@@ -72,6 +85,23 @@ final class VenueSession implements ReportListener {
 
     Client client() {
         return requireNonNull(client);
+    }
+
+    Proxy proxy() {
+        return requireNonNull(proxy);
+    }
+
+    /** Timers are renewed only for as long as the client may be silent. */
+    void onHeard() {
+        proxy().onHeard(onOpen == null ? 2 * logon.allowanceNanos() : Session.CALL_TIMEOUT.toNanos());
+    }
+
+    /** The client has had this message. Call it in the order of the client's own. */
+    void onConfirmed(long seq) {
+        long question = fenceQuestions.answeredBy(seq);
+        if (question != 0) {
+            writeAhead.inTurn(() -> proxy().onAnswer(question));
+        }
     }
 
     /** As {@link SessionContext#then}, while the present client lasts. */
@@ -91,6 +121,39 @@ final class VenueSession implements ReportListener {
                 Runnable::run);
     }
 
+    /**
+     * As {@link #then}, for a call that funds may put off for as long as a shard is down. Whether funds itself is away shows on
+     * the tape.
+     */
+    <V extends @Nullable Object> void persist(Supplier<CompletableFuture<V>> call, Consumer<V> sequel) {
+        CompletableFuture<V> made = call.get();
+        then(made.handle((_, failure) -> Answer.timedOut(failure)), timedOut -> {
+            if (timedOut) {
+                persist(call, sequel);
+            } else {
+                then(made, sequel);
+            }
+        });
+    }
+
+    /** As {@link Answer#of}, with a refusal in place of an answer that does not come in time. */
+    <V> CompletableFuture<Answer<V>> within(Duration patience, CompletableFuture<V> call) {
+        CompletableFuture<Answer<V>> answer = Answer.of(call);
+        context.after(patience, () -> answer.complete(new Answer<>(null, Reason.RESULTS_PENDING)));
+        return answer;
+    }
+
+    /** Whether a block may end here, which it must not between a reversal and its report. */
+    boolean maySeal() {
+        return !reversals.isWaiting();
+    }
+
+    CompletableFuture<Void> pause(Duration delay) {
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        context.after(delay, () -> over.complete(null));
+        return over;
+    }
+
     /** Holds the reports back for as long as the session is stalled. */
     void pace() {
         confirmations.review();
@@ -104,10 +167,12 @@ final class VenueSession implements ReportListener {
     /** Runs the sequel once all that the venue has accepted so far has been reported. */
     void sync(Runnable sequel) {
         syncs++;
-        writeAhead.inTurn(() -> then(client().sync(), _ -> {
-            syncs--;
-            sequel.run();
-        }));
+        writeAhead.inTurn(() -> persist(
+                client()::sync,
+                _ -> reversals.afterAll(() -> {
+                    syncs--;
+                    sequel.run();
+                })));
     }
 
     /** Whether every request has had its first report. */
@@ -122,6 +187,7 @@ final class VenueSession implements ReportListener {
         }
         stopped = true;
         writeAhead.drop();
+        reversals.tellAll();
         if (onOpen == null
                 && caughtUp
                 && isSettled()
@@ -141,8 +207,10 @@ final class VenueSession implements ReportListener {
             reversals.onReversal(report);
         } else if (report.pairSeq == 0) {
             entry.onAnswer(report);
-        } else if (fresh == null || fresh.passes(report)) {
+        } else if (fresh == null || fresh.isDone()) {
             onEvent(report);
+        } else {
+            fresh.keep(report);
         }
     }
 
@@ -179,18 +247,22 @@ final class VenueSession implements ReportListener {
         context.then(CompletableFuture.completedFuture(failure), this::recover);
     }
 
-    /** A partition may be added while the client runs. It attaches there before it sends anything. */
-    private void followPartitions() {
-        if (client().isReady()
-                && client().markets().listing().partitions() > knownPartitions
-                && !client().shortSessions().contains(-1)) {
-            store.addSenders(client().shortSessions());
-            knownPartitions = client().shortSessions().size();
+    /** Notes the client's number in each partition that it has reached, and returns where the tape has them all. */
+    long noteSenders() {
+        if (client().markets().listing().partitions() > knownPartitions) {
+            List<Integer> numbers = client().shortSessions();
+            for (int partition = 0; partition < numbers.size(); partition++) {
+                if (numbers.get(partition) >= 0) {
+                    store.addSender(partition, numbers.get(partition));
+                }
+            }
+            knownPartitions = numbers.contains(-1) ? 0 : numbers.size();
         }
+        return store.sendersEnd();
     }
 
     private void onEvent(Report event) {
-        followPartitions();
+        noteSenders();
         executions.onEvent(event);
         statusRequests.onEvent(event);
         repair.onEvent(event);
@@ -201,14 +273,17 @@ final class VenueSession implements ReportListener {
                 .takeOver(logon.name())
                 .accounts(logon.accounts())
                 .window(ClientOptions.MAX_WINDOW)
+                .promptAnswers()
                 .callTimeout(Session.CALL_TIMEOUT);
         client = thread.connect(from == null ? options : options.from(from), this);
+        proxy = client.actFor(fenceQuestions::ask);
+        onHeard();
         FreshStart start = afresh ? new FreshStart(this, context, logon, store) : null;
         fresh = start;
         caughtUp = false;
+        knownPartitions = 0;
         then(client.whenReady(), _ -> {
-            knownPartitions = 0;
-            followPartitions();
+            noteSenders();
             entry.cancelOnDisconnect.start();
             if (start == null) {
                 catchUp();
@@ -218,7 +293,8 @@ final class VenueSession implements ReportListener {
         });
     }
 
-    /** A gap is never silent. Reversals and status messages go on from where they were, as the ledger has them all. */
+    /** A gap is never silent. Reversals and status messages go on from where they were, as the ledger has them all,
+     * unless it is what could not be reached. */
     private void skipToPresent() {
         if (store.cursor() != null && !store.isIdle()) {
             store.send(StatusMessages.news(
@@ -227,7 +303,7 @@ final class VenueSession implements ReportListener {
         }
         ReportCursor last = store.cursor();
         ReportCursor lane = null;
-        if (last != null) {
+        if (last != null && store.tableState() != TableState.LEDGER_AWAY) {
             lane = new ReportCursor(last.shards()).inHistory(last.history());
             lane.advance(lane.transferLane(), last);
         }
@@ -261,11 +337,13 @@ final class VenueSession implements ReportListener {
         if (stopped) {
             return;
         }
+        reversals.tellAll();
         if (!failure.code().equals("cursor_expired")) {
             context.onFailure(failure);
         } else if (onOpen != null && (store.isIdle() || logon.reset())) {
             skipToPresent();
         } else {
+            store.setTableState(TableState.LEDGER_AWAY);
             context.logOut(
                     "cursor_expired: the logs no longer reach back to this session's last report, and the ledger cannot"
                             + " stand in; try later, or log on with ResetSeqNumFlag=Y, and reconcile from order status and trades");

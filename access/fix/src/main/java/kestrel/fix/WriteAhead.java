@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a new order back until it cannot reach the funds log before the tape's record of it, and what the client sent after
- * it, so that nothing overtakes it.
+ * it, so that nothing overtakes it. Every request also waits for the record of the number that it will carry in the shard logs.
  */
 final class WriteAhead {
     private static final int MAX_SPARES = 256;
@@ -28,18 +29,20 @@ final class WriteAhead {
     }
 
     private final Tape tape;
+    private final LongSupplier sendersEnd;
     private final BiConsumer<Ticket, Request> sender;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private final ArrayDeque<Held> spares = new ArrayDeque<>();
 
-    WriteAhead(Tape tape, BiConsumer<Ticket, Request> sender) {
+    WriteAhead(Tape tape, LongSupplier sendersEnd, BiConsumer<Ticket, Request> sender) {
+        this.sendersEnd = sendersEnd;
         this.tape = tape;
         this.sender = sender;
     }
 
     /** Copies the request if it must wait. A new order waits to follow all that is on the tape now. */
     void send(Ticket ticket, Request request) {
-        if (request.action != Action.NEW && held.isEmpty()) {
+        if (request.action != Action.NEW && held.isEmpty() && sendersEnd.getAsLong() <= tape.durable()) {
             sender.accept(ticket, request);
             return;
         }
@@ -58,7 +61,9 @@ final class WriteAhead {
     }
 
     void release() {
-        while (!held.isEmpty() && tape.precedes(held.element().position, held.element().request.account)) {
+        while (!held.isEmpty()
+                && tape.precedes(
+                        Math.max(held.element().position, sendersEnd.getAsLong()), held.element().request.account)) {
             Held next = held.remove();
             if (next.action == null) {
                 sender.accept(requireNonNull(next.ticket), next.request);

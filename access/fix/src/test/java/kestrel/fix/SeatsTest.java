@@ -36,6 +36,18 @@ class SeatsTest {
         assertThat(many.getFirst().hold(3)).isFalse();
     }
 
+    @Test
+    void logonsTakeTurnsToCopyLargeTapesAndCostNoSessionItsPlace() {
+        Seats.Seat holder = requireNonNull(seats.tryTake("greedy"));
+        List<Seats.Seat> many = takeAll("greedy");
+        assertThat(many).filteredOn(seat -> seat.mayLoad(200)).hasSize(1);
+        assertThat(holder.hold(1000)).isTrue();
+        assertThat(requireNonNull(seats.tryTake("modest")).mayLoad(10)).isTrue();
+
+        many.getFirst().leave();
+        assertThat(many.getLast().mayLoad(200)).isTrue();
+    }
+
     private List<Seats.Seat> takeAll(String keyId) {
         return Stream.generate(() -> seats.tryTake(keyId))
                 .takeWhile(Objects::nonNull)

@@ -97,9 +97,13 @@ class ReadTest extends Story {
     void theListOfOrdersHasWhatIsStillOpen() {
         answers(buy(1, BTC_USD, 10, 10), replace(2, BTC_USD, 1, 20, 8));
         client.send(sell(1, BTC_USD, 20, 3));
-        assertThat(client.ask(new Call.ListOrders(5, 0)))
+        Reply.Orders page = (Reply.Orders) client.ask(new Call.ListOrders(5, 0));
+        assertThat(page)
                 .isEqualTo(new Reply.Orders(
-                        5, 0, List.of(new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("", 20, 8, 3, 0), 0))));
+                        5,
+                        0,
+                        List.of(new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("", 20, 8, 3, 0), 0)),
+                        page.trueAt()));
     }
 
     @Test

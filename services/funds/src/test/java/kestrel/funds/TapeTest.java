@@ -34,13 +34,13 @@ class TapeTest extends Story {
 
     @Test
     void aNewWriterGetsWhatWasSealedAndFencesTheOldOneAcrossAFailover() {
-        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 11, 0, 0, false));
+        assertOpened(open(11), 11, 0, 0);
         assertThat(append(11, 0, 1000, true, 0)).isEqualTo(APPENDED);
         assertThat(append(11, 1000, 2008, true, 600)).isEqualTo(APPENDED);
         assertThat(append(11, 2008, 4000, false, 0)).isEqualTo(APPENDED);
         group.failOver();
 
-        assertThat(open(13)).isEqualTo(new TapeReply.Opened(1, 24, 600, 2008, false));
+        assertOpened(open(13), 24, 600, 2008);
         assertThat(append(11, 2008, 2016, true, 0)).isEqualTo(STALE);
         assertThat(append(24, 2008, 3000, true, 0)).isEqualTo(APPENDED);
         assertThat(read(24, 600)).isEqualTo(Arrays.copyOfRange(bytes, 600, 3000));
@@ -71,7 +71,7 @@ class TapeTest extends Story {
     void resentCallsChangeNothingAndAGapIsTurnedDown() {
         open(11);
         append(11, 0, 512, false, 0);
-        assertThat(open(11)).isEqualTo(new TapeReply.Opened(1, 11, 0, 0, false));
+        assertOpened(open(11), 11, 0, 0);
         assertThat(append(11, 0, 512, false, 0)).isEqualTo(APPENDED);
         assertThat(append(11, 520, 528, true, 0)).isEqualTo(STALE);
         assertThat(read(11, 0)).isEqualTo(Arrays.copyOf(bytes, 512));
@@ -87,8 +87,7 @@ class TapeTest extends Story {
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
         assertThat(other.ask(new TapeCall.Read(1, NAME, 11, 8))).isEqualTo(STALE);
-        assertThat(other.ask(new TapeCall.Open(1, NAME, 11, pass())))
-                .isEqualTo(new TapeReply.Opened(1, 11, 0, 0, false));
+        assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass())), 11, 0, 0);
         assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, false, new Decoder().wrap(bytes, 0, 64))))
                 .isEqualTo(APPENDED);
     }
@@ -101,11 +100,11 @@ class TapeTest extends Story {
 
     @Test
     void aReaderSeesWhatIsSealedAndFencesNobody() {
-        assertThat(open(TapeCall.Open.READER)).isEqualTo(new TapeReply.Opened(1, 0, 0, 0, false));
+        assertOpened(open(TapeCall.Open.READER), 0, 0, 0);
         open(11);
         append(11, 0, 512, true, 0);
         append(11, 512, 520, false, 0);
-        assertThat(open(TapeCall.Open.READER)).isEqualTo(new TapeReply.Opened(1, 11, 0, 512, false));
+        assertOpened(open(TapeCall.Open.READER), 11, 0, 512);
         assertThat(append(11, 520, 528, true, 0)).isEqualTo(APPENDED);
     }
 
@@ -160,6 +159,31 @@ class TapeTest extends Story {
         client.ask(new TapeCall.Open(1, name, 11, pass()));
         return client.ask(new TapeCall.Append(1, name, 11, 0, true, 0, idle, new Decoder().wrap(bytes, 0, length)))
                 instanceof TapeReply.Appended;
+    }
+
+    @Test
+    void whileADiskIsShortOneKeyCannotUseUpWhatAllMayWrite() {
+        open(11);
+        group.pressure = Reason.DISK_FULL;
+        Decoder piece = new Decoder().wrap(bytes, 0, 1 << 14);
+        long end = 0;
+        while (client.ask(new TapeCall.Append(1, NAME, 11, end, true, end, false, piece))
+                instanceof TapeReply.Appended) {
+            end += piece.remaining();
+        }
+        assertThat(end).isBetween(1L << 20, 64L << 20);
+
+        FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
+        assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass())), 11, 0, 0);
+        assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, false, piece)))
+                .isInstanceOf(TapeReply.Appended.class);
+    }
+
+    private static void assertOpened(Reply reply, long generation, long start, long end) {
+        TapeReply.Opened opened = (TapeReply.Opened) reply;
+        assertThat(opened)
+                .isEqualTo(
+                        new TapeReply.Opened(1, generation, start, end, false, opened.roomBytes(), opened.nowMicros()));
     }
 
     private boolean exists(long name) {

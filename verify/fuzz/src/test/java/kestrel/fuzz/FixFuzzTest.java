@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
+import kestrel.fix.wire.Oversized;
 import kestrel.fix.wire.Validator;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.MalformedException;
@@ -81,7 +82,7 @@ class FixFuzzTest {
                 assertThat(framer.waitingBytes()).isLessThan(Framer.MAX_BODY_BYTES + 32);
             }
             assertThat(frames).last().isEqualTo(frame(ORDER));
-        } catch (MalformedException refusal) {
+        } catch (MalformedException | Oversized refusal) {
             assertThat(Objects.requireNonNull(refusal.getMessage())).containsAnyOf("BeginString", "at most");
         }
     }

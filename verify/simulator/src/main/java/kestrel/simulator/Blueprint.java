@@ -97,7 +97,7 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         return clientOptions(firstGateway, venue.keys().getLast().id());
     }
 
-    private ClientOptions clientOptions(int firstGateway, String keyId) {
+    ClientOptions clientOptions(int firstGateway, String keyId) {
         List<Address> gateways = spec.processes().stream()
                 .filter(process -> process.role() == Role.GATEWAY)
                 .map(process -> Objects.requireNonNull(process.clientAddress()))

@@ -138,6 +138,14 @@ final class FixEngine implements Agent {
         return new Failure(this + ": " + rule + ": " + new TreeMap<>(message));
     }
 
+    /** {@code lengthError} is added to the BodyLength. */
+    static byte[] frame(String fields, String firm, String target, long seq, String time, int lengthError) {
+        String body = (fields + "|")
+                .replaceFirst("\\|", "|49=" + firm + "|56=" + target + "|34=" + seq + "|52=" + time + "|");
+        String head = "8=FIX.4.4|9=" + (body.length() + lengthError) + "|" + body;
+        return (head + checksum(head)).replace('|', '\u0001').getBytes(ISO_8859_1);
+    }
+
     private static String checksum(String text) {
         return String.format(
                 Locale.ROOT, "10=%03d|", text.replace('|', '\u0001').chars().sum() % 256);
@@ -191,13 +199,8 @@ final class FixEngine implements Agent {
         }
 
         void write(long seq, String fields) {
-            String body = (fields + "|")
-                    .replaceFirst(
-                            "\\|",
-                            "|49=" + settings.firm + "|56=" + settings.target + "|34=" + seq + "|52=" + time(0) + "|");
             int error = loggedOn && random.nextInt(150) == 0 ? random.nextInt(-20, 200) : 0;
-            String head = "8=FIX.4.4|9=" + (body.length() + error) + "|" + body;
-            byte[] bytes = (head + checksum(head)).replace('|', '\u0001').getBytes(ISO_8859_1);
+            byte[] bytes = frame(fields, settings.firm, settings.target, seq, time(0), error);
             for (int at = 0; at < bytes.length; ) {
                 int length = Math.min(bytes.length - at, random.nextInt(1, MAX_WRITE_BYTES));
                 link.send(bytes, at, length);

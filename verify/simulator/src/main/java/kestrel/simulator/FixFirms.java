@@ -48,18 +48,8 @@ final class FixFirms {
         markets = new Markets(cluster.blueprint.listing());
         accounts = Accounts.range(FIRST_ACCOUNT, scenario.accountsPerTrader());
         random = world.newRandom();
-        List<String> gateways = new ArrayList<>();
-        for (Machine machine : cluster.machines) {
-            if (machine.isGateway()) {
-                int index = gateways.size();
-                gateways.add(machine.name());
-                machine.restartWith((platform, node) -> {
-                    gatewayClocks.put(machine.name(), platform);
-                    return new FixGateway(
-                            platform, node, machine.name(), seats.get(), () -> cluster.blueprint.clientOptions(index));
-                });
-            }
-        }
+        List<String> gateways =
+                FixGateway.install(cluster, seats, (name, gateway) -> gatewayClocks.put(name, gateway.platform()));
         String logon = "|553=" + Blueprint.KEY + "|554=" + Blueprint.SECRET + "|9002=" + FIRST_ACCOUNT + "-"
                 + scenario.accountsPerTrader();
         String guarded = logon + (random.nextBoolean() ? "|9001=500" : "");

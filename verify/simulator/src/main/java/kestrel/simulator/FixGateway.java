@@ -5,10 +5,15 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
@@ -36,9 +41,16 @@ final class FixGateway implements Agent, DoorThread {
 
     private record Timer(long dueNanos, long order, Runnable task) {}
 
+    /** A real gateway would carry on, but a run must not. */
+    Consumer<RuntimeException> bugs = bug -> {
+        throw bug;
+    };
+
     private final Platform platform;
     private final Node node;
-    private final Supplier<ClientOptions> options;
+    /** By the key's id. */
+    private final Function<String, ClientOptions> options;
+
     private final ClientGroup clients;
     private final Wire wire = new Wire();
     private final Seats seats;
@@ -48,7 +60,7 @@ final class FixGateway implements Agent, DoorThread {
     private @Nullable Directory directory;
     private long timersSet;
 
-    FixGateway(Platform platform, Node node, String name, Seats seats, Supplier<ClientOptions> options) {
+    FixGateway(Platform platform, Node node, String name, Seats seats, Function<String, ClientOptions> options) {
         this.seats = seats;
         this.platform = platform;
         this.node = node;
@@ -60,6 +72,28 @@ final class FixGateway implements Agent, DoorThread {
             }
             directory = new Directory(venue);
         });
+    }
+
+    /** Restarts every gateway with a FIX port, and returns their names. {@code onStart} hears of each one's every start. */
+    static List<String> install(Cluster cluster, Supplier<Seats> seats, BiConsumer<String, FixGateway> onStart) {
+        List<String> gateways = new ArrayList<>();
+        for (Machine machine : cluster.machines) {
+            if (machine.isGateway()) {
+                int index = gateways.size();
+                gateways.add(machine.name());
+                machine.restartWith((platform, node) -> {
+                    FixGateway gateway = new FixGateway(
+                            platform,
+                            node,
+                            machine.name(),
+                            seats.get(),
+                            key -> cluster.blueprint.clientOptions(index, key));
+                    onStart.accept(machine.name(), gateway);
+                    return gateway;
+                });
+            }
+        }
+        return gateways;
     }
 
     @Override
@@ -91,7 +125,7 @@ final class FixGateway implements Agent, DoorThread {
 
     @Override
     public ClientOptions clientOptions(Login login) {
-        return options.get();
+        return options.apply(login.key().id());
     }
 
     @Override
@@ -107,6 +141,11 @@ final class FixGateway implements Agent, DoorThread {
     @Override
     public void after(Duration delay, Runnable task) {
         timers.add(new Timer(platform.nanos() + delay.toNanos(), timersSet++, task));
+    }
+
+    @Override
+    public void onBug(RuntimeException bug) {
+        bugs.accept(bug);
     }
 
     private boolean runWaitingTasks() {
@@ -145,7 +184,7 @@ final class FixGateway implements Agent, DoorThread {
 
         @Override
         public boolean isWritable() {
-            return !closed;
+            return !closed && (link == null || link.unsentBytes() < MAX_CHUNK_BYTES);
         }
 
         @Override

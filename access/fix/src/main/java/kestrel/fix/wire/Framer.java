@@ -55,7 +55,8 @@ public final class Framer {
     /**
      * The next whole message, valid until the next call of any method, or null for now.
      *
-     * @throws MalformedException for a message of another FIX version, or one that really is too long
+     * @throws MalformedException for a message of another FIX version
+     * @throws Oversized for one that really is too long
      */
     public @Nullable ByteBuffer next() {
         while (start < bytes.size()) {
@@ -107,12 +108,14 @@ public final class Framer {
         return NONE;
     }
 
-    /** A message that is too long would come again with every resend, so it cannot be skipped. */
+    /** A message that is too long would come again with every resend, so it cannot be skipped in silence. */
     private int judgeOversized(int lengthEnd) {
         int end = findTrailer(lengthEnd);
         int limit = lengthEnd + 1 + MAX_BODY_BYTES + CHECKSUM_BYTES;
         if (end == NONE ? bytes.size() >= limit : end > limit) {
-            throw new MalformedException("a message's body has at most " + MAX_BODY_BYTES + " bytes");
+            skip();
+            throw new Oversized(
+                    "a message's body has at most " + MAX_BODY_BYTES + " bytes", bytes.array(), lengthEnd, limit);
         }
         return end == NONE ? NONE : start;
     }

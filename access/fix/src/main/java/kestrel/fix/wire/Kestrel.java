@@ -5,6 +5,9 @@ public final class Kestrel {
     public static final String TRADING_COMP_ID = "KESTREL";
     public static final String DROP_COPY_COMP_ID = "KESTREL-COPY";
 
+    /** The sender of a Logout that an engine must not count among its session's messages. */
+    public static final String REFUSING_COMP_ID = "KESTREL-REFUSED";
+
     /** On a Logon: the milliseconds of absence after which the session's accounts lose their orders. */
     public static final int CANCEL_ON_DISCONNECT = 9001;
 

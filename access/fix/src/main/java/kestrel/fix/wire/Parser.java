@@ -4,7 +4,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
 import kestrel.fix.wire.InvalidField.Fault;
 import kestrel.protocol.Bytes;
-import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +18,7 @@ final class Parser {
 
     private final Fields fields = new Fields();
     private final Value digits = new Value();
+    private int messageStart;
 
     /** Null if the message is garbled: its checksum is wrong, or its third field is not MsgType. */
     @Nullable
@@ -38,6 +38,7 @@ final class Parser {
             return null;
         }
         fields.clear();
+        messageStart = start;
         while (at < end) {
             at = readField(bytes, at, end) + 1;
         }
@@ -70,8 +71,12 @@ final class Parser {
             end = endOfData(bytes, equals + 1, limit, lengthTag, end);
         }
         if (fields.count() == Wire.MAX_FIELDS || end - equals - 1 > Wire.MAX_VALUE_BYTES) {
-            throw new MalformedException("a message has at most " + Wire.MAX_FIELDS + " fields, of at most "
-                    + Wire.MAX_VALUE_BYTES + " bytes");
+            throw new Oversized(
+                    "a message has at most " + Wire.MAX_FIELDS + " fields, of at most " + Wire.MAX_VALUE_BYTES
+                            + " bytes",
+                    bytes,
+                    messageStart,
+                    limit);
         }
         fields.add(tag).wrap(bytes, equals + 1, end);
         return end;

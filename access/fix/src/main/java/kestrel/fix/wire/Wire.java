@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.protocol.Bytes;
-import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's engine, shared by its connections: it parses one message at a time, and writes one at a time. */
@@ -33,7 +32,7 @@ public final class Wire {
     /**
      * Null if the message is garbled. Takes what a {@link Framer} gave, and does not consume it.
      *
-     * @throws MalformedException if there are too many fields, or one is too long
+     * @throws Oversized if there are too many fields, or one is too long
      */
     public @Nullable Fields parse(ByteBuffer frame) {
         return parser.parse(frame);

@@ -33,7 +33,7 @@ public sealed interface Reply
             case Cancelled.TYPE -> new Cancelled(in.varint(), in.varint());
             case Failed.TYPE -> new Failed(in.varint(), in.code(Reason.values()));
             case Balances.TYPE -> new Balances(in.varint(), in.count(), in.list(Balance::read));
-            case Orders.TYPE -> new Orders(in.varint(), in.count(), in.list(OpenOrder::read));
+            case Orders.TYPE -> new Orders(in.varint(), in.count(), in.list(OpenOrder::read), ReportCursor.read(in));
             case Transferred.TYPE ->
                 new Transferred(
                         in.varint(),
@@ -51,7 +51,8 @@ public sealed interface Reply
             case AccountReply.FillsAllowed.TYPE -> AccountReply.FillsAllowed.read(in);
             case AccountReply.TimerSet.TYPE -> new AccountReply.TimerSet(in.varint(), in.flag());
             case TapeReply.Opened.TYPE ->
-                new TapeReply.Opened(in.varint(), in.varint(), in.varint(), in.varint(), in.flag());
+                new TapeReply.Opened(
+                        in.varint(), in.varint(), in.varint(), in.varint(), in.flag(), in.varint(), in.varint());
             case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
             case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag());
             default -> throw new MalformedException("unknown reply " + type);
@@ -130,12 +131,12 @@ public sealed interface Reply
     }
 
     /** Rows are in no particular order. A {@code nextCursor} of zero ends the listing; no rows does not. */
-    record Orders(long callId, int nextCursor, List<OpenOrder> rows) implements Reply {
+    record Orders(long callId, int nextCursor, List<OpenOrder> rows, ReportCursor trueAt) implements Reply {
         static final int TYPE = 4;
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).varint(nextCursor).list(rows, OpenOrder::write);
+            trueAt.write(out.u8(TYPE).varint(callId).varint(nextCursor).list(rows, OpenOrder::write));
         }
     }
 

@@ -7,8 +7,15 @@ import kestrel.protocol.Encoder;
 public sealed interface TapeReply extends Reply {
     long callId();
 
-    /** A generation of zero says that there is no such tape, or to a writer that there is no room for it. */
-    record Opened(long callId, long generation, long start, long end, boolean keyHasLostTapes) implements TapeReply {
+    /**
+     * A generation of zero says that there is no such tape, or to a writer that there is no room for it.
+     *
+     * @param roomBytes how long the tape could be, beside the others
+     * @param nowMicros the venue's time
+     */
+    record Opened(
+            long callId, long generation, long start, long end, boolean keyHasLostTapes, long roomBytes, long nowMicros)
+            implements TapeReply {
         static final int TYPE = 48;
 
         @Override
@@ -18,7 +25,9 @@ public sealed interface TapeReply extends Reply {
                     .varint(generation)
                     .varint(start)
                     .varint(end)
-                    .flag(keyHasLostTapes);
+                    .flag(keyHasLostTapes)
+                    .varint(roomBytes)
+                    .varint(nowMicros);
         }
     }
 

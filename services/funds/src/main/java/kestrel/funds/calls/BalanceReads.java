@@ -122,7 +122,7 @@ public final class BalanceReads {
                 rows.add(state.describe(slot));
             }
         }
-        return new Reply.Orders(call.callId(), slot < limit ? slot : 0, rows);
+        return new Reply.Orders(call.callId(), slot < limit ? slot : 0, rows, queues.resultsCursor());
     }
 
     /** Notes the lanes' counts when first asked, so that it ends even while trading goes on. */

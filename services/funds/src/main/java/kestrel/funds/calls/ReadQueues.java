@@ -10,6 +10,7 @@ import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
 import kestrel.funds.Waiters;
 import kestrel.protocol.Reason;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -54,6 +55,11 @@ public final class ReadQueues {
         this.context = context;
         this.outbox = outbox;
         this.waiters = waiters;
+    }
+
+    /** Where in the shards' logs an answer that is made now is true. */
+    ReportCursor resultsCursor() {
+        return context.resultsCursor();
     }
 
     /** After the wait, asks for the reply until there is one. */

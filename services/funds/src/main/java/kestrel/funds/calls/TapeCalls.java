@@ -47,6 +47,7 @@ public final class TapeCalls {
     private final Capacity capacity;
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap bytesByKey = new Long2LongHashMap(0);
+    private final Long2LongHashMap reserveByKey = new Long2LongHashMap(0);
     private long reserveUsedBytes;
     private long venueVersion = -1;
     private long pass;
@@ -93,7 +94,7 @@ public final class TapeCalls {
             return opened(call, keyTag, NONE);
         }
         if (tape == NONE || tapes.writer(tape) != call.writer()) {
-            Reason pressure = pressure(0);
+            Reason pressure = pressure(keyTag, 0);
             if (pressure != null) {
                 return new Reply.Failed(call.callId(), pressure);
             }
@@ -105,12 +106,16 @@ public final class TapeCalls {
     }
 
     private Reply opened(TapeCall.Open call, long keyTag, int tape) {
+        long room = capacity.limits().tapeBytes();
+        long free = Math.min(room / KEY_PART - bytesByKey.get(keyTag), room - tapes.bytes());
         return new TapeReply.Opened(
                 call.callId(),
                 tapes.generation(tape),
                 tapes.start(tape),
                 tapes.sealed(tape),
-                tapes.hasLostTapes(keyTag));
+                tapes.hasLostTapes(keyTag),
+                Math.max(0, free) + tapes.length(tape),
+                context.micros());
     }
 
     private boolean makeRoomForTape(long keyTag) {
@@ -200,13 +205,28 @@ public final class TapeCalls {
         long length = call.end() - Math.max(tapes.start(tape), call.seal() ? call.start() : 0);
         long growth = length - tapes.length(tape);
         boolean full = growth > 0 && (length > TapeCall.MAX_TAPE_BYTES || !makeRoomForBytes(tape, growth));
-        return full ? Reason.AT_CAPACITY : pressure(call.bytes().remaining());
+        return full
+                ? Reason.AT_CAPACITY
+                : pressure(tapes.keyTag(tape), call.bytes().remaining());
     }
 
-    private @Nullable Reason pressure(int bytes) {
+    /** A key may use as much of the reserve as is still free, so one that floods it leaves half to the others. */
+    private @Nullable Reason pressure(long keyTag, int bytes) {
         Reason pressure = context.pressure();
-        reserveUsedBytes = pressure == null ? 0 : reserveUsedBytes + CALL_BYTES + bytes;
-        return reserveUsedBytes > RESERVE_BYTES ? pressure : null;
+        if (pressure == null) {
+            reserveUsedBytes = 0;
+            if (!reserveByKey.isEmpty()) {
+                reserveByKey.clear();
+            }
+            return null;
+        }
+        int cost = CALL_BYTES + bytes;
+        if (reserveByKey.get(keyTag) + cost > RESERVE_BYTES - reserveUsedBytes) {
+            return pressure;
+        }
+        add(reserveByKey, keyTag, cost);
+        reserveUsedBytes += cost;
+        return null;
     }
 
     private boolean isFenced(int tape, long generation) {

@@ -1,0 +1,102 @@
+package kestrel.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.UnlistedPair;
+import org.jspecify.annotations.Nullable;
+
+/** Sees a session's mass cancels through, and says which accounts' later orders they could still take. */
+final class MassCancels {
+    private static final int MAX_ACCOUNTS = 1 << 14;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final OrderEntry entry;
+    private final VenueSession venue;
+    private final Logon logon;
+    private final MessageStore store;
+    private final Set<MassCancel> open = new LinkedHashSet<>();
+    private final Request part = new Request();
+
+    MassCancels(OrderEntry entry, VenueSession venue, Logon logon, MessageStore store) {
+        this.entry = entry;
+        this.venue = venue;
+        this.logon = logon;
+        this.store = store;
+    }
+
+    boolean isEmpty() {
+        return open.isEmpty();
+    }
+
+    boolean threaten(long account) {
+        return !open.isEmpty() && open.stream().anyMatch(mass -> mass.threatens(account));
+    }
+
+    void start(Ticket ticket, int pair, RequestOptions options) {
+        Set<Long> accounts = ticket.account != 0 ? Set.of(ticket.account) : scope(ticket, pair);
+        MassCancel mass = new MassCancel(pair, accounts, ticket.possDup && ticket.account == 0);
+        ticket.mass = mass;
+        open.add(mass);
+        accounts.forEach(account ->
+                entry.offer(ticket, part.massCancel(account, ticket.id, pair).with(options), ticket.possDup));
+        if (accounts.isEmpty()) {
+            conclude(ticket, mass);
+        }
+    }
+
+    void onAnswer(Ticket ticket, MassCancel mass, long account, @Nullable Reason denial) {
+        mass.onAnswer(account, denial);
+        if (!mass.isWaiting()) {
+            conclude(ticket, mass);
+        }
+    }
+
+    private Set<Long> scope(Ticket ticket, int pair) {
+        Set<Long> first = store.scopes.find(ticket.seq);
+        if (first != null) {
+            return first;
+        }
+        Set<Long> accounts = store.accountsInUse();
+        if (accounts.size() > MAX_ACCOUNTS) {
+            throw new Denied(Reason.TOO_MANY_ORDERS);
+        }
+        if (accounts.isEmpty() && UnlistedPair.isCode(pair)) {
+            // Only funds can judge the pair, and it needs a request for that.
+            accounts = Set.of(Math.max(1, logon.accounts().slices().getFirst().first()));
+        }
+        store.scopes.put(ticket.seq, accounts);
+        return accounts;
+    }
+
+    private void conclude(Ticket ticket, MassCancel mass) {
+        Reason denial = mass.denial();
+        Set<Long> again = mass.stale || denial != null ? Set.of() : mass.nextTry();
+        if (!again.isEmpty()) {
+            venue.then(venue.pause(RETRY_DELAY), _ -> again.forEach(account -> retry(ticket, mass, account)));
+            return;
+        }
+        open.remove(mass);
+        if (mass.stale) {
+            entry.rejectStale(ticket);
+        } else if (denial != null) {
+            entry.deny(ticket, denial);
+        } else {
+            store.send(Rejects.massReport(ticket, ticket.massType).put(FIX44Tags.Text, mass.shortfall()));
+            entry.finish(ticket, true);
+        }
+    }
+
+    /** It has begun in time, so its ValidUntilTime no longer counts. */
+    private void retry(Ticket ticket, MassCancel mass, long account) {
+        long id =
+                mass.isRenamed(account) ? Ids.of(logon.name() + "\1" + ticket.seq + "\1" + ticket.clOrdId) : ticket.id;
+        part.massCancel(account, id, mass.pair)
+                .with(RequestOptions.NONE.withOnce().withLabel(ticket.clOrdId));
+        entry.offer(ticket, part, false);
+    }
+}

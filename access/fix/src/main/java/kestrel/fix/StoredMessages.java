@@ -1,0 +1,122 @@
+package kestrel.fix;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/**
+ * Decides when a tape is restated and how much of it stays. Messages stay for resending until the client has shown that it
+ * has them, and enough messages have followed them. A tape that is mostly other records has its messages moved to its end.
+ */
+final class StoredMessages {
+    private static final int HISTORY_BYTES = 1 << 20;
+    private static final int TIGHT_HISTORY_BYTES = 16 << 10;
+
+    /** A restatement holds up the reports behind it, so while it is small it is made rare. */
+    private static final int RARE_RESTATEMENT_BYTES = 4 << 20;
+
+    /** Keeps the tape of the largest table within its limit. */
+    private static final int MOST_BETWEEN_BYTES = 16 << 20;
+
+    /** Messages are moved if the tape is at least this many times as long as they are. */
+    private static final int SPARSE = 4;
+
+    /** A message's record, from after its MsgSeqNum. */
+    record Copy(TapeRecord kind, long seq, Encoder rest) {}
+
+    /** Where a restatement starts, the first message after it, and the bytes of all the messages before it. */
+    private record Mark(long position, long seq, long messageBytes) {}
+
+    private final Tape tape;
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    private long messageBytes;
+    private long restatedBytes;
+
+    StoredMessages(Tape tape) {
+        this.tape = tape;
+    }
+
+    boolean isEmpty() {
+        return marks.isEmpty();
+    }
+
+    int historyBytes() {
+        return tape.isTight() ? TIGHT_HISTORY_BYTES : HISTORY_BYTES;
+    }
+
+    void onMessage(long bytes) {
+        messageBytes += bytes;
+    }
+
+    void onRestatement(long position, long nextSeq) {
+        marks.add(new Mark(position, nextSeq, messageBytes));
+    }
+
+    /** Call it once the last restatement is whole. */
+    void onRestated() {
+        restatedBytes = tape.end() - marks.getLast().position;
+    }
+
+    boolean isRestatementDue() {
+        long spacingBytes = Math.max(
+                restatedBytes + Math.min(restatedBytes, MOST_BETWEEN_BYTES),
+                tape.isTight() ? 0 : Math.min(16 * restatedBytes, RARE_RESTATEMENT_BYTES));
+        return tape.end() - marks.getLast().position > historyBytes() + spacingBytes;
+    }
+
+    /** The number of the first message that must stay, or zero if moving those would not pay. */
+    long firstToMove(long confirmedSeq, long nextSeq) {
+        long left = messageBytes - marks.element().messageBytes;
+        Decoder in = new Decoder();
+        for (long at = tape.start(), next; at < tape.end(); at = next) {
+            next = tape.read(at, in);
+            if (tape.kindAt(at).isMessage()) {
+                long seq = in.varint();
+                if (seq > confirmedSeq || left - (next - at) < historyBytes()) {
+                    return left * SPARSE <= tape.length() ? seq : 0;
+                }
+                left -= next - at;
+            }
+        }
+        return nextSeq;
+    }
+
+    List<Copy> copy(LongPredicate bySeq) {
+        List<Copy> copies = new ArrayList<>();
+        Decoder in = new Decoder();
+        for (long at = tape.start(); at < tape.end(); ) {
+            TapeRecord kind = tape.kindAt(at);
+            at = tape.read(at, in);
+            long seq = kind.isMessage() ? in.varint() : 0;
+            if (seq != 0 && bySeq.test(seq)) {
+                copies.add(new Copy(kind, seq, new Encoder(0).raw(in)));
+            }
+        }
+        return copies;
+    }
+
+    /** Lets all before the last restatement go. */
+    void trimAll() {
+        trim(marks.getLast());
+    }
+
+    void trim(long confirmedSeq) {
+        Mark from = marks.element();
+        for (Mark mark : marks) {
+            if (mark.seq <= confirmedSeq + 1 && messageBytes - mark.messageBytes >= historyBytes()) {
+                from = mark;
+            }
+        }
+        trim(from);
+    }
+
+    private void trim(Mark from) {
+        tape.trim(from.position);
+        while (marks.element().position < from.position) {
+            marks.remove();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package kestrel.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.fix.ClientSocket;
+import kestrel.fix.Connection;
+import kestrel.fix.Seats;
+import kestrel.fix.wire.Wire;
+import kestrel.pipeline.spec.Role;
+import org.junit.jupiter.api.Test;
+
+/** No connection can take its gateway's memory, or its life. */
+class FixConnectionTest extends FixScene {
+    private final FixGateway door = requireNonNull(doors.get(gateway(0).name()));
+    private final StuckSocket socket = new StuckSocket();
+    private final Connection connection = new Connection(socket, door, new Wire(), new Seats(Long.MAX_VALUE));
+    private long nextSeq = 1;
+
+    @Test
+    void aConnectionWhoseLogoutCannotLeaveIsClosed() {
+        logOn();
+        send("35=5");
+        run(6000);
+        assertThat(socket.closed).isTrue();
+    }
+
+    @Test
+    void whatComesWhileALogonIsServedIsNotReadWithoutLimit() {
+        machines(Role.FUNDS).forEach(member -> member.host.pause(Duration.ofSeconds(1)));
+        logOn();
+        gateway(0).host.post(() -> connection.onBytes(Unpooled.wrappedBuffer(new byte[1 << 20])));
+        run(100);
+        assertThat(socket.paused).isTrue();
+    }
+
+    @Test
+    void anExceptionEndsOnlyItsOwnSession() {
+        List<RuntimeException> bugs = new ArrayList<>();
+        door.bugs = bugs::add;
+        logOn();
+        socket.broken = true;
+        send("35=1|112=ping");
+        assertThat(bugs).hasSize(1);
+        assertThat(socket.closed).isTrue();
+        ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    private void logOn() {
+        send("35=A|98=0|108=30" + ann.credential);
+    }
+
+    private void send(String fields) {
+        byte[] frame = FixEngine.frame(fields, "STUCK", "KESTREL", nextSeq++, ann.time(Duration.ZERO), 0);
+        gateway(0).host.post(() -> connection.onBytes(Unpooled.wrappedBuffer(frame)));
+        run(100);
+    }
+
+    /** What is written to it never leaves, so it does not close by itself. */
+    private static final class StuckSocket implements ClientSocket {
+        boolean closed;
+        boolean paused;
+        boolean broken;
+
+        @Override
+        public boolean isOpen() {
+            return !closed;
+        }
+
+        @Override
+        public boolean isWritable() {
+            return !closed;
+        }
+
+        @Override
+        public ByteBuf buffer(int capacity) {
+            if (broken) {
+                throw new IllegalStateException("planted");
+            }
+            return Unpooled.buffer(capacity);
+        }
+
+        @Override
+        public void write(ByteBuf bytes) {}
+
+        @Override
+        public void pauseReading(boolean nowPaused) {
+            paused = nowPaused;
+        }
+
+        @Override
+        public void closeSoon() {}
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is resent or tried again acts as its first copy would have, or not at all. */
+class FixCopiesTest extends FixScene {
+    @Test
+    void aResentMassCancelCoversTheAccountsThatItsFirstCopyDid() {
+        ann.send(buy("before", 1, 1, 10)).expect("150=0");
+        loseAnswersTo(() -> ann.send(massCancel("m")).send(buy("after", 2, 1, 10)));
+        assertThat(labelsOf(2)).containsExactly("after");
+        ann.logOn(1, "").sync();
+        assertThat(labelsOf(1)).isEmpty();
+        assertThat(labelsOf(2)).containsExactly("after");
+    }
+
+    @Test
+    void anOrderWaitsForTheAnswerToAMassCancelOfItsAccount() {
+        ann.send(buy("before", 1, 1, 10)).expect("150=0");
+        loseAnswersTo(() -> ann.send(massCancel("m") + "|1=1").send(buy("after", 1, 1, 10)));
+        assertThat(labelsOf(1)).isEmpty();
+        ann.logOn(1, "").expectOnly("150=4|11=before", "35=r|531=7", "150=0|11=after");
+        assertThat(labelsOf(1)).containsExactly("after");
+    }
+
+    @Test
+    void aMassCancelThatHasBegunIsCompleted() {
+        ScriptedFirm firm = limited(firm("SLOW"), 5).logOn(0, "");
+        for (int account = 10; account < 24; account++) {
+            firm.send(buy("a", account, 1, 10)).expect("150=0");
+            run(250);
+        }
+        firm.send(massCancel("m"));
+        run(5000);
+        List<Map<Integer, String>> told = firm.sync();
+        assertThat(told).filteredOn(each -> ScriptedFirm.has(each, "150=4")).hasSize(14);
+        assertThat(told)
+                .filteredOn(each -> ScriptedFirm.has(each, "35=r|531=7|58="))
+                .hasSize(1);
+    }
+
+    @Test
+    void aMassCancelIsCompletedWhereAnAccountHasUsedItsId() {
+        ann.send(buy("a", 1, 1, 10)).send(buy("m", 2, 1, 10)).expectOnly("150=0", "150=0");
+        ann.send(massCancel("m"));
+        run(1000);
+        assertThat(ann.sync())
+                .filteredOn(each -> ScriptedFirm.has(each, "35=r|531=7|58="))
+                .hasSize(1);
+        assertThat(labelsOf(2)).isEmpty();
+    }
+
+    @Test
+    void aLogonThatWaitedAtItsGatewayMakesNoCopyYounger() {
+        ann.hangUp();
+        ann.note(buy("old", 1, 1, 10));
+        run(35_000);
+        ann.dial(1, "");
+        gateway(1).host.pause(Duration.ofSeconds(18));
+        ann.expect("35=A");
+        ann.expectOnly("35=j|58=stale*");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-100, 100})
+    void aWrongClockOfTheGatewayDoesNotDateACopy(int seconds) {
+        gateway(1).host.jumpWallClock(Duration.ofSeconds(seconds));
+        resendOldAndFresh();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-100, 100})
+    void norDoesOneOfTheClient(int seconds) {
+        ann.clockError = Duration.ofSeconds(seconds);
+        resendOldAndFresh();
+    }
+
+    @Test
+    void aSessionStopsTheTimersOfAccountsThatItGivesUp() {
+        ScriptedFirm firm = firm("GUARDED").logOn(0, "|9001=1000|9002=1");
+        firm.send(buy("old", 1, 1, 10)).expect("150=0");
+        firm.logOut();
+        run(2000);
+        ann.send(buy("keep", 1, 1, 10)).expect("150=0");
+        firm.logOn(0, "|141=Y|9001=1000|9002=2").sync();
+        firm.logOut();
+        run(2000);
+        assertThat(labelsOf(1)).containsExactly("keep");
+    }
+
+    @Test
+    void anOrderThatWasOnItsWayWhenTheTimerFiredIsRefusedAfterAMove() {
+        ScriptedFirm firm = firm("GUARDED").logOn(0, "|9001=500");
+        firm.send(buy("first", 1, 1, 10)).expect("150=0");
+        gateway(0).stop(false, Duration.ZERO);
+        firm.note(buy("in flight", 1, 1, 10));
+        run(2000);
+        firm.logOn(1, "|9001=500").expectOnly("150=4|58=disconnect", "150=8|58=timer_fired retry=Y");
+        firm.send(buy("next", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    @Test
+    void ordersThatAPausedGatewayHadNotReadAreRefusedUntilTheClientHasHeard() {
+        ScriptedFirm firm = firm("GUARDED").logOn(0, "|9001=500");
+        firm.send(buy("first", 1, 1, 10)).expect("150=0");
+        firm.pauseReading(true);
+        gateway(0).host.pause(Duration.ofMillis(1500));
+        for (int i = 0; i < 20; i++) {
+            firm.send(buy("unaware " + i, 1, 1, 10));
+            run(100);
+        }
+        assertThat(labelsOf(1)).isEmpty();
+
+        firm.pauseReading(false);
+        firm.sync();
+        firm.send(buy("next", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "|9001=60000"})
+    void aConnectionThatHasBeenTakenOverSetsNoTimer(String terms) {
+        ScriptedFirm firm = firm("GUARDED").logOn(0, "|9001=1000");
+        firm.send(buy("quote", 1, 1, 10)).expect("150=0");
+        run(3000);
+        firm.logOn(1, terms);
+        run(6000);
+        assertThat(labelsOf(1)).containsExactly("quote");
+    }
+
+    private void resendOldAndFresh() {
+        ann.hangUp();
+        Duration error = ann.clockError;
+        ann.clockError = error.minusSeconds(60);
+        ann.note(buy("old", 1, 1, 10));
+        ann.clockError = error.minusSeconds(30);
+        ann.note(buy("fresh", 1, 1, 10));
+        ann.clockError = error;
+        assertThat(ann.logOn(1, "").sync())
+                .satisfiesExactlyInAnyOrder(
+                        each -> assertThat(each).containsEntry(35, "j").containsEntry(379, "old"),
+                        each -> assertThat(each).containsEntry(150, "0").containsEntry(11, "fresh"));
+    }
+}

@@ -1,0 +1,65 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever holds up one request, the session can still cancel its orders. */
+class FixHindranceTest extends FixScene {
+    @ParameterizedTest
+    @ValueSource(ints = {512, 5000})
+    void aMessageBeyondTheLimitsUsesUpItsNumber(int length) {
+        ann.send(buy("a", 1, 1, 10)).expect("150=0");
+        loseAnswersTo(() -> ann.send(buy("b", 1, 1, 10)));
+        ann.note(buy("wordy", 1, 1, 10) + "|58=" + "x".repeat(length)).note(cancel("c", "a", 1));
+        ann.logOn(1, "").expect("35=2");
+        ann.resend(3);
+        while (!ann.next().isEmpty()) {
+            run(1);
+        }
+        ann.logOn(1, "").sync();
+        assertThat(labelsOf(1)).containsExactly("b");
+    }
+
+    @Tag("slow")
+    @Test
+    void aReplaceThatWaitsForADeadShardDoesNotCountTheAnswersBehindIt() {
+        ann.send(buy("a", 1, 10, 10)).send(onB(buy("b", 2, 1, 10))).expectOnly("150=0", "150=0");
+        cluster.holders("shard-0").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        ann.send(replace("r", "a", 1, "11"));
+        for (int batch = 0; batch < 66; batch++) {
+            for (int i = 0; i < 1000; i++) {
+                ann.send(buy("bad", 1, 1, 0));
+            }
+            run(20);
+        }
+        ann.send(onB(cancel("c", "b", 2)));
+        run(1000);
+        assertThat(ask(client -> client.openOrders(2, 1)).rows()).isEmpty();
+    }
+
+    @Test
+    void anOrderThatCanHaveNoTimerIsRefusedAtOnce() {
+        ask(client -> CompletableFuture.allOf(LongStream.range(0, 4096)
+                        .mapToObj(name -> client.cancelAfter(2, name, Duration.ofHours(1)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> true));
+        firm("GUARDED").logOn(0, "|9001=60000").send(buy("a", 1, 1, 10)).expectOnly("150=8|58=at_capacity retry=Y");
+    }
+
+    @Test
+    void readsThatWaitForADeadShardLeaveTheSessionOpen() {
+        ann.send(buy("a", 1, 1, 10)).send(onB(buy("b", 1, 1, 10))).expectOnly("150=0", "150=0");
+        cluster.holders("shard-0").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        ann.send(cancel("c", "a", 1)).send("35=1|112=sync").send("35=AF|584=all|585=7|1=1");
+        ann.expect("35=j|58=results_pending retry=Y");
+        run(1000);
+        ann.send(onB(cancel("d", "b", 1))).expect("150=4|11=d");
+    }
+}

@@ -1,0 +1,162 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A ClOrdID means one order for as long as it can be used. */
+class FixNamesTest extends FixScene {
+    @ParameterizedTest
+    @ValueSource(strings = {"10.5", "100000000"})
+    void aCancelThatNamesAReplaceWhichWasTurnedDownEndsTheOrder(String price) {
+        ann.send(buy("a", 1, 10, 10)).expect("150=0");
+        ann.send(replace("b", "a", 1, price)).expect("35=9|11=b");
+        ann.logOn(1, "").send(cancel("c", "b", 1)).expectOnly("150=4|11=c|41=a");
+    }
+
+    @Test
+    void theNameOfAnOpenOrderIsNotGivenToAnother() {
+        ann.send(buy("1", 1, 10, 10)).send(buy("5", 1, 10, 10)).expectOnly("150=0", "150=0");
+        // Funds keeps no receipt of this, as of a replace that it has forgotten.
+        fromDesk(new Request().replace(1, 2, 0, 1, 11, 10).with(RequestOptions.NONE.withLabel("2")));
+        ann.expectOnly("150=5|11=2");
+
+        ann.send(replace("2", "5", 1, "12")).expectOnly("35=9|58=duplicate_id*");
+        ann.send(buy("2", 1, 1, 10)).expectOnly("150=8|58=duplicate_id");
+        ann.send(cancel("c", "2", 1)).expectOnly("150=4|37=1");
+    }
+
+    @Test
+    void aResentReplaceLeavesNoNameBehind() {
+        ann.send(buy("1", 1, 10, 10)).expect("150=0");
+        loseAnswersTo(() -> ann.send(replace("2", "1", 1, "11")).send(cancel("3", "2", 1)));
+        ann.logOn(1, "").expectOnly("150=5", "150=4");
+
+        // An id that funds takes again, since the order has ended and this one is not marked once.
+        fromDesk(new Request().limit(1, 1, 0, Side.BUY, TimeInForce.GTC, 5, 1));
+        ann.send(buy("1", 1, 1, 1)).expectOnly("150=8");
+        ann.send(cancel("4", "2", 1)).expectOnly("35=9");
+        assertThat(labelsOf(1)).hasSize(1);
+    }
+
+    @Test
+    void anOrderGoesByTheLabelThatAnotherApiGaveIt() {
+        ann.send(buy("1", 1, 10, 10)).expect("150=0");
+        fromDesk(new Request().replace(1, 2, 0, 1, 11, 10).with(RequestOptions.NONE.withLabel("desk")));
+        ann.expectOnly("150=5|11=desk|41=1");
+        ann.logOn(1, "").send(cancel("c", "desk", 1)).expectOnly("150=4|37=1|41=desk");
+    }
+
+    @Test
+    void anOrderKeepsItsNameIfAnotherApiGivesItThatOfAnotherOrder() {
+        ann.send(buy("1", 1, 10, 10)).send(buy("other", 1, 10, 5)).expectOnly("150=0", "150=0");
+        fromDesk(new Request().replace(1, 2, 0, 1, 11, 10).with(RequestOptions.NONE.withLabel("other")));
+        bobSells(1, 11);
+        ann.expectOnly("150=5|11=1|37=1", "150=F|11=1");
+        ann.send("35=AF|584=all|585=7|1=1").expectOnly("11=1|44=11", "11=other|44=5");
+    }
+
+    @Test
+    void aCopyThatNamesAnEarlierReplaceGetsNoSecondAnswer() {
+        ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "11")).expectOnly("150=0", "150=5");
+        run(3000);
+        loseAnswersTo(() -> ann.send(replace("c", "b", 1, "12")).send(cancel("d", "c", 1)));
+        ann.logOn(1, "").expectOnly("150=5|11=c", "150=4|11=d");
+    }
+
+    @Test
+    void aCopyUnderAnotherSessionsClOrdIdIsADuplicate() {
+        ScriptedFirm other = firm("OTHER").logOn(0, "|9002=1");
+        other.send(buy("theirs", 1, 1, 10))
+                .send(cancel("c", "theirs", 1))
+                .send(massCancel("m"))
+                .sync();
+        ann.send(onB(buy("a", 1, 1, 10))).expect("150=0");
+        ann.hangUp();
+        ann.note(onB(cancel("c", "a", 1))).note(massCancel("m").replace("530=7", "530=1|55=B"));
+        ann.logOn(1, "").expectOnly("35=9|58=duplicate_id*", "35=r|531=0|58=duplicate_id");
+    }
+
+    @Test
+    void aCancelRejectSaysWhatTheOrderIsAlsoAfterAMove() {
+        ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "10.5")).expectOnly("35=9|39=A", "150=0");
+        bobSells(10, 10);
+        ann.expectOnly("150=F|39=2");
+        ann.logOn(1, "").sync();
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(1800)));
+        ann.send(cancel("c", "a", 1));
+        run(10);
+        ann.hangUp();
+        run(1100);
+        ann.logOn(0, "").expectOnly("35=9|39=2|102=0|41=a");
+    }
+
+    @Test
+    void aReplaceMayRepeatItsOrdersExpiryButNotChangeIt() {
+        String expiry = "|59=6|126=" + ann.time(Duration.ofHours(1));
+        ann.send(buy("a", 1, 10, 10) + expiry)
+                .send(replace("b", "a", 1, "11") + expiry)
+                .expectOnly("150=0", "150=5");
+        ann.logOn(1, "").send(replace("c", "b", 1, "12") + expiry).expectOnly("150=5");
+        ann.send(replace("d", "c", 1, "13") + "|59=6|126=" + ann.time(Duration.ofSeconds(1)))
+                .expectOnly("35=9|58=bad_time*");
+    }
+
+    @Test
+    void anOrderThatWaitsInFundsIsPendingNew() {
+        bob.send(buy("offer", BOB, 5, 10).replace("|54=1", "|54=2")).expect("150=0");
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
+        ann.send(buy("a", 1, 1, 5))
+                .send(buy("m", 1, 1, 10).replace("|40=2", "|40=1").replace("|44=10", ""));
+        ann.send("35=H|11=m|1=1").expect("150=I|39=A");
+    }
+
+    @Test
+    void aStatusNeverTakesAFillBack() {
+        ann.send(buy("big", 1, 200, 10)).expect("150=0");
+        for (int i = 0; i < 200; i++) {
+            bob.send(buy("hit" + i, BOB, 1, 10).replace("|54=1", "|54=2"));
+            ann.send("35=H|11=big|1=1");
+            world.runFor(Duration.ofNanos(200_000));
+        }
+        run(100);
+        assertThat(ann.sync()).hasSize(400).satisfies(reports -> {
+            long filled = 0;
+            for (Map<Integer, String> report : reports) {
+                long told = Long.parseLong(report.getOrDefault(14, ""));
+                assertThat(told).isGreaterThanOrEqualTo(filled);
+                filled = ScriptedFirm.has(report, "150=F") ? told : filled;
+            }
+        });
+    }
+
+    @Test
+    void aClOrdIdThatSharesItsHashWithAnothersDoesNotNameThatOrder() {
+        String one = "ORD-9024f72a73d94";
+        String other = "ORD-e426138201430";
+        ann.send(buy(one, 1, 10, 10)).expect("150=0");
+        ann.send(buy(other, 1, 3, 9)).expectOnly("150=8|39=8");
+        ann.send(cancel("c", other, 1)).expectOnly("35=9|39=8");
+        ann.send(replace("b", one, 1, "11")).expectOnly("150=5");
+        ann.logOn(1, "").send(cancel("d", other, 1)).expectOnly("35=9|39=8");
+        ann.send(cancel("e", one, 1)).expectOnly("150=4");
+    }
+
+    @Test
+    void aDuplicateHasTheStateOfTheOrderThatHasItsClOrdId() {
+        ann.send(buy("a", 1, 10, 10)).expect("150=0");
+        bobSells(4, 10);
+        ann.send(buy("a", 1, 3, 9)).expectOnly("150=F", "150=8|103=6|39=1|14=4|151=6|17=R*");
+        bobSells(6, 10);
+        ann.send(buy("a", 1, 3, 9)).expectOnly("150=F", "150=8|39=2|14=10");
+    }
+}

@@ -83,7 +83,14 @@ public record Listing(
 
     /** The partition, among those that the venue began with, that this one is or was split from. */
     public int founder(int partition) {
-        return partition < firstPartitions() ? partition : founder(splits.get(partition - firstPartitions()));
+        return ancestor(partition, firstPartitions());
+    }
+
+    /** The partition that had this one's accounts when there were so many. */
+    public int ancestor(int partition, int partitionCount) {
+        return partition < partitionCount
+                ? partition
+                : ancestor(splits.get(partition - firstPartitions()), partitionCount);
     }
 
     /** The partition holds one account in every so many. */

@@ -60,6 +60,11 @@ public final class Rules {
         return reach(Rulebook.V0_5);
     }
 
+    /** A row of transfers for another partition's account is no failure, so funds counts failures afresh. */
+    public boolean passOthersRows() {
+        return reach(Rulebook.V0_5);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

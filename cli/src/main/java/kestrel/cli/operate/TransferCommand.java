@@ -79,7 +79,8 @@ public abstract class TransferCommand implements Runnable {
                 case BATCH_MISMATCH -> "batch " + batch + " was already used with other contents (batch_mismatch)";
                 case TOO_OLD ->
                     "batch " + batch
-                            + " was run long ago, with too many failed rows to keep (too_old); kestrel ledger shows what it moved";
+                            + " was run long ago, and funds no longer knows how far it came or which rows failed (too_old);"
+                            + " it may be unfinished, and kestrel ledger shows what it moved";
                 case OVERFLOW ->
                     "batch " + batch
                             + " was stopped, since too many of its rows failed (overflow); kestrel ledger shows what it moved";

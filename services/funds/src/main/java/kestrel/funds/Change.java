@@ -102,7 +102,11 @@ enum Change {
     /** Number. */
     KEY_NUMBER_FREED(1),
     /** Whether the pending reversal was carried out, by partition 0. Otherwise it was declined. */
-    REVERSAL_ENDED(1);
+    REVERSAL_ENDED(1),
+    /** Batch, whose next row is of another partition's account. */
+    ROW_PASSED(1),
+    /** Batch, block, the two halves of its digest so far, key tag. Follows its rows. */
+    ROWS_DIGESTED(5);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -97,7 +97,7 @@ public final class FundsState {
         stakes = new Stakes(memory, balances, rules);
         shares = new OrderShares(memory);
         sessions = new Sessions(memory);
-        batches = new TransferBatches(memory);
+        batches = new TransferBatches(memory, rules);
         lanes = new Lanes(memory);
         decisions = new Decisions(memory);
         reversal = new PendingReversal(memory.addedIn(Rulebook.V0_3));
@@ -397,8 +397,12 @@ public final class FundsState {
 
     void transfer(int batch, long account, int asset, long units) {
         balances.transfer(account, asset, units);
-        batches.passRow(batch);
+        batches.countRow(batch);
         lanes.move(listing().transferLane(), 1);
+    }
+
+    void passRow(int batch) {
+        batches.passRow(batch, listing().splits().size());
     }
 
     /** What an operation does beyond its change to the venue. Like a transfer, it counts as settled once in the ledger. */

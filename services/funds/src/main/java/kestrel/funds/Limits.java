@@ -17,7 +17,7 @@ import kestrel.state.OrderNotes;
  * @param balances (account, asset) rows, beyond which a deposit, or an order that would need one, cannot open another
  * @param sessions beyond this one is evicted
  * @param rememberedAnswers over all sessions, beyond which one is evicted
- * @param transferRecords batches, and groups of 64 rows that hold a failure; beyond this the oldest go to the ledger
+ * @param transferRecords batches, their blocks, and groups of 64 rows that hold a failure; beyond this the oldest go to the ledger
  * @param shardBacklog requests that a shard has not answered, beyond which its orders are refused. At twice this it
  *     gets only one cancel for each open order
  * @param waitingRequests at the barrier or behind one that is. One account or session may have half of them

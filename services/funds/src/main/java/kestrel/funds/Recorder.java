@@ -17,6 +17,7 @@ import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.state.LeaderContext;
 
 /** The leader's only way to change the state: each method makes one {@link Change} and writes it to the open batch. */
@@ -347,6 +348,17 @@ public final class Recorder {
     public void failTransfer(int batch, Reason reason) {
         body.code(Change.TRANSFER_FAILED).varint(batch).varint(reason.ordinal());
         state.batches.failRow(batch, reason);
+    }
+
+    public void passRow(int batch) {
+        body.code(Change.ROW_PASSED).varint(batch);
+        state.passRow(batch);
+    }
+
+    public void digestRows(int batch, long block, Digest digest, long keyTag) {
+        body.code(Change.ROWS_DIGESTED).varint(batch).varint(block);
+        body.varint(digest.high()).varint(digest.low()).varint(keyTag);
+        state.batches.rows.setDigest(batch, block, digest.high(), digest.low(), keyTag);
     }
 
     private boolean inRun(Change kind, int slot) {

@@ -200,6 +200,8 @@ final class Replayer {
             case LEDGER_APPLIED -> state.lanes.settle(count(), count());
             case TRANSFERRED -> transfer(count(), number(), count(), number());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
+            case ROW_PASSED -> state.passRow(count());
+            case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());
             case REVERSAL_ENDED -> state.endReversal(number() != 0);
             case DECIDED -> state.decisions.remember(number(), number(), number());
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Heaps;
@@ -124,6 +125,23 @@ final class FakeGroup implements LeaderContext {
         follower = emptyCopy(partition, limits);
         new MemoryImage(leader.memory, leader.machine).restore(follower.memory, follower.machine);
         leadership = leader.machine.lead(this);
+    }
+
+    /** As {@link #failOver}, from a snapshot that lacks the arrays of the latest rules. Their tables must be empty. */
+    void upgrade() {
+        Copy earlier = emptyCopy(partition, limits);
+        Encoder counters = new Encoder();
+        Encoder saved = new Encoder();
+        follower.memory.startCapture(counters).sweep((array, page, words, offset) -> {
+            if (array < Rulebook.LATEST.ordinal() << 10) {
+                earlier.memory.loadPage(array, page, Arrays.copyOfRange(words, offset, offset + LongArray.PAGE_WORDS));
+            }
+        });
+        follower.machine.save(saved);
+        earlier.memory.finishLoad(new Decoder().wrap(counters));
+        earlier.machine.load(new Decoder().wrap(saved));
+        follower = earlier;
+        failOver();
     }
 
     void assertCopiesEqual() {

@@ -166,7 +166,7 @@ public sealed interface Call
      * may be pipelined, up to {@link #MAX_IN_FLIGHT}; one that would leave a gap fails retryably. Every partition
      * should get a chunk, even an empty one, so that each knows the batch's hash.
      *
-     * @param contentHash any digest of the whole batch. The same {@code batchId} with another is a mismatch
+     * @param contentHash any digest of the whole batch. The same {@code batchId} with another is a mismatch, as are other rows than those decided
      * @param firstRow counts from zero over the batch's rows that belong to this partition's {@code Listing.founder}
      */
     record Transfers(long callId, String batchId, String contentHash, long firstRow, List<Row> rows) implements Call {

@@ -12,7 +12,7 @@ import kestrel.protocol.Venue;
  * this by itself, under no key. It moves no money, and is not listed among operators' actions.
  *
  * @param partitions how many there were, which says which of today's were then part of this one
- * @param failures for each group of rows that has one, its number and then its words
+ * @param failures for each group of rows that has one, its number and then its words. Entries of the same length with a negative number hold what else funds knows of the rows
  */
 public record RetireBatch(
         boolean recalled, Digest id, Digest contents, int partition, int partitions, long nextRow, List<Long> failures)
@@ -46,11 +46,7 @@ public record RetireBatch(
 
     /** Whether the partition retired it, or was split later from the one that did. */
     public boolean isOf(int asking, Listing listing) {
-        int ancestor = asking;
-        while (ancestor >= partitions) {
-            ancestor = listing.splits().get(ancestor - listing.firstPartitions());
-        }
-        return ancestor == partition;
+        return listing.ancestor(asking, partitions) == partition;
     }
 
     @Override

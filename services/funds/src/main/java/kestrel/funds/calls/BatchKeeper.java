@@ -5,11 +5,13 @@ import java.util.List;
 import kestrel.funds.Barriers;
 import kestrel.funds.FundsState;
 import kestrel.funds.Recorder;
+import kestrel.funds.tables.TransferBatches;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.state.LeaderContext;
 import kestrel.state.RetiredBatches;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,10 @@ final class BatchKeeper {
     private final Barriers barriers;
     private final RetiredBatches ledger;
     private final LinkedHashMap<Digest, Inquiry> inquiries = new LinkedHashMap<>();
+    /** Batches that stay for good, and their records, which are not counted. No release since 0.5.0 adds to them. */
+    private final IntHashSet staying = new IntHashSet();
+
+    private int stayingRecords;
     private int searches;
     private long lastRetiredIn = -1;
     /** A new batch takes the slot that was last freed, so going round the slots meets the oldest first. */
@@ -59,13 +65,13 @@ final class BatchKeeper {
 
     /** Frees slots, so no chunk may be in progress. The batch in the slot {@code wanted} stays. */
     void makeRoom(int limit, int wanted) {
-        for (int left = SLOTS_AT_ONCE; left > 0 && state.batches.records() >= limit; left--) {
+        for (int left = SLOTS_AT_ONCE; left > 0 && state.batches.records() - stayingRecords >= limit; left--) {
             hand = hand + 1 < state.batches.slotLimit() ? hand + 1 : 1;
-            RetireBatch retirement = hand == wanted
+            RetireBatch retirement = hand == wanted || staying.contains(hand)
                     ? null
                     : state.batches.retirement(
                             hand, state.partition, state.listing().partitions());
-            if (retirement != null) {
+            if (retirement != null && !staysInstead(retirement)) {
                 log(retirement);
                 lastRetiredIn = barriers.openBatch();
             }
@@ -91,6 +97,16 @@ final class BatchKeeper {
                 .findFirst()
                 .ifPresent(retirement -> log(retirement.recall()));
         return true;
+    }
+
+    /** An earlier release took the other half's rows for failures after a split, and such a batch may be unfinished. */
+    private boolean staysInstead(RetireBatch retirement) {
+        int groups = retirement.nextRow() == TransferBatches.FORGOTTEN
+                        && !state.listing().splits().isEmpty()
+                ? state.batches.groupsOfPassedRows(hand)
+                : 0;
+        stayingRecords += groups;
+        return groups > 0 && staying.add(hand);
     }
 
     private void search(Digest id, Inquiry inquiry) {

@@ -43,6 +43,7 @@ public final class TransferRequests {
     private final Waiters waiters;
     private final Capacity capacity;
     private final BatchKeeper keeper;
+    private final RowDigests digests;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private final Transfer transfer = new Transfer();
     private final Prefetch prefetch;
@@ -64,6 +65,7 @@ public final class TransferRequests {
         this.waiters = waiters;
         this.capacity = capacity;
         keeper = new BatchKeeper(state, context, recorder, barriers, ledger);
+        digests = new RowDigests(state.batches, recorder);
         this.prefetch = new Prefetch(state);
     }
 
@@ -161,7 +163,17 @@ public final class TransferRequests {
                 return new Reply.Failed(call.callId(), Reason.FORBIDDEN);
             }
             Reason failure = batch == NONE ? start() : null;
-            while (failure == null && rowsDone() < call.rows().size()) {
+            if (failure != null) {
+                return new Reply.Failed(call.callId(), failure);
+            }
+            long firstRow = state.batches.nextRow(batch);
+            Reply reply = decideRows();
+            digests.record(batch, caller.keyTag(), call, firstRow);
+            return reply;
+        }
+
+        private @Nullable Reply decideRows() {
+            while (rowsDone() < call.rows().size()) {
                 if (!waiters.spend(1)) {
                     return null;
                 }
@@ -170,15 +182,17 @@ public final class TransferRequests {
                 if (reason == null) {
                     transfer.reference = call.batchId();
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
+                } else if (!reason.retryable() && !state.owns(row.account())) {
+                    recorder.passRow(batch);
                 } else if (!reason.retryable()) {
                     recorder.failTransfer(batch, reason);
                 } else if (reason == Reason.RESULTS_PENDING && !waiters.hasPassed(deadline)) {
                     return null;
                 } else {
-                    failure = reason;
+                    return new Reply.Failed(call.callId(), reason);
                 }
             }
-            return failure == null ? result() : new Reply.Failed(call.callId(), failure);
+            return result();
         }
 
         private Row nextRow() {
@@ -219,6 +233,10 @@ public final class TransferRequests {
                 return Reason.RESULTS_PENDING;
             }
             repeated = (int) Math.min(rowsDone(), call.rows().size());
+            waiters.spend(repeated);
+            if (!digests.repeats(batch, caller.keyTag(), call)) {
+                return Reason.BATCH_MISMATCH;
+            }
             deadline = waiters.deadline();
             if (batch != NONE && repeated == call.rows().size()) {
                 return null;
@@ -255,7 +273,10 @@ public final class TransferRequests {
         private Reply result() {
             List<Reply.Transferred.Failure> failures = new ArrayList<>();
             for (long row = call.firstRow(); row < call.firstRow() + call.rows().size(); row++) {
-                Reason reason = state.batches.failure(batch, row);
+                long account = call.rows().get((int) (row - call.firstRow())).account();
+                boolean passed = !state.owns(account)
+                        && state.batches.rows.wasPassed(batch, row, account, state.partition, state.listing());
+                Reason reason = passed ? Reason.UNKNOWN_ACCOUNT : state.batches.failure(batch, row);
                 if (reason != null) {
                     failures.add(new Reply.Transferred.Failure(row, reason));
                 }

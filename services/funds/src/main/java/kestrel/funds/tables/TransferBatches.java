@@ -5,11 +5,15 @@ import static kestrel.state.RecordTable.NONE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
 
 /** How far each batch of transfers has come, and which of its rows failed. Rows are decided in order. */
@@ -32,18 +36,26 @@ public final class TransferBatches {
     /** Of the larger kind of record. */
     public static final int BYTES = RecordTable.bytesPerRecord(GROUP_WORDS);
 
+    public final DecidedRows rows;
+    private final Rules rules;
+    /** By batch, the failed rows since it came into memory, without any that a release before 0.5.0 counted. */
+    private final LongArray trueFailures;
+
     private final RecordTable batches;
     private final RecordTable failures;
     private final RetiredIds retired;
 
-    public TransferBatches(Memory memory) {
+    public TransferBatches(Memory memory, Rules rules) {
+        this.rules = rules;
+        rows = new DecidedRows(memory);
+        trueFailures = memory.addedIn(Rulebook.V0_5).newArray();
         batches = memory.newTable(FAILED_ROWS + 1);
         failures = memory.newTable(GROUP_WORDS);
         retired = new RetiredIds(memory);
     }
 
     public int records() {
-        return batches.size() + failures.size();
+        return batches.size() + failures.size() + rows.size();
     }
 
     public int slotLimit() {
@@ -76,13 +88,32 @@ public final class TransferBatches {
                 IntStream.range(0, GROUP_WORDS).forEach(word -> words.add(failures.get(found, word)));
             }
         }
+        rows.export(slot, rowsKept(slot), partitions, GROUP_WORDS, words);
         return new RetireBatch(false, id, contents(slot), partition, partitions, nextRow(slot), words);
+    }
+
+    /**
+     * The groups of a batch that may have too many to retire only because an earlier release counted other partitions' rows
+     * as failed. Zero for any other.
+     */
+    public int groupsOfPassedRows(int slot) {
+        return batches.get(slot, FAILED_ROWS) - trueFailures.get(slot) <= MAX_RETIRED_GROUPS
+                ? 0
+                : (int) LongStream.range(0, groupsToSearch(slot))
+                        .filter(group -> failures.find(slot, group) != NONE)
+                        .count();
     }
 
     public void recall(RetireBatch move) {
         int slot = open(move.id(), move.contents());
         List<Long> words = move.failures();
+        int groups = 0;
         for (int at = 0; at < words.size(); at += 1 + GROUP_WORDS) {
+            if (words.get(at) < 0) {
+                rows.recall(slot, words.subList(at, at + 1 + GROUP_WORDS));
+                continue;
+            }
+            groups++;
             int group = failures.insert(slot, words.get(at));
             for (int word = 0; word < GROUP_WORDS; word++) {
                 failures.set(group, word, words.get(at + 1 + word));
@@ -90,7 +121,7 @@ public final class TransferBatches {
         }
         batches.set(slot, NEXT_ROW, move.nextRow());
         // From here the count is a lower bound, which is all that its uses need.
-        batches.set(slot, FAILED_ROWS, words.size() / (1 + GROUP_WORDS));
+        batches.set(slot, FAILED_ROWS, groups);
     }
 
     public void retire(RetireBatch move) {
@@ -100,6 +131,10 @@ public final class TransferBatches {
             if (found != NONE) {
                 failures.remove(found);
             }
+        }
+        rows.remove(slot, rowsKept(slot), move.partitions());
+        if (rules.passOthersRows()) {
+            trueFailures.set(slot, 0);
         }
         batches.remove(slot);
         retired.add(move.id());
@@ -130,11 +165,17 @@ public final class TransferBatches {
 
     /** A batch stays in memory while it is being sent, so its failures need a bound of their own. */
     public boolean hasTooManyFailures(int slot) {
-        return slot != NONE && Math.min(batches.get(slot, FAILED_ROWS), groupsToSearch(slot)) > MAX_GROUPS;
+        return slot != NONE && Math.min(trueFailures.get(slot), groupsToSearch(slot)) > MAX_GROUPS;
     }
 
-    public void passRow(int slot) {
+    public void countRow(int slot) {
         batches.add(slot, NEXT_ROW, 1);
+    }
+
+    /** For a row of another partition's account, after so many splits. */
+    public void passRow(int slot, int splits) {
+        rows.notePassed(slot, nextRow(slot), splits);
+        countRow(slot);
     }
 
     public void failRow(int slot, Reason reason) {
@@ -142,13 +183,20 @@ public final class TransferBatches {
         int group = failures.findOrInsert(slot, row / GROUP_ROWS);
         failures.add(group, field(row), Sessions.denied(reason) << shift(row));
         batches.add(slot, FAILED_ROWS, 1);
-        passRow(slot);
+        if (rules.passOthersRows()) {
+            trueFailures.add(slot, 1);
+        }
+        countRow(slot);
     }
 
     public @Nullable Reason failure(int slot, long row) {
         int group = batches.get(slot, FAILED_ROWS) == 0 ? NONE : failures.find(slot, row / GROUP_ROWS);
         long code = group == NONE ? 0 : (failures.get(group, field(row)) >>> shift(row)) & 0xFF;
         return code == 0 ? null : Sessions.reasonOf(code);
+    }
+
+    private long rowsKept(int slot) {
+        return nextRow(slot) == FORGOTTEN ? 0 : nextRow(slot);
     }
 
     private long groupsToSearch(int slot) {

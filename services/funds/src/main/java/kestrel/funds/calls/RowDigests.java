@@ -1,0 +1,75 @@
+package kestrel.funds.calls;
+
+import static kestrel.funds.tables.DecidedRows.BLOCK_ROWS;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.List;
+import kestrel.funds.Recorder;
+import kestrel.funds.tables.TransferBatches;
+import kestrel.protocol.Key;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.operate.RetireBatch.Digest;
+
+/**
+ * Holds a repeat of a batch of transfers to the rows that were decided. A sender's own digest proves nothing, since any key
+ * can send any rows under it. A block's digest is a chain over its rows, so it does not depend on where chunks ended.
+ */
+final class RowDigests {
+    private static final Digest EMPTY = new Digest(0, 0);
+
+    private final TransferBatches batches;
+    private final Recorder recorder;
+    private final MessageDigest sha256 = Key.newDigest();
+    private final ByteBuffer link = ByteBuffer.allocate(5 * Long.BYTES);
+
+    RowDigests(TransferBatches batches, Recorder recorder) {
+        this.batches = batches;
+        this.recorder = recorder;
+    }
+
+    /** Takes in the chunk's rows that have been decided, from this row of the batch on. */
+    void record(int batch, long keyTag, Call.Transfers chunk, long firstRow) {
+        for (long row = firstRow; row < batches.nextRow(batch); row = endOfBlock(batch, row)) {
+            Digest before = row % BLOCK_ROWS == 0 ? EMPTY : batches.rows.digest(batch, row / BLOCK_ROWS);
+            if (before != null) {
+                recorder.digestRows(batch, row / BLOCK_ROWS, chain(before, chunk, row, endOfBlock(batch, row)), keyTag);
+            }
+        }
+    }
+
+    /** A chunk that has only a part of what a block has had decided cannot be compared, so only its own sender may repeat it. */
+    boolean repeats(int batch, long keyTag, Call.Transfers chunk) {
+        long end =
+                Math.min(batches.nextRow(batch), chunk.firstRow() + chunk.rows().size());
+        for (long row = chunk.firstRow(); row < end; row = endOfBlock(batch, row)) {
+            Digest decided = batches.rows.digest(batch, row / BLOCK_ROWS);
+            boolean same = decided == null
+                    || (row % BLOCK_ROWS == 0 && endOfBlock(batch, row) <= end
+                            ? chain(EMPTY, chunk, row, endOfBlock(batch, row)).equals(decided)
+                            : batches.rows.isAllFrom(batch, row / BLOCK_ROWS, keyTag));
+            if (!same) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** As far as it has been decided. */
+    private long endOfBlock(int batch, long row) {
+        return Math.min(batches.nextRow(batch), (row / BLOCK_ROWS + 1) * BLOCK_ROWS);
+    }
+
+    private Digest chain(Digest before, Call.Transfers chunk, long firstRow, long endRow) {
+        List<Row> rows = chunk.rows().subList((int) (firstRow - chunk.firstRow()), (int) (endRow - chunk.firstRow()));
+        Digest digest = before;
+        for (Row row : rows) {
+            link.clear().putLong(digest.high()).putLong(digest.low());
+            link.putLong(row.account()).putLong(row.asset()).putLong(row.units());
+            ByteBuffer hash = ByteBuffer.wrap(sha256.digest(link.array()));
+            digest = new Digest(hash.getLong(), hash.getLong());
+        }
+        return digest;
+    }
+}

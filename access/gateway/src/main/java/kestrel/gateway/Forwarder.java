@@ -8,6 +8,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
@@ -30,12 +31,14 @@ final class Forwarder implements Backend.Listener {
     final class Route {
         private final long id = ++lastId;
         private final Caller caller;
-        private final byte[] envelope;
+        private final Key key;
         private final String keyId;
         private final long keyTag;
         /** The partitions at which it may have reads waiting. */
         private final BitSet called = new BitSet(0);
 
+        private byte[] envelope = {};
+        private long envelopeVersion = -1;
         private boolean isPaused;
         private boolean isHeld;
 
@@ -43,7 +46,7 @@ final class Forwarder implements Backend.Listener {
             this.caller = caller;
             keyId = key.id();
             keyTag = Envelope.keyTagOf(key);
-            envelope = Envelope.write(id, key, out.clear()).toArray();
+            this.key = key;
         }
 
         /**
@@ -57,13 +60,19 @@ final class Forwarder implements Backend.Listener {
                 throw new MalformedException("there is no partition " + partition);
             }
             int requests = check.checkMessage(view.wrap(message.array(), message.offset(), message.remaining()));
-            if (requests == 0) {
-                called.set(partition);
-            }
             stopwatch.onForwarded(requests, check.request);
             long unsent = backend.unsentBytes(partition);
             if (unsent > LIMIT_BYTES) {
                 return false;
+            }
+            if (requests == 0) {
+                called.set(partition);
+            }
+            Venue venue = backend.venue();
+            long version = venue == null ? 0 : venue.version();
+            if (version != envelopeVersion) {
+                envelopeVersion = version;
+                envelope = Envelope.write(id, key, version, out.clear()).toArray();
             }
             backend.send(
                     partition, out.clear().raw(envelope, 0, envelope.length).raw(message));

@@ -27,7 +27,7 @@ final class Reports {
         return switch (report.fate == null ? Fate.State.UNKNOWN : report.fate.state()) {
             case UNKNOWN -> Event.UNKNOWN;
             case REJECTED -> Event.REJECTED;
-            case PENDING, OPEN, DONE -> Event.ACCEPTED;
+            case PENDING, OPEN, DONE, ACCEPTED -> Event.ACCEPTED;
         };
     }
 
@@ -89,7 +89,9 @@ final class Reports {
         writePair(fate.pair(), markets, out);
         if (fate.action() == Action.NEW) {
             out.word("side", fate.side());
-            writeOrder(fate.order(), fate.pair(), markets, out);
+            if (fate.state() != Fate.State.ACCEPTED) {
+                writeOrder(fate.order(), fate.pair(), markets, out);
+            }
         } else if (fate.action() != Action.MASS_CANCEL) {
             out.number("target_client_order_id", fate.target());
         }

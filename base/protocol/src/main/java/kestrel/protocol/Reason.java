@@ -41,7 +41,7 @@ public enum Reason {
     ABOVE_MAX_QUANTITY(false),
     /** The gateway has not heard of the pair's listing yet. */
     NOT_READY(true),
-    /** A resent request whose first copy funds may have forgotten. This copy had no effect, and the first's is not known. */
+    /** A resent request whose first copy funds may have forgotten, or that a later one has superseded. This copy had no effect, and the first's is not known. */
     TOO_OLD(false),
     /** It was on its way when its account's orders were cancelled on disconnect. */
     TIMER_FIRED(true);

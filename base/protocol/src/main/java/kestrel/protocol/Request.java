@@ -45,8 +45,8 @@ public final class Request {
     public boolean expiresByTimer;
 
     /**
-     * For a request marked once: an earlier copy may have been refused unseen. Funds refuses this one too if a cancel or
-     * replace that is marked once has named it meanwhile, and found nothing.
+     * For a request marked once: an earlier copy may have been refused unseen. Funds answers {@link Reason#TOO_OLD} if a
+     * cancel, replace or mass cancel that is marked once, and that covers it, may have followed the first.
      */
     public boolean resent;
 

@@ -65,6 +65,11 @@ public final class Rules {
         return reach(Rulebook.V0_5);
     }
 
+    /** Every receipt that funds drops leaves a trace, also that of a cancel's missing target, or of an unknown account. */
+    public boolean traceEveryReceipt() {
+        return reach(Rulebook.V0_5);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

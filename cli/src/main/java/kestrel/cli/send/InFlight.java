@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -36,20 +37,29 @@ final class InFlight {
 
     private final List<Entry> entries = new ArrayList<>();
     private final ArrayDeque<Entry> free = new ArrayDeque<>();
+    /** The orders and replaces that nothing has superseded yet. */
     private final Long2ObjectHashMap<Entry> orders = new Long2ObjectHashMap<>();
 
     /** The serial number of the latest mass cancel of each scope. */
     private final Map<Scope, Long> massCancels = new HashMap<>();
 
+    /** The same of the latest order, while any mass cancel is in flight. */
+    private Map<Scope, Long> lastOrders = new HashMap<>();
+
+    private int massCancelsInFlight;
     private long lastSerial;
 
-    /** Whether a retry would come after something that was meant to act on it. */
+    /** Whether a retry would come after something that was meant to act on it, or would act on a later order. */
     boolean isSuperseded(Entry entry) {
         Request request = entry.request;
+        Scope scope = new Scope(request.account, request.pair);
+        if (request.action == Action.MASS_CANCEL) {
+            return lastOrders.getOrDefault(scope, 0L) > entry.serial;
+        }
         long latest = Math.max(
-                massCancels.getOrDefault(new Scope(request.account, request.pair), 0L),
+                massCancels.getOrDefault(scope, 0L),
                 massCancels.getOrDefault(new Scope(request.account, Request.ALL_PAIRS), 0L));
-        return entry.superseded || (request.action == Action.NEW && latest > entry.serial);
+        return entry.superseded || (!request.cancels() && latest > entry.serial);
     }
 
     int size() {
@@ -79,29 +89,39 @@ final class InFlight {
         entry.serial = ++lastSerial;
         if (request.action == Action.MASS_CANCEL) {
             massCancels.put(new Scope(request.account, request.pair), entry.serial);
+            massCancelsInFlight++;
             return;
         }
-        if (request.action == Action.NEW) {
+        if (request.action != Action.NEW) {
+            unlink(
+                    request,
+                    other -> other.superseded = other.request.account == request.account
+                            && other.request.order() == request.target
+                            && other.request.pair == request.pair);
+        } else if (massCancelsInFlight > 0) {
+            lastOrders.put(new Scope(request.account, request.pair), entry.serial);
+            lastOrders.put(new Scope(request.account, Request.ALL_PAIRS), entry.serial);
+        }
+        if (!request.cancels()) {
             entry.sameKey = orders.put(key(request), entry);
-            return;
-        }
-        for (Entry order = orders.get(key(request)); order != null; order = order.sameKey) {
-            order.superseded |= order.request.account == request.account
-                    && order.request.clientOrderId == request.target
-                    && order.request.pair == request.pair;
         }
     }
 
     void remove(Entry entry) {
         free.add(entry);
-        if (entry.request.action != Action.NEW) {
-            return;
+        if (entry.request.action == Action.MASS_CANCEL && --massCancelsInFlight == 0 && !lastOrders.isEmpty()) {
+            lastOrders = new HashMap<>();
+        } else if (!entry.request.cancels()) {
+            unlink(entry.request, other -> other.tag == entry.tag);
         }
-        long key = key(entry.request);
+    }
+
+    private void unlink(Request ofOrder, Predicate<Entry> leaves) {
+        long key = key(ofOrder);
         Entry other = orders.remove(key);
         while (other != null) {
             Entry next = other.sameKey;
-            if (other.tag != entry.tag) {
+            if (!leaves.test(other)) {
                 other.sameKey = orders.put(key, other);
             }
             other = next;

@@ -113,7 +113,7 @@ final class Admission {
             return Reason.BAD_ID;
         }
         if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
-            return state.listsNameOf(request.pair) ? Reason.NOT_READY : Reason.UNKNOWN_PAIR;
+            return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
         Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
         return fault != null || request.isPlain() ? fault : TermsCheck.faultInOptions(request);
@@ -127,7 +127,7 @@ final class Admission {
                 return answerDenied(from, request, repeat);
             }
             if (receipts.isOvertaken(request)) {
-                return answerDenied(from, request, Reason.OVERLOADED);
+                return answerDenied(from, request, Reason.TOO_OLD);
             }
             long validUntil = request.options.validUntil();
             if (validUntil != 0
@@ -144,7 +144,7 @@ final class Admission {
             return decideMassCancel(from, request, pastBarrier);
         }
         Pair pair = state.pair(request.pair);
-        Reason restriction = state.restrictions.against(request, pair);
+        Reason restriction = state.lag.weigh(state.restrictions.against(request, pair));
         if (restriction != null) {
             return restriction.retryable() ? deny(from, request, restriction) : reject(from, request, restriction);
         }
@@ -210,6 +210,9 @@ final class Admission {
 
     private Verdict answerDenied(Attachment from, Request request, Reason reason) {
         context.onDenied(reason);
+        if (reason.retryable()) {
+            receipts.onRefused(request);
+        }
         recorder.deny(from.slot(), request.number, reason);
         outbox.answer(from, request.number, Sessions.denied(reason));
         return Verdict.NO_EFFECT;
@@ -375,7 +378,7 @@ final class Admission {
 
     private Verdict accept(Attachment from, Request request, int subject) {
         request.session = from.shortNumber;
-        receipts.onAccepted(from.throttle, request);
+        receipts.onAccepted(from.throttle, request, subject);
         recorder.accept(request, subject);
         outbox.answer(from, request.number, Sessions.accepted(request.locked));
         return Verdict.ACCEPTED;

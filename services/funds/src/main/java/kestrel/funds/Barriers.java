@@ -158,7 +158,7 @@ public final class Barriers {
         }
 
         /** For a wait that is not over. */
-        boolean isOnDeadShard() {
+        public boolean isOnDeadShard() {
             return shard < shardLimit && !context.isShardLive(shard);
         }
     }

@@ -106,7 +106,15 @@ enum Change {
     /** Batch, whose next row is of another partition's account. */
     ROW_PASSED(1),
     /** Batch, block, the two halves of its digest so far, key tag. Follows its rows. */
-    ROWS_DIGESTED(5);
+    ROWS_DIGESTED(5),
+    /** Order, id, time, whether that is the client's. Follows the acceptance of a replace marked once. */
+    REPLACE_NOTED(4),
+    /** Account, pair (signed), id, time, whether that is the client's, date. */
+    MASS_CANCEL_NOTED(6),
+    /** The slot of such a note. */
+    MASS_CANCEL_FORGOTTEN(1),
+    /** The history that a restore began, and the time at which a leader first ran in it. */
+    HISTORY_SERVED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -99,7 +99,7 @@ final class FundsLeader implements Leadership {
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
         timers = new DisconnectTimers(state, recorder, removals, queues, sessions, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
-        accounts = new AccountCalls(state, context, outbox, barriers, readQueues, finder, timers);
+        accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
         transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, ledger);
     }
 
@@ -107,6 +107,7 @@ final class FundsLeader implements Leadership {
     public void onMessage(int origin, Decoder message) {
         Envelope envelope = sessions.nextEnvelope();
         envelope.read(message);
+        state.lag.hear(envelope.venueVersion);
         if (state.restrictions.isRevoked(envelope.keyTag())) {
             // The gateway has not heard yet. It closes the connection when it does.
             envelope.revoke();

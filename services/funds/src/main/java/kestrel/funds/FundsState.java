@@ -75,6 +75,9 @@ public final class FundsState {
     /** Of the orders for which no removal has been sent, by account and client order id. */
     final Deadlines expiries;
 
+    /** Steers a leader's decisions, and is no part of the replicated state. */
+    public final VenueLag lag = new VenueLag(this);
+
     private final Memory memory;
     private @Nullable Venue venue;
     private Pair[] pairs = {};
@@ -104,7 +107,7 @@ public final class FundsState {
         retiredKeys = new RetiredKeys(memory);
         restrictions = new Restrictions(retiredKeys);
         notes = new OrderNotes(memory);
-        receipts = new Receipts(memory, balances);
+        receipts = new Receipts(memory, balances, rules);
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
         fences = new Fences(memory.addedIn(Rulebook.V0_3));
@@ -338,6 +341,9 @@ public final class FundsState {
         if (noted) {
             notes.remove(noteOf(order));
             dropExpiry(order);
+        }
+        if (orders.hasHadReplace(order)) {
+            receipts.successors.onOrderEnded(order);
         }
         stakes.dropOrder(orders.balance(order), orders.stake(order));
         orders.remove(order);

@@ -172,6 +172,27 @@ public final class Recorder {
         state.receipts.dropOldestPage();
     }
 
+    void noteReplace(int order, long id, long micros, boolean dated) {
+        body.code(Change.REPLACE_NOTED).varint(order).varint(id).varint(micros).flag(dated);
+        state.receipts.successors.noteReplace(order, id, micros, dated);
+    }
+
+    void noteMassCancel(long account, int pair, long id, long micros, boolean dated, long date) {
+        body.code(Change.MASS_CANCEL_NOTED).varint(account).signed(pair).varint(id);
+        body.varint(micros).flag(dated).varint(date);
+        state.receipts.successors.noteMassCancel(account, pair, id, micros, dated, date);
+    }
+
+    void forgetMassCancel(int slot) {
+        body.code(Change.MASS_CANCEL_FORGOTTEN).varint(slot);
+        state.receipts.successors.forget(slot);
+    }
+
+    void serveHistory(long history, long micros) {
+        body.code(Change.HISTORY_SERVED).varint(history).varint(micros);
+        state.receipts.serveHistory(history, micros);
+    }
+
     void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
         body.code(Change.FILL_NOTED)
                 .varint(order)

@@ -11,6 +11,8 @@ import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.LeaderContext;
+import kestrel.state.RecordTable;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +36,7 @@ final class RepeatCheck {
     /** A key may hold this many times the room that is free. So one can use most of it, and none can use it up. */
     private static final int SHARE_OF_FREE = 8;
 
-    /** How far a client's clock may be ahead, when it says when it first sent a request. */
-    private static final long SKEW_MICROS = 5 * MICROS_PER_SECOND;
+    private static final int MAX_REFUSED_ACCOUNTS = 1 << 16;
 
     private final FundsState state;
     private final Receipts receipts;
@@ -46,6 +47,10 @@ final class RepeatCheck {
     private final Request disguised = new Request();
     private final Capacity capacity;
     private final long firstSecond;
+    /** By account, the highest id refused of late. A mass cancel or replace that follows is later than that, whatever its own id. */
+    private final Long2LongHashMap refusedIds = new Long2LongHashMap(0);
+
+    private int nextMassCancel;
     private long dueNanos;
     private long seconds;
     private int issued;
@@ -71,19 +76,44 @@ final class RepeatCheck {
             return request.resent && isTooOld(request) ? Reason.TOO_OLD : null;
         }
         boolean same = receipt.isOf(request) || (state.isListed(request.pair) && receipt.isOf(beforeListing(request)));
-        return same ? Reason.REPEATED : Reason.DUPLICATE_ID;
+        // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
+        // there.
+        return same && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
     }
 
     /** Whether an earlier copy could have been taken although there is no receipt: forgotten, or lost with its history. */
     private boolean isTooOld(Request resent) {
         long nowMicros = context.micros();
-        boolean dated = resent.firstSentMicros > 0 && resent.firstSentMicros - nowMicros <= SKEW_MICROS;
-        long ageMicros =
-                dated ? nowMicros - resent.firstSentMicros + SKEW_MICROS : Fate.MAX_WINDOW_SECONDS * MICROS_PER_SECOND;
-        long earliestMicros = Math.max(0, nowMicros - ageMicros);
-        boolean recent = ageMicros < Fate.MIN_WINDOW_SECONDS * MICROS_PER_SECOND;
-        return earliestMicros < History.begunMicros(state.listing().history())
-                || (!recent && receipts.forgotten.mayHold(resent.account, resent.clientOrderId));
+        boolean dated = datedMicros(resent) != 0;
+        long ageMicros = dated
+                ? nowMicros - resent.firstSentMicros + Fate.SKEW_MICROS
+                : Fate.MAX_WINDOW_SECONDS * MICROS_PER_SECOND;
+        if (Math.max(0, nowMicros - ageMicros) < historyBegunMicros()) {
+            return true;
+        }
+        if (ageMicros < Fate.MIN_WINDOW_SECONDS * MICROS_PER_SECOND) {
+            return false;
+        }
+        // Dates run no faster than the clock, so the first copy's is no earlier than this.
+        long earliestDate = Math.max(0, seconds - Math.ceilDiv(ageMicros, MICROS_PER_SECOND));
+        return receipts.forgotten.mayHold(resent.account, resent.clientOrderId)
+                || (dated && earliestDate <= receipts.forgotten.lastDate())
+                || earliestDate < receipts.untracedDate();
+    }
+
+    /** When the request says that it was first sent, or zero if it does not, or cannot be right. */
+    private long datedMicros(Request request) {
+        return request.firstSentMicros > 0 && request.firstSentMicros - context.micros() <= Fate.SKEW_MICROS
+                ? request.firstSentMicros
+                : 0;
+    }
+
+    /** The history before may have gone on after the restore, until its cluster was stopped to make way for this one. */
+    private long historyBegunMicros() {
+        long history = state.listing().history();
+        return Math.max(
+                History.begunMicros(history),
+                receipts.servedHistory() == history ? receipts.servedSinceMicros() : context.micros());
     }
 
     /** What a copy looked like that came before its pair was listed. */
@@ -92,19 +122,49 @@ final class RepeatCheck {
                 disguised.copyFrom(request), state.pair(request.pair).name());
     }
 
-    /** Whether taking this copy would put it after a cancel or replace that followed the first. */
+    /** Whether taking this copy could put it after a cancel, replace or mass cancel that followed the first. */
     boolean isOvertaken(Request request) {
-        return request.options.once() && request.resent && isMissed(request.account, request.clientOrderId);
+        if (!request.options.once() || !request.resent) {
+            return false;
+        }
+        return isMissed(request.account, request.clientOrderId)
+                || switch (request.action) {
+                    case NEW -> !receipts.successors.followsMassCancels(request, datedMicros(request));
+                    case REPLACE ->
+                        !receipts.successors.followsReplaces(
+                                state.orders.findTarget(request), request, datedMicros(request));
+                    default -> false;
+                };
     }
 
-    /** For a request that is accepted, before it is. */
-    void onAccepted(Throttle key, Request request) {
+    void onRefused(Request request) {
+        if (request.options.once() && !request.cancels()) {
+            if (refusedIds.size() >= MAX_REFUSED_ACCOUNTS) {
+                refusedIds.clear();
+            }
+            refusedIds.put(request.account, Math.max(refusedIds.get(request.account), request.clientOrderId));
+        }
+    }
+
+    /** For a request that is accepted, before it is. The subject is as from {@link FundsState#subjectOf}. */
+    void onAccepted(Throttle key, Request request, int subject) {
         if (request.options.once()) {
             count(key);
             if (request.action != Action.NEW) {
                 noteIfMissed(key, request);
             }
+            if (request.action == Action.REPLACE && subject != RecordTable.NONE) {
+                recorder.noteReplace(subject, highestIdUpTo(request), sentMicros(request), datedMicros(request) != 0);
+            }
         }
+    }
+
+    private long highestIdUpTo(Request request) {
+        return Math.max(request.clientOrderId, refusedIds.get(request.account));
+    }
+
+    private long sentMicros(Request request) {
+        return datedMicros(request) != 0 ? request.firstSentMicros : context.micros();
     }
 
     /** A target that funds does not know may have been refused, and be resent. */
@@ -143,6 +203,13 @@ final class RepeatCheck {
     void keepMassCancel(Throttle key, Request request, int removals) {
         if (request.options.once()) {
             keep(key, request, Receipt.kind(request, Fate.State.DONE, Outcome.APPLIED.ordinal()), removals);
+            recorder.noteMassCancel(
+                    request.account,
+                    request.pair,
+                    highestIdUpTo(request),
+                    sentMicros(request),
+                    datedMicros(request) != 0,
+                    seconds);
         }
     }
 
@@ -152,6 +219,9 @@ final class RepeatCheck {
             return false;
         }
         seconds = firstSecond + nowNanos / NANOS_PER_SECOND;
+        if (state.venue() != null && receipts.servedHistory() != state.listing().history()) {
+            recorder.serveHistory(state.listing().history(), context.micros());
+        }
         int most = FILED_PER_TURN + 2 * issued;
         issued = 0;
         int finished = receipts.countFinished(most);
@@ -161,9 +231,20 @@ final class RepeatCheck {
         for (int left = most / RECEIPTS_PER_PAGE; left > 0 && isOldestPageDue(); left--) {
             recorder.dropReceiptPage();
         }
+        forgetMassCancels(most);
         boolean more = finished == most || isOldestPageDue();
         dueNanos = more ? nowNanos : nowNanos + FILING_NANOS;
         return more;
+    }
+
+    private void forgetMassCancels(int slots) {
+        int limit = receipts.successors.massCancelSlotLimit();
+        for (int left = Math.min(slots, limit - 1); left > 0; left--) {
+            nextMassCancel = nextMassCancel + 1 < limit ? nextMassCancel + 1 : 1;
+            if (receipts.successors.isDue(nextMassCancel)) {
+                recorder.forgetMassCancel(nextMassCancel);
+            }
+        }
     }
 
     private boolean isOldestPageDue() {

@@ -202,6 +202,12 @@ final class Replayer {
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
             case ROW_PASSED -> state.passRow(count());
             case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());
+            case REPLACE_NOTED -> state.receipts.successors.noteReplace(count(), number(), number(), number() != 0);
+            case MASS_CANCEL_NOTED ->
+                state.receipts.successors.noteMassCancel(
+                        number(), (int) Decoder.unzigzag(number()), number(), number(), number() != 0, number());
+            case MASS_CANCEL_FORGOTTEN -> state.receipts.successors.forget(count());
+            case HISTORY_SERVED -> state.receipts.serveHistory(number(), number());
             case REVERSAL_ENDED -> state.endReversal(number() != 0);
             case DECIDED -> state.decisions.remember(number(), number(), number());
 

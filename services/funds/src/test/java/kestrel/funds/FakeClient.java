@@ -36,6 +36,8 @@ final class FakeClient {
     long nextNumber = 1;
     long answeredUpTo;
     int shortSession;
+    /** As its gateway has it. */
+    long venueVersion;
     /** Replies are lost while this is set. */
     boolean deaf;
 
@@ -136,7 +138,7 @@ final class FakeClient {
     }
 
     private void deliver(Consumer<Encoder> writer) {
-        Encoder message = Envelope.write(origin, key, new Encoder());
+        Encoder message = Envelope.write(origin, key, venueVersion, new Encoder());
         writer.accept(message);
         if (backlog != null) {
             backlog.add(() -> take(message));

@@ -36,11 +36,11 @@ class OnceTest extends Story {
     }
 
     @Test
-    void aResentOrderIsRefusedOnAnyLeaderIfItsCancelHasMissedIt() {
+    void aResentOrderIsTooOldOnAnyLeaderIfItsCancelHasMissedIt() {
         answers(cancel(2, BTC_USD, 1).with(ONCE), cancel(3, BTC_USD, 1).with(ONCE));
         failOver();
 
-        assertThat(answers(resent(1), resent(4))).containsExactly("overloaded", "locked 50");
+        assertThat(answers(resent(1), resent(4))).containsExactly("too_old", "locked 50");
         assertThat(fate(1)).isEqualTo(Fate.UNKNOWN);
         assertThat(answers(buy(1, BTC_USD, 10, 5).with(ONCE), resent(1))).containsExactly("locked 50", "repeated");
     }
@@ -134,9 +134,10 @@ class OnceTest extends Story {
         assertThat(answers(buy(1, BTC_USD, 10, 5), buy(1, BTC_USD, 9, 5).with(ONCE)))
                 .endsWith("duplicate_id");
         assertThat(fate(1).state()).isEqualTo(Fate.State.OPEN);
+        assertThat(answers(buy(1, BTC_USD, 9, 5).with(ONCE))).containsExactly("duplicate_id");
         answers(cancel(2, BTC_USD, 1));
 
-        assertThat(answers(buy(1, BTC_USD, 9, 5).with(ONCE))).containsExactly("repeated");
+        assertThat(answers(buy(1, BTC_USD, 9, 5).with(ONCE))).containsExactly("duplicate_id");
     }
 
     @Test

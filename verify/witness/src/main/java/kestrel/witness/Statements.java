@@ -200,7 +200,7 @@ public final class Statements {
         Fate fate = told.fate;
         boolean right = switch (fate.state()) {
             case UNKNOWN -> true;
-            case PENDING, OPEN -> onceIds.contains(told.request);
+            case PENDING, OPEN, ACCEPTED -> onceIds.contains(told.request);
             case REJECTED -> ending != null && ending.reason == fate.reason();
             case DONE ->
                 ending != null

@@ -9,13 +9,24 @@ public sealed interface AccountCall extends Call {
 
     long account();
 
-    /** Answered by {@link AccountReply.FateOf}. */
-    record ReadFate(long callId, long account, long clientOrderId) implements AccountCall {
+    /**
+     * Answered by {@link AccountReply.FateOf}.
+     *
+     * @param ofRepeat whether {@link Fate.State#ACCEPTED} will do, if the request's results cannot be had
+     */
+    record ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat) implements AccountCall {
         static final int TYPE = 16;
+
+        public ReadFate(long callId, long account, long clientOrderId) {
+            this(callId, account, clientOrderId, false);
+        }
 
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).varint(account).varint(clientOrderId);
+            if (ofRepeat) {
+                out.flag(true);
+            }
         }
     }
 

@@ -46,7 +46,8 @@ public sealed interface Call
             case ReadProgress.TYPE -> new ReadProgress(in.varint());
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
-            case AccountCall.ReadFate.TYPE -> new AccountCall.ReadFate(in.varint(), in.varint(), in.varint());
+            case AccountCall.ReadFate.TYPE ->
+                new AccountCall.ReadFate(in.varint(), in.varint(), in.varint(), in.hasRemaining() && in.flag());
             case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
             case AccountCall.CancelAfter.TYPE ->

@@ -24,15 +24,22 @@ public final class Envelope {
 
     public int openOrders;
 
+    /** The latest that the gateway had, or zero from a tool. */
+    public long venueVersion;
+
     private final Decoder keyId = new Decoder();
     private long keyTag;
 
-    /** The bytes are the same for all of a connection's messages, so a gateway can make them once. */
     public static Encoder write(long connection, Key key, Encoder out) {
+        return write(connection, key, 0, out);
+    }
+
+    /** The bytes are the same for all of a connection's messages until the venue changes, so a gateway can keep them. */
+    public static Encoder write(long connection, Key key, long venueVersion, Encoder out) {
         out.varint(connection).text(key.id());
         out.code(key.access()).varint(key.firstAccount()).varint(key.lastAccount());
         key.allowance().write(out);
-        return out;
+        return out.varint(venueVersion);
     }
 
     /** Leaves {@code in} at the client's message. */
@@ -45,6 +52,7 @@ public final class Envelope {
         lastAccount = in.varint();
         requestsPerSecond = in.count();
         openOrders = in.count();
+        venueVersion = in.varint();
     }
 
     public boolean allows(Key.Access wanted, long account) {

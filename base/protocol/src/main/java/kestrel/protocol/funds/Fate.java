@@ -37,6 +37,9 @@ public record Fate(
     /** How long it is remembered while funds has room. */
     public static final long MAX_WINDOW_SECONDS = 3600;
 
+    /** How far a client's clock may be ahead, when it says when it first sent a request. */
+    public static final long SKEW_MICROS = 5_000_000;
+
     public static final Fate UNKNOWN =
             new Fate(State.UNKNOWN, null, null, Action.NEW, 0, Side.BUY, 0, new OrderState("", 0, 0, 0, 0));
 
@@ -47,7 +50,17 @@ public record Fate(
         /** Accepted, and not yet matched. */
         PENDING,
         OPEN,
-        DONE
+        DONE,
+        /**
+         * Accepted, and its shard cannot say how far it has come, so {@code order} is empty. Only a repeat's answer has this
+         * state, where a question about the fate would fail.
+         */
+        ACCEPTED
+    }
+
+    /** As {@link State#ACCEPTED}. */
+    public Fate withoutResults() {
+        return new Fate(State.ACCEPTED, null, null, action, pair, side, target, UNKNOWN.order);
     }
 
     public void write(Encoder out) {

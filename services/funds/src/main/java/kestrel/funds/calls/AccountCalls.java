@@ -1,15 +1,12 @@
 package kestrel.funds.calls;
 
-import static kestrel.state.RecordTable.NONE;
-
 import java.util.List;
 import kestrel.funds.Barriers;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
 import kestrel.funds.Throttle;
-import kestrel.funds.tables.Receipt;
-import kestrel.protocol.Action;
+import kestrel.funds.Waiters;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -17,7 +14,6 @@ import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Envelope;
-import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.LeaderContext;
@@ -31,6 +27,7 @@ public final class AccountCalls {
     private final LeaderContext context;
     private final Outbox outbox;
     private final Barriers barriers;
+    private final Waiters waiters;
     private final ReadQueues reads;
     private final OrderFinder finder;
     private final DisconnectTimers timers;
@@ -40,6 +37,7 @@ public final class AccountCalls {
             LeaderContext context,
             Outbox outbox,
             Barriers barriers,
+            Waiters waiters,
             ReadQueues reads,
             OrderFinder finder,
             DisconnectTimers timers) {
@@ -47,6 +45,7 @@ public final class AccountCalls {
         this.context = context;
         this.outbox = outbox;
         this.barriers = barriers;
+        this.waiters = waiters;
         this.reads = reads;
         this.finder = finder;
         this.timers = timers;
@@ -61,11 +60,7 @@ public final class AccountCalls {
         switch (call) {
             case AccountCall.CancelAfter timer -> outbox.reply(caller, timers.set(caller, throttle, timer));
             case AccountCall.ReadFate read ->
-                reads.start(
-                        caller,
-                        call.callId(),
-                        waitFor(fate(read)),
-                        () -> new AccountReply.FateOf(call.callId(), fate(read)));
+                reads.start(caller, call.callId(), null, new FateRead(state, barriers, waiters, read));
             case AccountCall.ReadOrders read ->
                 reads.startLong(
                         caller,
@@ -94,43 +89,15 @@ public final class AccountCalls {
         if (call instanceof AccountCall.ReadOrders read
                 && read.pair() != Request.ALL_PAIRS
                 && !state.isListed(read.pair())) {
-            return Reason.UNKNOWN_PAIR;
+            return state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
         return timer || throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
-    }
-
-    /** A dead shard can add nothing to what is known, so it is not waited for. */
-    private Barriers.@Nullable Wait waitFor(Fate fate) {
-        if (fate.state() != Fate.State.PENDING && fate.state() != Fate.State.OPEN) {
-            return null;
-        }
-        int shard = state.pair(fate.pair()).shard();
-        return context.isShardLive(shard) ? barriers.current().waitForShard(shard) : null;
     }
 
     private Barriers.Wait waitFor(AccountCall.ReadOrders read) {
         return read.pair() == Request.ALL_PAIRS
                 ? barriers.current().waitFor(read.account())
                 : barriers.current().waitForShard(state.pair(read.pair()).shard());
-    }
-
-    private Fate fate(AccountCall.ReadFate read) {
-        Receipt receipt = state.receipts.lookUp(read.account(), read.clientOrderId());
-        int order = state.orders.find(read.account(), read.clientOrderId());
-        // An order without a receipt of its own may have reused the id, and must not hide the first's fate.
-        if (receipt != null && (order == NONE || !state.orders.isOnce(order))) {
-            Fate kept = receipt.fate();
-            // Nor may a request that was rejected for using an order's id hide that order.
-            if (order == NONE || kept.reason() != Reason.DUPLICATE_ID) {
-                return kept;
-            }
-        }
-        if (order == NONE) {
-            return Fate.UNKNOWN;
-        }
-        OpenOrder open = state.describe(order);
-        Fate.State stage = state.isResting(order) ? Fate.State.OPEN : Fate.State.PENDING;
-        return new Fate(stage, null, null, Action.NEW, open.pair(), open.side(), 0, open.state());
     }
 
     /** Reads the orders at one moment, and gives a part each time that it is asked. Only the last is returned. */

@@ -255,7 +255,7 @@ public final class TransferRequests {
             if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
                 return Reason.SHARD_RECOVERING;
             }
-            Reason fault = fault(row);
+            Reason fault = state.lag.weigh(fault(row));
             if (fault != null || row.units() > 0) {
                 return fault;
             }

@@ -3,18 +3,28 @@ package kestrel.funds.tables;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.function.Consumer;
+import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
+import kestrel.state.Rules;
 
 /**
  * For each account, the highest client order id whose receipt has been dropped. A higher id without a receipt has surely
- * never come, so a client whose ids rise can resend at any time.
+ * never come, so a client whose ids rise can resend without saying when it first sent.
  */
 public final class ForgottenIds implements Consumer<Receipt> {
     public static final int BYTES_PER_ACCOUNT = Long.BYTES;
 
+    /** Accounts that do not exist yet share so many words. */
+    private static final int GROUP_BITS = 16;
+
+    private final Rules rules;
     private final Balances balances;
+    private final LongArray highestOfGroups;
+    /** One more than the date of the latest page that was dropped. */
+    private final LongArray endDate;
+
     private final Lookahead lookahead;
 
     /** By the account's slot. */
@@ -25,22 +35,41 @@ public final class ForgottenIds implements Consumer<Receipt> {
     private final int[] slots = new int[Lookahead.GROUP];
     private int count;
 
-    ForgottenIds(Memory memory, Balances balances) {
+    ForgottenIds(Memory memory, Balances balances, Rules rules) {
+        this.rules = rules;
+        highestOfGroups = memory.addedIn(Rulebook.V0_5).newArray();
+        endDate = memory.addedIn(Rulebook.V0_5).newArray();
         this.balances = balances;
         lookahead = balances.accountLookahead();
         highest = memory.newArray();
     }
 
     public boolean mayHold(long account, long clientOrderId) {
-        return clientOrderId <= highest.get(balances.findAccount(account));
+        return clientOrderId
+                <= Math.max(highest.get(balances.findAccount(account)), highestOfGroups.get(groupOf(account)));
     }
 
-    /** It counts after {@link #flush}. A single cancel is never judged, since a second one does no harm. */
+    /** No receipt with a later date has been dropped. Negative if none has. */
+    public long lastDate() {
+        return endDate.get(0) - 1;
+    }
+
+    void onPageDropped(long date) {
+        if (rules.traceEveryReceipt()) {
+            endDate.set(0, date + 1);
+        }
+    }
+
+    void raise(long account, long id) {
+        raise(balances.findAccount(account), account, id);
+    }
+
+    /** It counts after {@link #flush}. A single cancel is never judged, since a second one does no harm, but the target that one missed is. */
     @Override
     public void accept(Receipt dropped) {
-        if (!dropped.isOfCancel()) {
-            lookahead.addKey(dropped.account, 0);
-            accounts[count] = dropped.account;
+        if (!dropped.isOfCancel() || (dropped.account < 0 && rules.traceEveryReceipt())) {
+            accounts[count] = Math.abs(dropped.account);
+            lookahead.addKey(accounts[count], 0);
             ids[count++] = dropped.clientOrderId;
             if (count == accounts.length) {
                 flush();
@@ -56,10 +85,20 @@ public final class ForgottenIds implements Consumer<Receipt> {
             slots[i] = balances.findAccount(accounts[i]);
         }
         for (int i = 0; i < count; i++) {
-            if (slots[i] != NONE && ids[i] > highest.get(slots[i])) {
-                highest.set(slots[i], ids[i]);
-            }
+            raise(slots[i], accounts[i], ids[i]);
         }
         count = 0;
+    }
+
+    private void raise(int slot, long account, long id) {
+        if (slot != NONE && id > highest.get(slot)) {
+            highest.set(slot, id);
+        } else if (slot == NONE && rules.traceEveryReceipt()) {
+            highestOfGroups.set(groupOf(account), Math.max(highestOfGroups.get(groupOf(account)), id));
+        }
+    }
+
+    private static int groupOf(long account) {
+        return (int) ((account * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - GROUP_BITS));
     }
 }

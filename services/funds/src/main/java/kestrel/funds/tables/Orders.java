@@ -208,6 +208,10 @@ public final class Orders {
         return Math.max(0, need(slot, pair, replace.price, replace.quantity) - before);
     }
 
+    public boolean hasHadReplace(int slot) {
+        return orders.get(slot, ASKED_TOTAL) != 0;
+    }
+
     public void startReplace(int slot, Request replace) {
         long[] words = orders.edit(slot);
         int at = orders.offset(slot);

@@ -74,6 +74,12 @@ public final class Receipt {
         return fingerprint == (int) fingerprint(request);
     }
 
+    /** Whether it was rejected because another request had its id. */
+    public boolean isOfDuplicate() {
+        return byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal()
+                && byteOf(kind, 0) == Reason.DUPLICATE_ID.ordinal();
+    }
+
     boolean isOfCancel() {
         return byteOf(kind, ACTION_SHIFT) == Action.CANCEL.ordinal();
     }

@@ -144,8 +144,11 @@ public final class ReceiptFile {
     }
 
     public boolean startsBefore(long date) {
-        long first = counters.get(FIRST_PAGE);
-        return first < counters.get(END_PAGE) && pages.get(ringRow(first)) >>> Integer.SIZE < date;
+        return counters.get(FIRST_PAGE) < counters.get(END_PAGE) && firstDate() < date;
+    }
+
+    long firstDate() {
+        return pages.get(ringRow(counters.get(FIRST_PAGE))) >>> Integer.SIZE;
     }
 
     /** Shows each of its receipts, with only what {@link Receipt#readStart} sets. */

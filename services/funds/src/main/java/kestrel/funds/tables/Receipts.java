@@ -12,6 +12,7 @@ import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,13 +51,18 @@ public final class Receipts {
 
     public final ReceiptFile file;
     public final ForgottenIds forgotten;
+    public final Successors successors;
+    /** The number of the latest history that a leader has served, and the time from which it has. */
+    private final LongArray served;
 
-    public Receipts(Memory memory, Balances balances) {
+    public Receipts(Memory memory, Balances balances, Rules rules) {
         receipts = memory.newTable(QUEUE + 1);
         ends = memory.newArray();
         oldest = lookahead();
         file = new ReceiptFile(memory.addedIn(Rulebook.V0_3));
-        forgotten = new ForgottenIds(memory.addedIn(Rulebook.V0_3), balances);
+        forgotten = new ForgottenIds(memory.addedIn(Rulebook.V0_3), balances, rules);
+        successors = new Successors(memory, forgotten);
+        served = memory.addedIn(Rulebook.V0_5).newArray();
     }
 
     public Lookahead lookahead() {
@@ -64,7 +70,7 @@ public final class Receipts {
     }
 
     public long bytes() {
-        return (long) receipts.size() * BYTES + file.bytes();
+        return (long) receipts.size() * BYTES + file.bytes() + successors.bytes();
     }
 
     /** Pending or finished. The result is valid until the next call. */
@@ -111,6 +117,24 @@ public final class Receipts {
         return Math.max(ends.get(LAST_DATE), file.lastDate());
     }
 
+    /** Up to when a release that kept no {@link ForgottenIds} may have dropped receipts, or zero. */
+    public long untracedDate() {
+        return ends.get(LAST_DATE);
+    }
+
+    public long servedHistory() {
+        return served.get(0);
+    }
+
+    public long servedSinceMicros() {
+        return served.get(1);
+    }
+
+    public void serveHistory(long history, long micros) {
+        served.set(0, history);
+        served.set(1, micros);
+    }
+
     /** How many wait to be filed, up to a limit. */
     public int countFinished(int limit) {
         int count = 0;
@@ -137,6 +161,7 @@ public final class Receipts {
     }
 
     public void dropOldestPage() {
+        forgotten.onPageDropped(file.firstDate());
         file.dropOldestPage(forgotten);
         forgotten.flush();
     }

@@ -1,0 +1,63 @@
+package kestrel.cli.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import org.junit.jupiter.api.Test;
+
+/** Which refused requests {@code send} may still retry. */
+class InFlightTest {
+    private final InFlight inFlight = new InFlight();
+
+    @Test
+    void onlyAnOrdersLatestReplaceIsRetried() {
+        assertThat(retried(order(1, 0), replace(2, 1), replace(3, 9), replace(4, 1)))
+                .containsExactly(3L, 4L);
+    }
+
+    @Test
+    void noReplaceIsRetriedAfterACancelOrAMassCancel() {
+        assertThat(retried(replace(1, 8), new Request().cancel(1, 2, 0, 8))).containsExactly(2L);
+        assertThat(retried(replace(3, 9), new Request().massCancel(1, 4, 0), replace(5, 7)))
+                .containsExactly(4L, 5L);
+    }
+
+    @Test
+    void aMassCancelIsNotRetriedOnceItWouldTakeALaterOrder() {
+        assertThat(retried(
+                        new Request().massCancel(1, 1, 0),
+                        new Request().massCancel(1, 2, 1),
+                        new Request().massCancel(1, 3, Request.ALL_PAIRS),
+                        new Request().massCancel(2, 4, Request.ALL_PAIRS),
+                        order(5, 1)))
+                .containsExactly(1L, 4L, 5L);
+    }
+
+    private List<Long> retried(Request... file) {
+        List<InFlight.Entry> entries = Stream.of(file)
+                .map(request -> {
+                    int tag = inFlight.nextTag();
+                    inFlight.add(request, 0);
+                    return inFlight.get(tag);
+                })
+                .toList();
+        List<Long> ids = entries.stream()
+                .filter(entry -> !inFlight.isSuperseded(entry))
+                .map(entry -> entry.request.clientOrderId)
+                .toList();
+        entries.forEach(inFlight::remove);
+        return ids;
+    }
+
+    private static Request order(long id, int pair) {
+        return new Request().limit(1, id, pair, Side.BUY, TimeInForce.GTC, 1, 1);
+    }
+
+    private static Request replace(long id, long target) {
+        return new Request().replace(1, id, 0, target, 1, 1);
+    }
+}

@@ -1,0 +1,39 @@
+package kestrel.funds;
+
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import kestrel.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** Partition 0 decides the venue, and a gateway may show clients a version that this partition has yet to take. */
+public final class VenueLag {
+    private static final Set<Reason> FROM_THE_VENUE = EnumSet.of(
+            Reason.UNKNOWN_PAIR,
+            Reason.UNKNOWN_ASSET,
+            Reason.PAIR_CANCEL_ONLY,
+            Reason.PAIR_POST_ONLY,
+            Reason.ACCOUNT_FROZEN,
+            Reason.BELOW_MIN_VALUE,
+            Reason.ABOVE_MAX_QUANTITY);
+
+    private final FundsState state;
+    private long heardVersion;
+
+    VenueLag(FundsState state) {
+        this.state = state;
+    }
+
+    void hear(long version) {
+        heardVersion = Math.max(heardVersion, version);
+    }
+
+    /** Turns a rejection that rests on an old version of the venue into a refusal. */
+    public @Nullable Reason weigh(@Nullable Reason reason) {
+        return reason != null
+                        && heardVersion > Objects.requireNonNull(state.venue()).version()
+                        && FROM_THE_VENUE.contains(reason)
+                ? Reason.NOT_READY
+                : reason;
+    }
+}

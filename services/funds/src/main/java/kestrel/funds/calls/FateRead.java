@@ -1,0 +1,84 @@
+package kestrel.funds.calls;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.funds.Barriers;
+import kestrel.funds.FundsState;
+import kestrel.funds.Waiters;
+import kestrel.funds.tables.Receipt;
+import kestrel.protocol.Action;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.Fate;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** Says what became of a request, once funds has every result of it that a shard could have told the client. */
+final class FateRead implements ReadQueues.Answer {
+    private final FundsState state;
+    private final Barriers barriers;
+    private final Waiters waiters;
+    private final AccountCall.ReadFate read;
+    private final long deadline;
+    private Barriers.@Nullable Wait wait;
+
+    FateRead(FundsState state, Barriers barriers, Waiters waiters, AccountCall.ReadFate read) {
+        this.state = state;
+        this.barriers = barriers;
+        this.waiters = waiters;
+        this.read = read;
+        deadline = waiters.deadline();
+    }
+
+    @Override
+    public @Nullable Reply get() {
+        Fate fate = fate();
+        if (dependsOnResults(fate)) {
+            wait = wait == null ? waitFor(fate) : wait;
+            if (!wait.isOver()) {
+                return wait.isOnDeadShard() || waiters.hasPassed(deadline) ? withoutResults(fate) : null;
+            }
+        }
+        return new AccountReply.FateOf(read.callId(), fate);
+    }
+
+    private Reply withoutResults(Fate fate) {
+        return read.ofRepeat()
+                ? new AccountReply.FateOf(read.callId(), fate.withoutResults())
+                : new Reply.Failed(read.callId(), Reason.RESULTS_PENDING);
+    }
+
+    /** A mass cancel's receipt is finished as it is accepted, and is true once its removals have been answered. */
+    private static boolean dependsOnResults(Fate fate) {
+        return fate.state() == Fate.State.PENDING
+                || fate.state() == Fate.State.OPEN
+                || (fate.state() == Fate.State.DONE
+                        && fate.action() == Action.MASS_CANCEL
+                        && fate.order().total() > 0);
+    }
+
+    private Barriers.Wait waitFor(Fate fate) {
+        return fate.pair() == Request.ALL_PAIRS
+                ? barriers.current().waitFor(read.account())
+                : barriers.current().waitForShard(state.pair(fate.pair()).shard());
+    }
+
+    private Fate fate() {
+        Receipt receipt = state.receipts.lookUp(read.account(), read.clientOrderId());
+        int order = state.orders.find(read.account(), read.clientOrderId());
+        // An order without a receipt of its own may have reused the id, and must not hide the first's fate.
+        // Nor may a request that was rejected for using an order's id hide that order.
+        if (receipt != null && (order == NONE || !(state.orders.isOnce(order) || receipt.isOfDuplicate()))) {
+            return receipt.fate();
+        }
+        if (order == NONE) {
+            return Fate.UNKNOWN;
+        }
+        OpenOrder open = state.describe(order);
+        Fate.State stage = state.isResting(order) ? Fate.State.OPEN : Fate.State.PENDING;
+        return new Fate(stage, null, null, Action.NEW, open.pair(), open.side(), 0, open.state());
+    }
+}

@@ -1,0 +1,48 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC;
+import static kestrel.funds.FakeVenue.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Reason;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.ListAsset;
+import kestrel.protocol.operate.ListPair;
+import org.junit.jupiter.api.Test;
+
+class VenueLagTest extends Story {
+    private static final int NEW = 3;
+
+    VenueLagTest() {
+        super(Limits.DEFAULT);
+    }
+
+    @Test
+    void whatAGatewayAlreadyListsIsRefusedUntilThePartitionHasIt() {
+        Venue next = FakeVenue.venue(2, venue.listing);
+        next = new ListAsset("TIN", 0).applyTo(next);
+        next = new ListPair(new Pair(NEW, "NEW", BTC, USD, 1, 1, 0, 0, 1000, 0)).applyTo(next);
+        client.venueVersion = next.version();
+        Reply notReady = new Reply.Failed(1, Reason.NOT_READY);
+        assertThat(order(1, NEW)).containsExactly("not_ready");
+        assertThat(transfer("wire", new Row(ANN, NEW, 1))).isEqualTo(notReady);
+        assertThat(client.ask(new AccountCall.ReadOrders(1, ANN, NEW))).isEqualTo(notReady);
+
+        group.leadership.configure(next);
+        assertThat(order(2, NEW + 1)).containsExactly("unknown_pair");
+        assertThat(order(1, NEW)).containsExactly("locked 1");
+        assertThat(transfer("wire", new Row(ANN, NEW, 1), new Row(ANN, NEW, -1)))
+                .isEqualTo(new Reply.Transferred(1, 2, 0, List.of()));
+        answers(cancel(3, NEW, 1));
+    }
+
+    private List<String> order(long id, int pair) {
+        return answers(buy(id, pair, 1, 1).with(RequestOptions.NONE.withOnce()));
+    }
+}

@@ -13,4 +13,4 @@ The audit follows its replay of the funds log (`RevocationCheck`), and names eac
 
 **Cost.** None in the formats. The audit can see only as far back as the funds log is kept.
 
-**Tests.** `RevocationTest`. Its first three cases fail without the fix, and the last plants such a log for the audit.
+**Tests.** `RevocationTest`. All but its last case fail without the fix, and the last plants such a log for the audit.

@@ -109,7 +109,11 @@ final class TransferSender {
         if (inFlight > 0 || result.isDone()) {
             return;
         }
-        if (++partition < listing.partitions()) {
+        // One that has none of the rows could only object to the id, after the money has moved.
+        do {
+            partition++;
+        } while (partition < listing.partitions() && batch.rows.stream().noneMatch(this::isOwn));
+        if (partition < listing.partitions()) {
             nextIndex = 0;
             nextRow = 0;
             sendChunk();

@@ -44,8 +44,20 @@ class CallsInDoubtTest {
     @Test
     void norDoesAForbiddenChunkOfThoseBeforeIt() {
         rig.venue.chunksAllowed = 1;
+        List<Call.Transfers.Row> inBothPartitions =
+                List.of(new Call.Transfers.Row(1, 0, 1), new Call.Transfers.Row(2, 0, 1));
 
-        assertInDoubt(bank.client.transfer(DEPOSIT, _ -> {}));
+        assertInDoubt(bank.client.transfer(new TransferBatch("file", inBothPartitions), _ -> {}));
+    }
+
+    @Test
+    void aLaterPartitionWithNoneOfTheRowsCannotFailADepositThatHasMoved() {
+        rig.venue.chunksAllowed = 1;
+        CompletableFuture<?> deposit = bank.client.transfer(DEPOSIT, _ -> {});
+        bank.host.post(() -> {});
+        rig.await(deposit::isDone);
+
+        assertThat(deposit).isCompleted();
     }
 
     @Test

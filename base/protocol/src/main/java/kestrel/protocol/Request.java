@@ -56,6 +56,9 @@ public final class Request {
      */
     public long firstSentMicros;
 
+    /** Set by funds on a cancel beyond its key's rate, which gets in only as its order's last. It is neither sent nor logged. */
+    public boolean pastRate;
+
     public Request limit(long account, long id, int pair, Side side, TimeInForce tif, long price, long quantity) {
         reset(Action.NEW, account, id, pair);
         this.side = side;
@@ -148,6 +151,7 @@ public final class Request {
         }
         expiresByTimer = other.expiresByTimer;
         resent = other.resent;
+        pastRate = other.pastRate;
         firstSentMicros = other.firstSentMicros;
         return with(other.options);
     }

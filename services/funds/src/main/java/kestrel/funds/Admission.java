@@ -148,7 +148,7 @@ final class Admission {
         if (restriction != null) {
             return restriction.retryable() ? deny(from, request, restriction) : reject(from, request, restriction);
         }
-        Reason refusal = refusal(from.throttle, request, pair.shard());
+        Reason refusal = request.pastRate ? Reason.RATE_LIMITED : refusal(from.throttle, request, pair.shard());
         int reserve = refusal == null ? NONE : reserveFor(request);
         if (refusal != null && reserve == NONE) {
             return deny(from, request, refusal);

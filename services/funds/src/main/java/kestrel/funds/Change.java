@@ -114,7 +114,9 @@ enum Change {
     /** The slot of such a note. */
     MASS_CANCEL_FORGOTTEN(1),
     /** The history that a restore began, and the time at which a leader first ran in it. */
-    HISTORY_SERVED(2);
+    HISTORY_SERVED(2),
+    /** Account, whose orders a freeze has all had removed. */
+    CLEARED(1);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -91,8 +91,7 @@ final class FundsLeader implements Leadership {
         feedback = new Feedback(state, recorder, reversals, barriers, sessions);
         clearer = new BookClearer(state, recorder);
         earlyCancels = new EarlyCancels(sessions, state.restrictions);
-        freezer = new Freezer(state, removals, waiters);
-        freezer.follow(state.venue());
+        freezer = new Freezer(state, recorder, removals, waiters);
         StrayOrders.sweep(state, recorder, waiters);
         operators = new OperatorActions(state, context, recorder, outbox, reversals, this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
@@ -205,7 +204,7 @@ final class FundsLeader implements Leadership {
         boolean wasPaused = state.isPaused();
         int partitionsBefore = current == null ? 0 : state.listing().partitions();
         recorder.configure(venue);
-        freezer.follow(venue);
+        freezer.follow();
         waiters.wake();
         // Versions can be skipped, so one split may follow straight on another.
         if (state.isDividing() && state.listing().partitions() > partitionsBefore) {

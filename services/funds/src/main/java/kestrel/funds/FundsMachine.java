@@ -77,6 +77,7 @@ public final class FundsMachine implements ReplicatedMachine {
 
     @Override
     public void load(Decoder in) {
+        state.sessions.buildIndex();
         if (in.flag()) {
             state.setVenue(Replayer.readVenue(in));
         }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.CancelTimers;
+import kestrel.funds.tables.Clearings;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
@@ -63,6 +64,7 @@ public final class FundsState {
     public final Decisions decisions;
     public final PendingReversal reversal;
     public final RetiredKeys retiredKeys;
+    public final Clearings clearings;
     public final Restrictions restrictions;
     final OrderNotes notes;
     public final Receipts receipts;
@@ -105,7 +107,8 @@ public final class FundsState {
         decisions = new Decisions(memory);
         reversal = new PendingReversal(memory.addedIn(Rulebook.V0_3));
         retiredKeys = new RetiredKeys(memory);
-        restrictions = new Restrictions(retiredKeys);
+        clearings = new Clearings(memory);
+        restrictions = new Restrictions(retiredKeys, clearings);
         notes = new OrderNotes(memory);
         receipts = new Receipts(memory, balances, rules);
         fills = new RecentFills(memory);
@@ -201,6 +204,7 @@ public final class FundsState {
         }
         venue = next;
         restrictions.set(next);
+        shares.setKeyCount(next.keys().size());
         listing = next.ownership();
         Split split = listing.partitions() > next.listing().partitions()
                 ? next.placement().pendingSplit()
@@ -221,6 +225,9 @@ public final class FundsState {
             memory.salt(next.digestOfKeys());
         } else {
             retiredKeys.follow(venue, next);
+            if (rules.oweClearings()) {
+                clearings.follow(venue.frozen(), next.frozen());
+            }
         }
         boolean grown = listing != null && next.ownership().partitions() > listing.partitions();
         setVenue(next);

@@ -10,9 +10,14 @@ import kestrel.state.RecordTable;
 /**
  * Keeps one key from filling the table of orders, or that of their notes. The first half of each is open to all, and
  * costs no counting. An order beyond it is charged to its key, which may hold three for each place that is still free.
+ * That would let a few keys fill it together, so the last part is shared out equally.
  */
 final class OrderShares {
     private static final int HELD_PER_FREE = 3;
+
+    private static final int EQUAL_PART = 16;
+    /** So that keys which are issued later find their shares too. */
+    private static final int LEAST_KEYS = 256;
 
     private static final int ORDERS = 0;
     private static final int NOTES = 1;
@@ -21,9 +26,15 @@ final class OrderShares {
     /** For each order's slot, that of the key to which it is charged. */
     private final LongArray owners;
 
+    private int keyCount = LEAST_KEYS;
+
     OrderShares(Memory memory) {
         keys = memory.addedIn(Rulebook.V0_3).newTable(NOTES + 1);
         owners = memory.addedIn(Rulebook.V0_3).newArray();
+    }
+
+    void setKeyCount(int count) {
+        keyCount = Math.max(LEAST_KEYS, 2 * count);
     }
 
     static boolean isCounted(int size, int limit) {
@@ -57,6 +68,13 @@ final class OrderShares {
     }
 
     private boolean allows(long keyTag, int field, int size, int limit) {
-        return !isCounted(size, limit) || keys.get(keys.find(keyTag, 0), field) < (long) HELD_PER_FREE * (limit - size);
+        if (!isCounted(size, limit)) {
+            return true;
+        }
+        int equalPart = limit / EQUAL_PART;
+        long held = keys.get(keys.find(keyTag, 0), field);
+        return size < limit - equalPart
+                ? held < (long) HELD_PER_FREE * (limit - size)
+                : size < limit && held < Math.max(1, equalPart / keyCount);
     }
 }

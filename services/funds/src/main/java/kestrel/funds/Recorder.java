@@ -90,6 +90,11 @@ public final class Recorder {
         state.endReversal(carriedOut);
     }
 
+    public void endClearing(long account) {
+        body.code(Change.CLEARED).varint(account);
+        state.clearings.end(account);
+    }
+
     public void decide(long keyTag, long operationId, long version) {
         body.code(Change.DECIDED).varint(keyTag).varint(operationId).varint(version);
         state.decisions.remember(keyTag, operationId, version);

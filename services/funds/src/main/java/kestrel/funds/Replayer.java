@@ -208,6 +208,7 @@ final class Replayer {
                         number(), (int) Decoder.unzigzag(number()), number(), number(), number() != 0, number());
             case MASS_CANCEL_FORGOTTEN -> state.receipts.successors.forget(count());
             case HISTORY_SERVED -> state.receipts.serveHistory(number(), number());
+            case CLEARED -> state.clearings.end(number());
             case REVERSAL_ENDED -> state.endReversal(number() != 0);
             case DECIDED -> state.decisions.remember(number(), number(), number());
 

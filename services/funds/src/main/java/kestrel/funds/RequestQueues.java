@@ -1,8 +1,8 @@
 package kestrel.funds;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import kestrel.funds.Admission.Verdict;
 import kestrel.protocol.Action;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps requests in order while some wait at the barrier.
  *
  * <ul>
- *   <li>An account's orders and replaces queue behind its waiting request. A cancel waits only for its own target.
+ *   <li>An account's orders and replaces queue behind its waiting request. A cancel does so if its session has a request
+ *       there, or its target is there. Then what waits for a dead shard is refused, so that the cancel can go.
  *   <li>A request that waits although it is not short of money also <em>holds</em> all that its account sends,
  *       cancels too, or its whole session if that asked to stay in order. The hold ends early if the wait is on a dead
  *       shard.
@@ -52,7 +53,6 @@ public final class RequestQueues {
         final Request request;
         final long batch;
         final long deadline;
-        final List<Waiting> cancels = new ArrayList<>(0);
         final long serial;
 
         @Nullable
@@ -130,6 +130,8 @@ public final class RequestQueues {
         }
         Waiting waiting = copy(from, request);
         queue.line.add(waiting);
+        queue.senders.add(from);
+        queue.cancels += request.cancels() ? 1 : 0;
         if (request.action == Action.NEW) {
             queue.newOrders.put(request.clientOrderId, waiting);
         }
@@ -201,6 +203,10 @@ public final class RequestQueues {
         private final Hold hold = new Hold();
         /** The latest in the line for each client order id. */
         private final Long2ObjectHashMap<Waiting> newOrders = new Long2ObjectHashMap<>();
+        /** The sessions that have joined the line since it was last empty. */
+        private final Set<Attachment> senders = new HashSet<>(2);
+        /** In the line, mass cancels included. */
+        private int cancels;
         /** Follows all that the line has had accepted, so a run of rejections can share it. */
         private Barriers.@Nullable Barrier barrier;
 
@@ -226,12 +232,10 @@ public final class RequestQueues {
         }
 
         void route(Attachment from, Request request) {
-            Waiting target = request.action == Action.CANCEL ? newOrders.get(request.target) : null;
-            if (target != null) {
-                if (hasRoom(from, request)) {
-                    target.cancels.add(copy(from, request));
-                }
-            } else if (request.action == Action.CANCEL || line.isEmpty()) {
+            if (line.isEmpty()
+                    || (request.action == Action.CANCEL
+                            && !senders.contains(from)
+                            && !newOrders.containsKey(request.target))) {
                 barrier = line.isEmpty() ? null : barrier;
                 decideOrQueue(from, request);
             } else {
@@ -256,7 +260,7 @@ public final class RequestQueues {
                 Barriers.Wait wait = waitOf(head);
                 if (wait.isOver()) {
                     verdict = admission.decide(head.from, head.request, true);
-                } else if (waiters.hasPassed(head.deadline)) {
+                } else if (waiters.hasPassed(head.deadline) || (wait.isOnDeadShard() && hasCancelBehind(head))) {
                     verdict = admission.deny(head.from, head.request, Reason.RESULTS_PENDING);
                 } else if (wait.isOnDeadShard()) {
                     endHold(head);
@@ -269,6 +273,10 @@ public final class RequestQueues {
                 barrier = null;
             }
             return !verdict.waits();
+        }
+
+        private boolean hasCancelBehind(Waiting head) {
+            return cancels > (head.request.cancels() ? 1 : 0);
         }
 
         private Barriers.Wait waitOf(Waiting head) {
@@ -287,12 +295,9 @@ public final class RequestQueues {
             forget(head);
             endHold(head);
             newOrders.remove((Object) head.request.clientOrderId, head);
-            for (Waiting cancel : head.cancels) {
-                forget(cancel);
-                if (isUndecided(cancel)) {
-                    barrier = null;
-                    decideOrQueue(cancel.from, cancel.request);
-                }
+            cancels -= head.request.cancels() ? 1 : 0;
+            if (line.isEmpty()) {
+                senders.clear();
             }
         }
     }

@@ -259,7 +259,8 @@ public final class SessionRequests {
         if (fault == null && fences.stops(from.slot(), request.account) && !request.cancels()) {
             fault = Reason.TIMER_FIRED;
         }
-        if (fault == null && !from.throttle.admits(request) && admission.reserveFor(request) == NONE) {
+        request.pastRate = fault == null && !from.throttle.admits(request);
+        if (request.pastRate && admission.reserveFor(request) == NONE) {
             fault = Reason.RATE_LIMITED;
         }
         if (fault == null) {

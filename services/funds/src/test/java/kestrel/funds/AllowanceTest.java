@@ -57,6 +57,15 @@ class AllowanceTest extends Story {
     }
 
     @Test
+    void beyondTheRateAnOpenOrderGetsOnlyOneCancel() {
+        FakeClient limited = attached(new Allowance(1, 0), 1);
+        answers(buy(1, BTC_USD, 1, 1));
+        group.deadShards.set(0);
+        assertThat(Stream.of(2, 3, 4, 5, 6).map(id -> send(limited, cancel(id, BTC_USD, 1))))
+                .containsExactly("locked 0", "locked 0", "locked 0", "rate_limited", "rate_limited");
+    }
+
+    @Test
     void openOrdersAreCountedOverAllShardsAndACancelMakesRoomAtOnce() {
         FakeClient limited = attached(new Allowance(0, 2), 1);
         answers(buy(1, BTC_USD, 1, 1), buy(2, ETH_USD, 1, 1));

@@ -256,7 +256,8 @@ final class FakeVenue {
                         "expiresAt", "state.label", "state.filledValue")
                 .containsExactlyInAnyOrderElementsOf(booked);
 
-        long[] held = new long[groups.getFirst().machine().state().listing().assets().size()];
+        long[] held =
+                new long[groups.getFirst().machine().state().listing().assets().size()];
         for (Balance row : balances()) {
             long locked = lockedBy(booked, row);
             long free = settlement.total(row.account(), row.asset()) - locked;

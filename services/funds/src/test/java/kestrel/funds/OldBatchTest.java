@@ -78,6 +78,24 @@ class OldBatchTest extends Story {
     }
 
     @Test
+    void oneThatWaitsForSettlementHoldsUpOnlyItsCopyAndIsNotRetiredMeanwhile() {
+        venue.settlementStopped = true;
+        answers(buy(1, FakeVenue.BTC_USD, 100, 4), sell(1, FakeVenue.BTC_USD, 100, 4));
+        FakeClient bank = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
+        bank.replies.clear();
+        for (long call = 1; call <= 2; call++) {
+            bank.call(new Call.Transfers(call, "out", "hash", 0, List.of(new Row(BOB, USD, -400))));
+        }
+        crowdOut();
+        assertThat(bank.replies).isEmpty();
+
+        venue.settlementStopped = false;
+        venue.run();
+        assertThat(bank.replies)
+                .containsExactly(new Reply.Transferred(1, 1, 0, List.of()), new Reply.Transferred(2, 1, 1, List.of()));
+    }
+
+    @Test
     void oneWithTooManyFailuresToKeepIsNeverRunAgain() {
         List<Row> failing = Collections.nCopies(Call.Transfers.MAX_ROWS, new Row(ANN, USD, 0));
         for (long chunk = 0; chunk < 17; chunk++) {

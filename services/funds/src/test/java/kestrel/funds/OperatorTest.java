@@ -6,10 +6,13 @@ import static kestrel.funds.FakeVenue.ETH_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
+import kestrel.protocol.Asset;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
@@ -184,6 +187,38 @@ class OperatorTest extends Story {
                         1, 3, 0, List.of(new Reply.Transferred.Failure(0, Reason.ACCOUNT_FROZEN))));
         operate(new SetFrozen(ANN, false));
         assertThat(answers(buy(9, BTC_USD, 10, 1))).containsExactly("locked 10");
+    }
+
+    @Test
+    void aPairThatAnEarlierReleaseListedWithOverchargingFeesTakesOnlyCancelsUntilTheyAreMended() {
+        answers(buy(1, ETH_USD, 10, 1));
+        List<Asset> assets = new ArrayList<>(venue.listing.assets());
+        assets.set(ETH, new Asset(ETH, "ETH", 0));
+        group.leadership.configure(FakeVenue.venue(2, new Listing(1, FakeVenue.SHARDS, assets, venue.listing.pairs())));
+        assertThat(answers(
+                        buy(2, ETH_USD, 10, 1),
+                        replace(3, ETH_USD, 1, 11, 1),
+                        cancel(4, ETH_USD, 1),
+                        buy(5, BTC_USD, 1, 1)))
+                .containsExactly("pair_cancel_only", "pair_cancel_only", "locked 0", "locked 1");
+        operate(new SetFees(ETH_USD, 0, 0));
+        assertThat(answers(buy(6, ETH_USD, 10, 1))).containsExactly("locked 10");
+    }
+
+    @Test
+    void anUnfreezeAtOnceStillCancelsTheEarlierOrdersAndNoLaterOneOnAnyLeader() {
+        answers(buy(1, BTC_USD, 10, 1), buy(2, ETH_USD, 10, 1));
+        client.call(new Call.Operate(1, 50, new SetFrozen(ANN, true)));
+        client.call(new Call.Operate(2, 51, new SetFrozen(ANN, false)));
+        long early = client.send(buy(3, BTC_USD, 10, 1));
+        venue.seal(0);
+        assertThat(client.answer(early)).isEqualTo("results_pending");
+        failOver();
+        assertThat(openIds()).isEmpty();
+
+        assertThat(answers(buy(4, BTC_USD, 10, 1))).containsExactly("locked 10");
+        failOver();
+        assertThat(openIds()).containsExactly(4L);
     }
 
     @Test

@@ -52,20 +52,41 @@ class OrderTest extends Story {
     }
 
     @Test
-    void laterOrdersWaitBehindAShortOneButACancelWaitsOnlyForItsTarget() {
+    void laterOrdersWaitBehindAShortOneButAnotherSessionsCancelWaitsOnlyForItsTarget() {
+        FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
         answers(buy(1, BTC_USD, 90, 10), buy(2, ETH_USD, 1, 1));
         client.send(cancel(3, BTC_USD, 1));
         long shortOne = client.send(buy(4, ETH_USD, 50, 10));
         long behind = client.send(buy(5, ETH_USD, 1, 1));
-        long cancelOfWaiting = client.send(cancel(6, ETH_USD, 5));
-        long cancelOfOpen = client.send(cancel(7, ETH_USD, 2));
+        long cancelOfOpen = other.send(cancel(7, ETH_USD, 2));
+        long cancelOfWaiting = other.send(cancel(6, ETH_USD, 5));
         long otherAccount = client.send(sell(1, ETH_USD, 500, 1));
         venue.turn(0);
-        assertThat(client.unanswered.keySet()).containsExactly(shortOne, behind, cancelOfWaiting);
-        assertThat(client.answer(cancelOfOpen)).isEqualTo("locked 0");
+        assertThat(client.unanswered.keySet()).containsExactly(shortOne, behind);
+        assertThat(other.unanswered.keySet()).containsExactly(cancelOfWaiting);
+        assertThat(other.answer(cancelOfOpen)).isEqualTo("locked 0");
         assertThat(client.answer(otherAccount)).isEqualTo("locked 10");
         venue.run();
         assertThat(venue.balance(ANN, USD).locked()).isEqualTo(500);
+    }
+
+    @Test
+    void anOrderIsNotPaidWithWhatItsSessionsLaterCancelFrees() {
+        answers(buy(1, BTC_USD, 100, 10));
+        assertThat(answers(buy(2, ETH_USD, 100, 1), cancel(3, BTC_USD, 1)))
+                .containsExactly("insufficient_funds", "locked 0");
+    }
+
+    @Test
+    void whatWaitsForADeadShardIsRefusedAtOnceIfACancelIsBehindIt() {
+        answers(buy(1, BTC_USD, 100, 9), buy(2, ETH_USD, 100, 1));
+        group.deadShards.set(0);
+        assertThat(answers(
+                        cancel(3, BTC_USD, 1),
+                        buy(4, ETH_USD, 1, 1),
+                        new Request().market(ANN, 5, ETH_USD, Side.BUY, 1, 0),
+                        cancel(6, ETH_USD, 2)))
+                .containsExactly("locked 0", "results_pending", "results_pending", "locked 0");
     }
 
     @Test

@@ -62,7 +62,7 @@ class RevocationTest extends Story {
         desk.send(cancel(2, BTC_USD, 1));
         Call withdrawal = new Call.Transfers(1, "wire", "h", 0, List.of(new Row(ANN, USD, -1000)));
         desk.call(withdrawal);
-        desk.call(new Call.Transfers(2, "behind", "h", 0, List.of(new Row(ANN, USD, 5))));
+        desk.call(new Call.Transfers(2, "wire", "h", 1, List.of(new Row(ANN, USD, 5))));
         venue.turn(0);
         revoke();
         venue.run();
@@ -72,6 +72,19 @@ class RevocationTest extends Story {
         assertThat(venue.balance(ANN, USD).total()).isEqualTo(1000);
         assertThat(client.ask(withdrawal)).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
         assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void aChunkThatHasMovedMoneyStopsWithoutSayingThatItHadNoEffect() {
+        desk.send(buy(1, BTC_USD, 10, 100));
+        desk.send(cancel(2, BTC_USD, 1));
+        desk.call(new Call.Transfers(1, "file", "h", 0, List.of(new Row(BOB, USD, 5), new Row(ANN, USD, -1000))));
+        venue.turn(0);
+        revoke();
+        venue.run();
+
+        assertThat(desk.replies).containsExactly(new Reply.Failed(1, Reason.NOT_READY));
+        assertThat(venue.balance(ANN, USD).total()).isEqualTo(1000);
     }
 
     @Test

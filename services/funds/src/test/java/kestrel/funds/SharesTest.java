@@ -36,6 +36,20 @@ class SharesTest extends Story {
     }
 
     @Test
+    void manyKeysTogetherLeaveRoomForOneThatHoldsNothing() {
+        for (int key = 0; key < 20; key++) {
+            FakeClient firm = FakeClient.attached(venue, 0, new Key("firm-" + key, "", Key.Access.TRADE, ANN, ANN), 1);
+            int rested = -1;
+            do {
+                firm.answeredUpTo = firm.send(buy(++lastId, BTC_USD, 1, 1));
+                venue.run();
+                rested++;
+            } while (firm.answer(firm.answeredUpTo).equals("locked 1"));
+            assertThat(rested).as("orders of key %d", key).isPositive();
+        }
+    }
+
+    @Test
     void aKeyCannotFillTheNotes() {
         assertThat(restUntilRefused(id -> buy(id, BTC_USD, 1, 1).with(LABELLED)))
                 .isEqualTo(224);

@@ -66,6 +66,18 @@ class TransferTest extends Story {
     }
 
     @Test
+    void aWithdrawalThatNeedsADeadShardFailsAtOnceAndLogsNothing() {
+        answers(buy(1, BTC_USD, 100, 10));
+        group.deadShards.set(0);
+        answers(cancel(2, BTC_USD, 1));
+        long logged = group.bodyBytes;
+        assertThat(transfer("out", new Row(ANN, USD, -1))).isEqualTo(new Reply.Failed(1, Reason.RESULTS_PENDING));
+        assertThat(group.bodyBytes).isEqualTo(logged);
+        group.deadShards.clear();
+        assertThat(transfer("out", new Row(ANN, USD, -1))).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
+    }
+
+    @Test
     void lockedOrUnsettledMoneyCannotBeWithdrawn() {
         venue.settlementStopped = true;
         answers(buy(1, BTC_USD, 100, 10), sell(1, BTC_USD, 100, 4));

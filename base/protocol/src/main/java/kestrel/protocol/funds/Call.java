@@ -164,8 +164,8 @@ public sealed interface Call
 
     /**
      * Part of a batch of transfers, each row of which is applied once. Answered by {@link Reply.Transferred}. Chunks
-     * may be pipelined, up to {@link #MAX_IN_FLIGHT}; one that would leave a gap fails retryably. Every partition
-     * should get a chunk, even an empty one, so that each knows the batch's hash.
+     * may be pipelined, up to {@link #MAX_IN_FLIGHT}; one that would leave a gap fails retryably. Partition 0
+     * should get the first chunk, even an empty one, so that it knows every batch's hash.
      *
      * @param contentHash any digest of the whole batch. The same {@code batchId} with another is a mismatch, as are other rows than those decided
      * @param firstRow counts from zero over the batch's rows that belong to this partition's {@code Listing.founder}

@@ -8,7 +8,7 @@ import kestrel.protocol.Protection;
 
 /**
  * What may be listed, whether a new venue's files or an operator asks. Each check throws {@link Declined}. What an
- * earlier release listed is left as it is.
+ * earlier release listed stays listed.
  */
 public final class ListingRules {
     /** With this many, all accounts together can hold 9.2 million of an asset. */
@@ -37,12 +37,21 @@ public final class ListingRules {
     public static void checkFees(Pair pair, Asset base) {
         for (int bps : new int[] {pair.takerFeeBps(), pair.makerFeeBps()}) {
             Declined.unless(bps >= 0 && bps <= Pair.BPS, "a fee is from 0 to " + Pair.BPS + " basis points");
-            if (pair.lotUnits() < Pair.BPS
-                    && pair.lotUnits() * bps % Pair.BPS != 0
-                    && base.decimals() < Asset.DEFAULT_DECIMALS) {
+            if (overcharges(pair, base, bps)) {
                 throw new Declined(overcharge(pair.lotUnits(), base, bps));
             }
         }
+    }
+
+    /** Only a pair that a release before 0.3.0 listed can. */
+    public static boolean overcharges(Pair pair, Asset base) {
+        return overcharges(pair, base, pair.takerFeeBps()) || overcharges(pair, base, pair.makerFeeBps());
+    }
+
+    private static boolean overcharges(Pair pair, Asset base, int bps) {
+        return pair.lotUnits() < Pair.BPS
+                && pair.lotUnits() * bps % Pair.BPS != 0
+                && base.decimals() < Asset.DEFAULT_DECIMALS;
     }
 
     public static void checkProtection(Protection protection) {

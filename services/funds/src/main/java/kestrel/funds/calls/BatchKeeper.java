@@ -2,6 +2,7 @@ package kestrel.funds.calls;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntPredicate;
 import kestrel.funds.Barriers;
 import kestrel.funds.FundsState;
 import kestrel.funds.Recorder;
@@ -63,11 +64,11 @@ final class BatchKeeper {
         this.ledger = ledger;
     }
 
-    /** Frees slots, so no chunk may be in progress. The batch in the slot {@code wanted} stays. */
-    void makeRoom(int limit, int wanted) {
+    /** Frees slots, but for those that are wanted. */
+    void makeRoom(int limit, IntPredicate wanted) {
         for (int left = SLOTS_AT_ONCE; left > 0 && state.batches.records() - stayingRecords >= limit; left--) {
             hand = hand + 1 < state.batches.slotLimit() ? hand + 1 : 1;
-            RetireBatch retirement = hand == wanted || staying.contains(hand)
+            RetireBatch retirement = wanted.test(hand) || staying.contains(hand)
                     ? null
                     : state.batches.retirement(
                             hand, state.partition, state.listing().partitions());

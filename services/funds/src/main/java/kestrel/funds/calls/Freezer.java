@@ -1,43 +1,58 @@
 package kestrel.funds.calls;
 
-import java.util.Collections;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import kestrel.funds.FundsState;
+import kestrel.funds.Recorder;
 import kestrel.funds.Removals;
 import kestrel.funds.Waiters;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
-import kestrel.protocol.Venue;
-import org.jspecify.annotations.Nullable;
 
-/** Takes frozen accounts' orders off the books. A new leader looks at every frozen account, in case the last one died first. */
+/** Takes frozen accounts' orders off the books. A new leader goes on with what the last one left. */
 public final class Freezer {
     private final FundsState state;
+    private final Recorder recorder;
     private final Removals removals;
     private final Waiters waiters;
-    private List<Long> seen = List.of();
+    private final Set<Long> clearing = new HashSet<>();
 
-    public Freezer(FundsState state, Removals removals, Waiters waiters) {
+    public Freezer(FundsState state, Recorder recorder, Removals removals, Waiters waiters) {
         this.state = state;
+        this.recorder = recorder;
         this.removals = removals;
         this.waiters = waiters;
+        if (state.venue() != null) {
+            // An earlier release left no note of what it owed.
+            state.venue().frozen().forEach(this::start);
+        }
+        follow();
     }
 
-    public void follow(@Nullable Venue venue) {
-        if (venue == null || state.isPaused()) {
-            // Accounts may change partition in a pause, so all are looked at again after it.
-            seen = List.of();
-            return;
+    /** Call it after each change of the venue. */
+    public void follow() {
+        state.clearings.owed().forEach(this::start);
+    }
+
+    private void start(long account) {
+        if (clearing.add(account)) {
+            // Accounts may change partition in a pause.
+            waiters.add(() -> !state.isPaused() && clear(account));
         }
-        for (long account : venue.frozen()) {
-            if (state.owns(account) && Collections.binarySearch(seen, account) < 0) {
-                waiters.add(() -> state.isPaused() || !state.restrictions.isFrozen(account) || clear(account));
-            }
-        }
-        seen = venue.frozen();
     }
 
     private boolean clear(long account) {
+        boolean owed = state.clearings.isOwed(account);
+        if (state.owns(account) && (owed || state.restrictions.isFrozen(account)) && !removeAll(account)) {
+            return false;
+        }
+        if (owed) {
+            recorder.endClearing(account);
+        }
+        return clearing.remove(account);
+    }
+
+    private boolean removeAll(long account) {
         if (!removals.isReady(account, Request.ALL_PAIRS) || !waiters.spend(1)) {
             return false;
         }

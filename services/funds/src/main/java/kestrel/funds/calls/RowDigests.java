@@ -45,10 +45,13 @@ final class RowDigests {
                 Math.min(batches.nextRow(batch), chunk.firstRow() + chunk.rows().size());
         for (long row = chunk.firstRow(); row < end; row = endOfBlock(batch, row)) {
             Digest decided = batches.rows.digest(batch, row / BLOCK_ROWS);
-            boolean same = decided == null
-                    || (row % BLOCK_ROWS == 0 && endOfBlock(batch, row) <= end
-                            ? chain(EMPTY, chunk, row, endOfBlock(batch, row)).equals(decided)
-                            : batches.rows.isAllFrom(batch, row / BLOCK_ROWS, keyTag));
+            if (decided == null) {
+                continue;
+            }
+            boolean whole = row % BLOCK_ROWS == 0 && endOfBlock(batch, row) <= end;
+            boolean same = whole
+                    ? chain(EMPTY, chunk, row, endOfBlock(batch, row)).equals(decided)
+                    : batches.rows.isAllFrom(batch, row / BLOCK_ROWS, keyTag);
             if (!same) {
                 return false;
             }

@@ -4,7 +4,10 @@ import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import kestrel.funds.Barriers;
 import kestrel.funds.Caller;
@@ -29,7 +32,7 @@ import kestrel.state.RetiredBatches;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies chunks of transfers one at a time, in order of arrival. A final reason is logged as its row's result. A
+ * Applies chunks of transfers in order of arrival, but for those that wait for results, which hold up only their own batch. A final reason is logged as its row's result. A
  * retryable one fails the call and leaves the row undecided, for a rerun to go on from.
  */
 public final class TransferRequests {
@@ -80,6 +83,7 @@ public final class TransferRequests {
             if (chunks.isEmpty()) {
                 waiters.add(this::advance);
             }
+            waiters.wake();
             chunks.add(new Chunk(caller, sender.keyId(), call, isDisplaced));
         }
     }
@@ -90,18 +94,22 @@ public final class TransferRequests {
     }
 
     private boolean advance() {
-        while (!chunks.isEmpty() && waiters.spend(1)) {
-            Chunk chunk = chunks.element();
-            Reply reply = chunk.isDisplaced.getAsBoolean()
-                    ? new Reply.Failed(chunk.call.callId(), Reason.NOT_READY)
-                    : chunk.advance();
+        Set<String> waitingBatches = new HashSet<>();
+        for (Iterator<Chunk> each = chunks.iterator(); each.hasNext() && waiters.spend(1); ) {
+            Chunk chunk = each.next();
+            Reply reply = waitingBatches.contains(chunk.call.batchId()) ? null : chunk.advance();
             if (reply == null) {
-                return false;
+                waitingBatches.add(chunk.call.batchId());
+            } else {
+                outbox.reply(chunk.caller, reply);
+                each.remove();
             }
-            outbox.reply(chunk.caller, reply);
-            chunks.remove();
         }
         return chunks.isEmpty();
+    }
+
+    private boolean isInProgress(int batch) {
+        return chunks.stream().anyMatch(chunk -> chunk.batch == batch);
     }
 
     private @Nullable Reason refusal() {
@@ -160,7 +168,12 @@ public final class TransferRequests {
         Reply advance() {
             // The call fails, and not its row, which would use up the batch's id.
             if (state.restrictions.isRevoked(caller.keyTag())) {
-                return new Reply.Failed(call.callId(), Reason.FORBIDDEN);
+                // A final reason would say that this call had no effect.
+                boolean begun = batch != NONE && rowsDone() > repeated;
+                return new Reply.Failed(call.callId(), begun ? Reason.NOT_READY : Reason.FORBIDDEN);
+            }
+            if (isDisplaced.getAsBoolean()) {
+                return new Reply.Failed(call.callId(), Reason.NOT_READY);
             }
             Reason failure = batch == NONE ? start() : null;
             if (failure != null) {
@@ -186,7 +199,7 @@ public final class TransferRequests {
                     recorder.passRow(batch);
                 } else if (!reason.retryable()) {
                     recorder.failTransfer(batch, reason);
-                } else if (reason == Reason.RESULTS_PENDING && !waiters.hasPassed(deadline)) {
+                } else if (reason == Reason.RESULTS_PENDING && !waiters.hasPassed(deadline) && !awaitsDeadShard(row)) {
                     return null;
                 } else {
                     return new Reply.Failed(call.callId(), reason);
@@ -217,7 +230,8 @@ public final class TransferRequests {
             Digest id = Digest.of(call.batchId());
             Reason refusal = refusal();
             if (refusal == null) {
-                keeper.makeRoom(capacity.limits().transferRecords(), state.batches.find(id));
+                int wanted = state.batches.find(id);
+                keeper.makeRoom(capacity.limits().transferRecords(), slot -> slot == wanted || isInProgress(slot));
             }
             if (state.batches.find(id) == NONE && (refusal != null || !keeper.recall(id))) {
                 return refusal != null ? refusal : Reason.RESULTS_PENDING;
@@ -244,6 +258,12 @@ public final class TransferRequests {
             if (refusal == null && state.batches.hasTooManyFailures(batch)) {
                 return Reason.OVERFLOW;
             }
+            // Its sender tries again at once, so this logs nothing.
+            if (refusal == null
+                    && repeated < call.rows().size()
+                    && awaitsDeadShard(call.rows().get(repeated))) {
+                return Reason.RESULTS_PENDING;
+            }
             if (refusal == null) {
                 batch = recorder.startChunk(call.batchId(), call.contentHash(), keyId);
             }
@@ -268,6 +288,14 @@ public final class TransferRequests {
             }
             boolean onlyUnsettled = state.balances.available(balance) >= -row.units();
             return onlyUnsettled && !waiters.hasPassed(deadline) ? Reason.RESULTS_PENDING : Reason.INSUFFICIENT_FUNDS;
+        }
+
+        private boolean awaitsDeadShard(Row row) {
+            if (check(row) != Reason.RESULTS_PENDING) {
+                return false;
+            }
+            Barriers.Wait wait = barrier.waitFor(row.account());
+            return !wait.isOver() && wait.isOnDeadShard();
         }
 
         private Reply result() {

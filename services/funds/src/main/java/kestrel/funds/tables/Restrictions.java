@@ -1,8 +1,10 @@
 package kestrel.funds.tables;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
@@ -11,19 +13,28 @@ import kestrel.protocol.Request;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.operate.ListingRules;
 import org.jspecify.annotations.Nullable;
 
 /** What operators have stopped: pairs that are not open, frozen accounts and revoked keys. */
 public final class Restrictions {
     private final RetiredKeys retiredKeys;
+    private final Clearings clearings;
+    private final BitSet overcharging = new BitSet();
     private long[] frozen = {};
     private long[] revokedKeyTags = {};
 
-    public Restrictions(RetiredKeys retiredKeys) {
+    public Restrictions(RetiredKeys retiredKeys, Clearings clearings) {
+        this.clearings = clearings;
         this.retiredKeys = retiredKeys;
     }
 
     public void set(Venue venue) {
+        Listing listing = venue.listing();
+        for (Pair pair : listing.pairs()) {
+            overcharging.set(
+                    pair.id(), ListingRules.overcharges(pair, listing.assets().get(pair.base())));
+        }
         frozen = venue.frozen().stream().mapToLong(Long::longValue).toArray();
         revokedKeyTags = venue.keys().stream()
                 .filter(Key::revoked)
@@ -48,6 +59,13 @@ public final class Restrictions {
         }
         if (isFrozen(request.account)) {
             return Reason.ACCOUNT_FROZEN;
+        }
+        if (clearings.isOwed(request.account)) {
+            // It would be cancelled with those from before the freeze.
+            return Reason.RESULTS_PENDING;
+        }
+        if (overcharging.get(pair.id())) {
+            return Reason.PAIR_CANCEL_ONLY;
         }
         Protection protection = pair.protection();
         if (protection.isTooLarge(request.quantity)) {

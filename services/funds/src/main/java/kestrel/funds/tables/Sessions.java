@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -39,11 +40,21 @@ public final class Sessions {
 
     private final RecordTable sessions;
     private final RecordTable blocks;
+    private final HeldBlocks held = new HeldBlocks();
 
     public Sessions(Memory memory) {
         sessions = memory.newTable(LAST_BLOCK + 1);
         blocks = memory.newTable(BLOCK_ANSWERS);
         evictions = new Evictions(memory);
+    }
+
+    /** Call it after a load. */
+    public void buildIndex() {
+        for (int block = 1; block < blocks.slotLimit(); block++) {
+            if (blocks.inUse(block)) {
+                held.add((int) blocks.keyA(block), blocks.keyB(block));
+            }
+        }
     }
 
     public static long accepted(long locked) {
@@ -171,6 +182,7 @@ public final class Sessions {
     private int openBlock(int slot, long index) {
         int known = blocks.size();
         int block = blocks.findOrInsert(slot, index);
+        held.add(slot, index);
         sessions.set(slot, LAST_BLOCK, block);
         evictions.addBlocks(slot, blocks.size() - known);
         evictions.onActive(slot);
@@ -178,15 +190,16 @@ public final class Sessions {
     }
 
     private void removeBlocksBelow(int slot, long limit) {
-        long end = Math.min(limit, (highest(slot) >> BLOCK_SHIFT) + 1);
-        for (long index = blockAfter(sessions.get(slot, FLOOR)); index < end; index++) {
+        for (long index = held.first(slot, blockAfter(sessions.get(slot, FLOOR)));
+                index < limit;
+                index = held.first(slot, index)) {
             int block = blocks.find(slot, index);
-            if (block != NONE) {
-                blocks.remove(block);
-                evictions.addBlocks(slot, -1);
-                if (block == sessions.get(slot, LAST_BLOCK)) {
-                    sessions.set(slot, LAST_BLOCK, NONE);
-                }
+            Invariant.check(block != NONE, "a session's answers lie within its window");
+            blocks.remove(block);
+            held.remove(slot, index);
+            evictions.addBlocks(slot, -1);
+            if (block == sessions.get(slot, LAST_BLOCK)) {
+                sessions.set(slot, LAST_BLOCK, NONE);
             }
         }
     }

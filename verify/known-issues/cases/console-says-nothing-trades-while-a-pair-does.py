@@ -30,7 +30,8 @@ def stage(cluster):
     cluster.must("pair", "state", "GOLD-EUR", "open")
     if cluster.decided("POST", "orders", order(1, 1))[0] != 200:
         raise NotStaged("the pair does not trade")
-    flags = ["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking"]
+    flags = ["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking", "--disable-component-update",
+             "--disable-dev-shm-usage", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
     session = "session/" + ask("session", capabilities={"alwaysMatch": {"goog:chromeOptions": {"args": flags}}})["sessionId"]
     ask(f"{session}/url", url=f"http://{cluster.http[0]}/console/")
     ask(f"{session}/execute/sync", script="sessionStorage.setItem('kestrel-key', arguments[0])", args=[":".join(cluster.key("operator"))])

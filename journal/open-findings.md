@@ -1,10 +1,8 @@
 # Findings that are not explained yet
 
-- **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
+Open bugs are in the README's [known issues](../README.md#known-issues), and not here.
 
-- **Overload can cost half of the rate.** Offered 1.1 to 1.3 million a second, [three runs of four](figures-0.4.0.md#the-highest-rate-t3-and-overload) answered only 592,000 to 839,000, two of them on a quiet host.
-  It is new since 0.3.0, which refused in a flood and kept its rate. Each collapse had refusals, and in one the leader's machine was 88% busy at 416,000 a second. So requests may be piling up in `RequestQueues`.
-  Leaving small takers out of the pacing of sweeps (`d5784afb`) did not cure it.
+- **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
 - **A gateway's death with 10,000 connections open caused 9,306 reconnects**, where about half as many were expected, and the slowest result took 3.1 s (seed 103311259).
 
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
@@ -17,10 +15,10 @@
 - **An overloaded funds leader allocates heavily.** In three runs on [separate machines](scaling-out.md#rate-against-cores), up to `7a8dadd1`, its memory grew by 500 to 900 MB within seconds, and in two of them one pair waited 3 s.
 - **After a split on 4-core machines, `bench --door all` at 300,000 a second clears its backlogs slowly.** In [three runs under faults](outside-check.md#the-check-of-release-040) it answered 264,000 to 294,000 a second, and
   in the worst its sender was 30 s behind. The new members shared hosts with settlement and the spare, half of the FIX orders then wait for a third commit, and one 8-core driver sent and checked everything. Which of those it was is not known.
+- **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
+- **`chaos labelled-flood --seed 932198180` and `largest-calls --seed 440563743` each failed on one election**, at a reduced size on a crowded host.
 
 ## Explained, and not fixed
-
-A leader that was deposed and loaded its state again went from 1,426 to 2,451 MiB and stayed there, at `55a8fd73`, and likewise at `1e30b6ab`. The old state is probably garbage that nothing collects.
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).
 
@@ -28,9 +26,6 @@ One key can still make other shards wait over 100 ms, though nobody is refused (
 `chaos fan-out` gave 1.5 s. There the ordinary clients reconnect, and probably then compete for catch-up feeds with the key's returning connections.
 
 On 4-core machines the planned warm-up ends early, so a member's [first time as leader](failover.md#the-runs) can take over 2 s to clear a backlog.
-
-While one funds partition is down, a FIX session or a named WebSocket session cannot log on, even for other partitions' accounts, since it must first
-learn what became of its earlier requests. Nothing is matched for anyone: shards merge all partitions by stamp.
 
 ## The cursor that expired while its client was running
 

@@ -25,6 +25,9 @@ find_jdk() {
 # record_cache LIB CACHE. The JDK's ahead-of-time cache only speeds up starts, so a failure to record it is no error.
 # CACHE.light is for matching processes that start in crowds.
 record_cache() {
+  # KESTREL_NO_CACHE saves a build the time of this rehearsal, which was not measured. It is off since the cache speeds
+  # up every start: from kill -9 to live takes 0.4 to 0.6 s with it (journal/runtime.md). Set it for a build that runs
+  # once, or where nothing may listen on loopback.
   [[ -z ${KESTREL_NO_CACHE:-} ]] || return 0
   rehearse "$1" "$2.light" light &
   rehearse "$1" "$2" usual
@@ -88,6 +91,8 @@ launch() {
     audit | deposit | withdraw) jvm_options+=(-XX:+UseTransparentHugePages) ;;
   esac
   if [[ -f $cache ]]; then jvm_options+=(-Dkestrel.cache="$cache"); fi
+  # Empty by default, since the options above and in jvm/ are the ones that were measured (journal/runtime.md). Set it
+  # for what only the host knows, such as a heap size, or to profile. It has no measured gain.
   read -r -a extra_options <<<"${KESTREL_JAVA_OPTIONS:-}"
   # The JVM's own warnings would otherwise land among the results, on standard output.
   exec "$JAVA_HOME/bin/java" -Xlog:disable -Xlog:all=warning:stderr "${jvm_options[@]}" \

@@ -23,9 +23,11 @@ public interface ReportListener {
     default void onCursor(ReportCursor cursor) {}
 
     /**
-     * Returns whether to go on with only the gap's fills, which then come in their order, each once. Otherwise the client
-     * stops as {@code cursor_expired}, since a program that waits for the other events would wait for ever. After a
-     * reconnect within a gap, this is called again for the rest of it.
+     * Returns whether to go on with only the gap's fills, which then come in their order, each once. Otherwise the
+     * client stops as {@code cursor_expired}, since a program that waits for the other events would wait for ever.
+     * After a reconnect within a gap, this is called again for the rest of it. Crossing a gap gains every missed fill
+     * without a new start, so return true if the program can then read its open orders again. That gain was not
+     * measured (journal/gaps.md).
      */
     default boolean onGap(Gap gap) {
         return false;

@@ -8,7 +8,13 @@ package kestrel.protocol;
  * @param openOrders the key can place no resting order for an account that has this many open orders
  */
 public record Allowance(int requestsPerSecond, int openOrders) {
+    /**
+     * For the keys that a cluster is made with, which its tools need at full speed. {@code key issue} gives {@link
+     * #DEFAULT}, which keeps one firm from using up the venue, so give each firm such a key. What the limits gain by
+     * themselves was not measured; the nearest journal entry is journal/bounded-work.md.
+     */
     public static final Allowance UNLIMITED = new Allowance(0, 0);
+
     public static final Allowance DEFAULT = new Allowance(10_000, 100_000);
 
     public Allowance {

@@ -8,7 +8,13 @@ package kestrel.protocol;
  * @param maxLots the largest quantity of one order
  */
 public record Protection(int collarBps, long minValueUnits, long maxLots) {
+    /**
+     * What a pair has until it is given guards, since the right values depend on its prices. Set them for any pair that
+     * customers trade: without a collar, a market sell can trade at 0.01 straight after trades at 100. Neither their
+     * gain nor their cost was measured (journal/price-protection.md).
+     */
     public static final Protection NONE = new Protection(0, 0, 0);
+
     public static final int MAX_COLLAR_BPS = 1_000_000;
 
     /** Divides, since the value of a large order may overflow. The price is positive. */

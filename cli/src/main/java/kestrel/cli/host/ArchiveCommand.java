@@ -26,6 +26,11 @@ import picocli.CommandLine.Option;
             "With only --dir, it says where the archive is, and copies to the bucket what is only in this host's folder."
         })
 public final class ArchiveCommand implements Runnable {
+    /**
+     * A bucket keeps the archive off the venue's own disks. It is off since it needs storage and credentials that only
+     * an operator has; use it where the hosts share no safe folder. Its gain was not measured, but a 40 s outage of it
+     * refused nothing at 30,000 requests a second (journal/monitoring.md).
+     */
     static final class BucketOptions {
         @Option(
                 names = "--endpoint",
@@ -53,6 +58,10 @@ public final class ArchiveCommand implements Runnable {
         @Nullable
         String prefix;
 
+        /**
+         * Off, since the ledger would cross the network in the clear. It is for a server without TLS on a network that
+         * you trust. No gain was measured, and no journal entry covers it; the nearest is journal/monitoring.md.
+         */
         @Option(names = "--plaintext", description = "Allow an http:// endpoint that is not on loopback.")
         boolean plaintext;
     }

@@ -39,6 +39,7 @@ public final class InitCommand implements Runnable {
     @Option(names = "--host", paramLabel = "NAME=HOST", description = "Puts one process on a host. May be repeated.")
     Map<String, String> hostOf = new LinkedHashMap<>();
 
+    /** {@link kestrel.cluster.ClusterFile} says when to turn this and {@code --tls} on. */
     @Option(names = "--test", description = "Allow bench and chaos to send made-up money and orders to this cluster.")
     boolean test;
 

@@ -54,6 +54,11 @@ public final class ShardCommand {
         }
     }
 
+    /**
+     * At 150,000 requests a second on a crowded host, this took the busiest shard's processes from 99% of a core each
+     * to 56% and 9%. No shard is isolated by default, since it loads the other processes and can use up the spare. Use
+     * it for a pair that stays hot (journal/hot-pair.md).
+     */
     @Command(name = "isolate", description = "Gives a busy pair's shard two processes of its own, while it trades.")
     static final class Isolate implements Runnable {
         @Mixin

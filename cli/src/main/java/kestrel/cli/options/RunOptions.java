@@ -70,12 +70,21 @@ public final class RunOptions {
     @Option(names = "--checker-threads", paramLabel = "N", description = "Default: by the rate.")
     int checkerThreads;
 
+    /**
+     * Checking costs 2.6 µs a request, about as much as the cluster, and keeping the record only a sixth of a core for
+     * each million a second. It is off since the record grows with the run. Use it for short runs near the highest rate
+     * (journal/rate.md).
+     */
     @Option(
             names = "--check-later",
             description =
                     "Keep the record in memory and check it after the traffic, which leaves more cores to the cluster.")
     boolean checkLater;
 
+    /**
+     * Keeps a cold start's backlog out of the figures; its gain alone was not measured. It is off since it hides how a
+     * cold cluster takes the full rate. Use it near the highest rate (journal/rate.md, journal/outside-check.md).
+     */
     @Option(names = "--ramp", description = "Raise the rate in ten steps during the first half of the warm-up.")
     boolean ramp;
 

@@ -30,6 +30,7 @@ public final class ShapeOptions {
     @Option(names = "--gateways", paramLabel = "N", description = "Gateway processes. Default: 2.")
     int gateways = 2;
 
+    /** {@link kestrel.cluster.ClusterFile} says what this gains, and why it is off. */
     @Option(names = "--spin", description = "Keep a core busy for each process and sending thread, for lower latency.")
     boolean spin;
 

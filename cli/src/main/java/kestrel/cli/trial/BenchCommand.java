@@ -55,11 +55,19 @@ public final class BenchCommand implements Runnable {
     @Option(names = "--resting-orders", paramLabel = "N", description = "A deep book on the busiest pair. Default: 0.")
     long restingOrders;
 
+    /**
+     * Checks more promises. It is off since its reads add to the load that is timed, by an amount that was not
+     * measured. Use it when faults are staged from outside (journal/outside-check.md).
+     */
     @Option(
             names = "--chaos-checks",
             description = "Also read balances after fills on another gateway, and end by cancelling everything.")
     boolean chaosChecks;
 
+    /**
+     * Shows where the latency goes. It is off since each process then notes one batch in eight, at a cost that was not
+     * measured. Use it to explain a figure (journal/funds-threads.md).
+     */
     @Option(names = "--stages", description = "Also report the time that requests spend in each stage.")
     boolean stages;
 

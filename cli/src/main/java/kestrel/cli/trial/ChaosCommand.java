@@ -47,6 +47,10 @@ public final class ChaosCommand implements Runnable {
     @Option(names = "--surge", paramLabel = "N", description = "How many times the rate overload offers. Default: 15.")
     int surge = 15;
 
+    /**
+     * Shows on one host what a real link's limit does. It is off since it changes the figures; use it to stand in for
+     * small machines. It has no gain to measure (journal/bounded-work.md).
+     */
     @Option(
             names = "--link-mbit",
             paramLabel = "N",

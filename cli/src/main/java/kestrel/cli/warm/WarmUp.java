@@ -195,6 +195,11 @@ public final class WarmUp {
         });
     }
 
+    /**
+     * {@code KESTREL_NO_WARM_UP} shortens {@code up}: 3 s against 11 to 13, on a crowded host. It is off since a cold
+     * cluster's results took 100 to 140 ms in the first second. Set it for tests that start many clusters
+     * (journal/warm-up.md).
+     */
     private static boolean isWanted() {
         return System.getenv().getOrDefault("KESTREL_NO_WARM_UP", "").isEmpty();
     }

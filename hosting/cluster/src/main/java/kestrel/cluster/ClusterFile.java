@@ -21,8 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param id stamped on every data file
  * @param history the one that the restore which made the folder began. {@link History#UNKNOWN} if none did, or if a release
  *     before 0.5.0 did
- * @param test whether generated money and traffic may be sent to the cluster
- * @param tls whether every connection is encrypted
+ * @param test whether generated money and traffic may be sent to the cluster. It is off so that made-up money never
+ *     reaches a real ledger; turn it on for {@code bench} and {@code chaos}. It has no gain to measure, and no journal
+ *     entry; the nearest is journal/load.md
+ * @param spin whether loops keep a core busy each, and never block. That once gave a result p50 / p99 of 0.8 / 3.9 ms
+ *     against 1.0 / 5.2. It is off since own cores and brief polling, the default, did as well: 0.8 / 3.7
+ *     (journal/cores.md). Try it where processes cannot claim cores, and cores are to spare
+ * @param tls whether every connection is encrypted. By default it is on unless all is on loopback, where nothing
+ *     leaves the host; turn it on there to try a firm's TLS. Between machines, single runs had a result p50 / p99 of
+ *     4.8 / 9.9 ms without it, and 4.9 / 11.7 and 5.6 / 14.6 with it (journal/small-machines.md)
  */
 public record ClusterFile(
         long id,

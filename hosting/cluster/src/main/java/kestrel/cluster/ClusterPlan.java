@@ -200,7 +200,11 @@ public final class ClusterPlan {
         }
     }
 
-    /** A cluster's ports look free while it is down, so JVMs that make clusters side by side can each take a lane. */
+    /**
+     * A cluster's ports look free while it is down, so JVMs that make clusters side by side can each take a lane. The
+     * property is off since a lane has fewer ports; the system tests set it for each fork. It prevents clashes, and its
+     * gain was not measured (journal/commands.md).
+     */
     static int findFreePorts(int count) {
         Integer lane = Integer.getInteger("kestrel.portLane");
         int width = AUTOMATIC_PORTS / (lane == null ? 1 : PORT_LANES);

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * interrupted.
  */
 public final class ScratchCluster implements AutoCloseable {
-    /** A system property for tests: a folder in which each cluster is made, and leaves its processes' notes. */
+    /**
+     * A system property for tests: a folder in which each cluster is made, and leaves its processes' notes. One failure
+     * is then enough to find a cause. It is off since nothing deletes those notes. It has no gain to measure, and no
+     * journal entry of its own.
+     */
     public static final String NOTES_PROPERTY = "kestrel.scratchNotes";
 
     private final @Nullable String notes = System.getProperty(NOTES_PROPERTY);

@@ -20,13 +20,27 @@ public enum Setting {
     STANDBY_PACE_US(2000, 0),
     /** The least time between two sends to settlement, or of the ledger to funds. */
     SETTLEMENT_PACE_US(10_000, 0),
-    /** How many of the spares carry the matching processes' links to the rest. See {@link Relays}. */
+    /**
+     * How many of the spares carry the matching processes' links to the rest. See {@link Relays}. With about 100
+     * matching machines they cut result p50 / p99 from 18.7 / 83.5 ms to 12.3 / 38.5, but with 40 they added 3.8 ms at
+     * the median. So they are off up to 48 matching processes, and {@code init} turns them on above that
+     * (journal/scaling-out.md).
+     */
     RELAYS(0, 0),
     /** Unless it is 0, a busy process on a host with 16 cores or more takes one for itself. */
     OWN_CORES(1, 0),
-    /** The most memory that funds counts on in any process. With 0, the processes of a host divide its memory. */
+    /**
+     * The most memory that funds counts on in any process. With 0, the processes of a host divide its memory. It is off
+     * since those shares are right wherever processes can see that they share a host. Set it where they cannot, as in
+     * containers with no memory limit, so that orders are refused before the kernel kills a process. Its gain was not
+     * measured; journal/hosts.md has the shares.
+     */
     MEMORY_BYTES(0, 0),
-    /** 1 lets chaos runs make a test cluster's machines slow, full or cut off. Other clusters ignore it. */
+    /**
+     * 1 lets chaos runs make a test cluster's machines slow, full or cut off. Other clusters ignore it. It is off since
+     * it only does harm: turn it on to test that a sick machine is passed over. It has no gain to measure, and no
+     * journal entry; the nearest is journal/sick-machines.md.
+     */
     AILMENTS(0, 0),
     /** The most batches of transfers that funds holds in memory. Older ones are looked up in the ledger. */
     HELD_BATCHES(1 << 18, 2),
@@ -48,7 +62,11 @@ public enum Setting {
     SNAPSHOT_INTERVAL_MS(120_000, 1),
     /** How long shard logs are kept for clients that resume, while the disk has room. */
     RESUME_GRACE_MS(30_000, 0),
-    /** 1 keeps the whole funds log in the archive, as the ledger is. */
+    /**
+     * 1 keeps the whole funds log in the archive, as the ledger is. Requests that never traded are then kept for good.
+     * It is off since that takes 25 bytes a request, or 650 GB a day at the peak rate, and a restore needs only what
+     * follows a backup. Turn it on where every request must stay on record (journal/histories.md).
+     */
     ARCHIVE_FUNDS_LOG(0, 0),
     /** The time between background checks of each log and its snapshots. */
     SCRUB_INTERVAL_MS(600_000, 1),

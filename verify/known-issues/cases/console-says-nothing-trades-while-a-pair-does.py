@@ -33,7 +33,7 @@ def stage(cluster):
     flags = ["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking", "--disable-component-update",
              "--disable-dev-shm-usage", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
     session = "session/" + ask("session", capabilities={"alwaysMatch": {"goog:chromeOptions": {"args": flags}}})["sessionId"]
-    ask(f"{session}/url", url=f"http://{cluster.http[0]}/console/")
+    ask(f"{session}/url", url=f"http://{cluster.http[0]}/")
     ask(f"{session}/execute/sync", script="sessionStorage.setItem('kestrel-key', arguments[0])", args=[":".join(cluster.key("operator"))])
     while not ask(f"{session}/execute/sync", script="return document.getElementById('served-by').textContent", args=[]):
         time.sleep(0.5)

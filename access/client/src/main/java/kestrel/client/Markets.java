@@ -35,6 +35,13 @@ public final class Markets {
         return listing;
     }
 
+    /** Whichever of the two has the later listing. Pairs and assets are only ever added. */
+    public Markets orLater(Markets other) {
+        boolean lacksSome = other.listing.pairs().size() > listing.pairs().size()
+                || other.listing.assets().size() > listing.assets().size();
+        return lacksSome ? other : this;
+    }
+
     public Pair pair(int id) {
         return listing.pairs().get(id);
     }

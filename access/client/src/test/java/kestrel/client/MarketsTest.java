@@ -37,6 +37,14 @@ class MarketsTest {
     }
 
     @Test
+    void ofTwoListingsTheOneWithMorePairsIsTheLater() {
+        Markets earlier = new Markets(new Listing(1, 1, markets.listing().assets(), List.of()));
+
+        assertThat(earlier.orLater(markets)).isSameAs(markets);
+        assertThat(markets.orLater(earlier)).isSameAs(markets);
+    }
+
+    @Test
     void rejectsQuantitiesAmountsAndNames() {
         assertThatThrownBy(() -> markets.lots(0, "0.0015")).hasMessageStartingWith("off_lot");
         assertThatThrownBy(() -> markets.units(1, "0.0000001")).hasMessageStartingWith("bad_amount");

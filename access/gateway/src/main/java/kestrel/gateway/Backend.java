@@ -62,9 +62,6 @@ interface Backend extends Agent {
 
     boolean reachesFunds(int partition);
 
-    /** Goes to the first partition's leader and back. The answer is false if there is none, or its link closes. */
-    void echo(Consumer<Boolean> answered);
-
     /**
      * Asks each member of the first partition whether {@link #venue} is up to date, unless it has yet to answer the last
      * question. {@code vouched} runs for each that says so.

@@ -115,6 +115,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void endEntry() {
+        requireListed(reports.highestPair());
         send(Objects.requireNonNull(frame));
         sendNews();
         dropEntry();
@@ -159,6 +160,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void onMissed(int shard, long stamp, List<MissedFill> fills) {
+        fills.forEach(fill -> requireListed(fill.pair()));
         send(new GatewayMessage.Missed(shard, stamp, fills));
     }
 
@@ -181,6 +183,13 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     public void onSynced(long id) {
         synced = new GatewayMessage.Synced(id);
         sendSynced();
+    }
+
+    /** The shards are read apart from the venue. The client resumes, on a gateway that can tell it of the pair first. */
+    private void requireListed(int pair) {
+        if (pair >= Objects.requireNonNull(door.venue).listing().pairs().size()) {
+            close(Closure.NOT_READY, "the gateway has yet to hear of a pair that is trading");
+        }
     }
 
     /** Sends those that the client is ready for. */
@@ -206,8 +215,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     void sendStatus() {
         if (loggedOn != null) {
             toldImpairment = door.impairment;
-            ReportCursor cursor =
-                    subscription == null || subscription.inDoubt ? NO_CURSOR : notices.told(subscription.reached());
+            ReportCursor cursor = subscription == null || subscription.inDoubt || subscription.isStarting
+                    ? NO_CURSOR
+                    : notices.told(subscription.reached());
             send(new GatewayMessage.Status(door.impairment, door.paceMillis(), cursor));
         }
     }

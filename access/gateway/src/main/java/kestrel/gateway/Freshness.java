@@ -1,46 +1,27 @@
 package kestrel.gateway;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import kestrel.platform.Agent;
 
 /**
- * Makes sure that the gateway has heard of every key, before it calls one bad. A gateway that was paused or is cut off
- * may lack one that has been issued. Funds sends each venue on the link that carries the echo, so the venue comes first.
+ * Makes sure that the gateway has heard of every key, pair or asset, before it calls one unknown. A gateway that was paused or is
+ * cut off may lack one that is in use elsewhere. It asks the first partition, which decides them.
  */
-final class Freshness {
-    private final Backend backend;
-    private List<Consumer<Boolean>> waiting = new ArrayList<>();
-    private List<Consumer<Boolean>> asked = List.of();
-    private @Nullable Boolean echoed;
+final class Freshness implements Agent {
+    private final Probe probe;
 
-    Freshness(Backend backend) {
-        this.backend = backend;
+    Freshness(Backend backend, Forwarder forwarder) {
+        probe = new Probe(backend, forwarder, () -> 0);
     }
 
     /** The answer is true once the venue is at least as new as funds' is now, and false if funds is out of reach. */
     void confirm(Consumer<Boolean> answer) {
-        waiting.add(answer);
+        probe.ask(places -> answer.accept(places != null));
     }
 
-    /** Call it after the latest venue has been taken. One echo at a time serves all who wait. */
-    void step() {
-        deliver();
-        if (asked.isEmpty() && !waiting.isEmpty()) {
-            asked = waiting;
-            waiting = new ArrayList<>();
-            backend.echo(answered -> echoed = answered);
-            deliver();
-        }
-    }
-
-    private void deliver() {
-        if (echoed != null) {
-            boolean fresh = echoed;
-            echoed = null;
-            asked.forEach(answer -> answer.accept(fresh));
-            asked = List.of();
-        }
+    /** Call it after the latest venue has been taken. */
+    @Override
+    public long step(long nowNanos) {
+        return probe.step(nowNanos);
     }
 }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import kestrel.history.Historian;
 import kestrel.history.Page;
 import kestrel.history.Search;
@@ -87,20 +86,6 @@ final class MeshBackend implements Backend {
     }
 
     @Override
-    public void echo(Consumer<Boolean> answered) {
-        Link leader = IntStream.range(0, listedPartitions())
-                .filter(this::reachesFunds)
-                .mapToObj(leaders::leader)
-                .findFirst()
-                .orElse(leaders.leader(0));
-        if (leader == null) {
-            answered.accept(false);
-        } else {
-            leader.call(MessageType.ECHO, new Encoder(0), answer -> answered.accept(answer != null));
-        }
-    }
-
-    @Override
     public void askToVouch(Runnable vouched) {
         // Followers too, since the link to a flooded leader can hold seconds of requests.
         for (Link member : leaders.links()) {
@@ -133,9 +118,7 @@ final class MeshBackend implements Backend {
     @Override
     public void wantPartitions(long partitions) {
         wantedPartitions = partitions;
-        streams.stream()
-                .filter(stream -> stream.isShard)
-                .forEach(stream -> stream.upstream.want(narrowed(stream.upstream.spec())));
+        streams.stream().filter(stream -> stream.isShard).forEach(Stream::narrow);
     }
 
     @Override
@@ -233,6 +216,7 @@ final class MeshBackend implements Backend {
         private long checkedPosition;
         private long movedNanos;
         private long takenStamp;
+        private long knownStamp;
         private boolean atEntry;
 
         Stream(int shard, @Nullable Cursor from) {
@@ -246,6 +230,11 @@ final class MeshBackend implements Backend {
                     ? upstreams.open(spec, twins(shard), null)
                     : upstreams.openClaimed(spec, twins(shard), from);
             streams.add(this);
+        }
+
+        void narrow() {
+            var _ = stamp();
+            upstream.want(narrowed(upstream.spec()));
         }
 
         void check(long nowNanos) {
@@ -295,7 +284,11 @@ final class MeshBackend implements Backend {
                 // It is also the time of that entry's events, which the watermark may have passed.
                 return takenStamp;
             }
-            return takenStamp != 0 || upstream.isCaughtUp() ? Math.max(takenStamp, upstream.watermark()) : 0;
+            if (takenStamp != 0 || upstream.isCaughtUp()) {
+                // The stream forgets its watermark when other partitions are wanted, but no entry has been passed.
+                knownStamp = Math.max(knownStamp, Math.max(takenStamp, upstream.watermark()));
+            }
+            return knownStamp;
         }
 
         @Override

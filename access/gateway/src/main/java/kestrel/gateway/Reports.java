@@ -41,11 +41,12 @@ final class Reports implements Agent {
     private final EntryRouter router;
     private final Interest interest;
     private final Gaps gaps;
+    private final Starts starts;
     final Horizon horizon;
     private boolean untidy;
     private long tidyNanos;
 
-    Reports(Backend backend, int shardCount, Stopwatch stopwatch) {
+    Reports(Backend backend, int shardCount, Stopwatch stopwatch, Probe probe) {
         interest = new Interest(backend);
         router = new EntryRouter(index, stopwatch);
         this.shardCount = shardCount;
@@ -56,6 +57,7 @@ final class Reports implements Agent {
                 shards,
                 shard -> new ShardFeeds(
                         shard, backend, shard < shardCount ? router : new NoticeRouter(index, all), all, gaps));
+        starts = new Starts(shards, probe, this::follow);
     }
 
     void onListing(Listing listing) {
@@ -78,6 +80,7 @@ final class Reports implements Agent {
         Subscription subscription = new Subscription(
                 wanted.within(key.firstAccount(), key.lastAccount()),
                 cursor,
+                notices,
                 sink,
                 fanOuts.computeIfAbsent(key.id(), _ -> new FanOut()));
         all.add(subscription);
@@ -85,13 +88,7 @@ final class Reports implements Agent {
         interest.add(subscription.accounts);
         // One that wants no reports has no place in the logs, and so none that could expire.
         if (!subscription.accounts.isEmpty()) {
-            long resumedStamp = cursor.earliestStamp();
-            for (int shard = 0; shard < shardCount; shard++) {
-                shards[shard].add(subscription);
-            }
-            if (notices) {
-                followLane(subscription, resumedStamp);
-            }
+            starts.add(subscription);
         }
         return subscription;
     }
@@ -131,6 +128,7 @@ final class Reports implements Agent {
             due = Math.min(due, shard.step(nowNanos));
         }
         due = router.crowded.isEmpty() ? due : Math.min(due, nowNanos + TURN_NANOS);
+        due = Math.min(due, starts.step(nowNanos));
         due = Math.min(due, gaps.step(nowNanos));
         due = Math.min(due, horizon.step(nowNanos));
         interest.review(nowNanos);
@@ -157,15 +155,16 @@ final class Reports implements Agent {
     }
 
     /** One with no place in the lane starts where its reports do, so that it misses the reversal of none of their fills. */
-    private void followLane(Subscription subscription, long resumedStamp) {
-        ReportCursor cursor = subscription.reached();
-        int lane = cursor.transferLane();
-        long fromStamp = resumedStamp != 0 || shards[lane].isOpen() ? resumedStamp : cursor.earliestStamp();
-        if (cursor.position(lane) == ReportCursor.UNSET && fromStamp != 0) {
-            cursor.advance(lane, 0, 0);
-            cursor.passStamp(lane, fromStamp);
+    private void follow(Subscription subscription, long laneStamp) {
+        for (int shard = 0; shard < shardCount; shard++) {
+            shards[shard].add(subscription);
         }
-        shards[lane].add(subscription);
+        if (subscription.takesNotices) {
+            if (subscription.cursor.position(shardCount) == ReportCursor.UNSET && laneStamp != 0) {
+                subscription.cursor.startAt(shardCount, laneStamp);
+            }
+            shards[shardCount].add(subscription);
+        }
     }
 
     private void finishSyncs() {
@@ -184,9 +183,9 @@ final class Reports implements Agent {
     private boolean isReached(Subscription subscription, Sync sync) {
         for (; sync.shard < sync.stamps.size() && !subscription.accounts.isEmpty(); sync.shard++) {
             Feed feed = subscription.feeds[sync.shard];
-            // Reports that have not started will start after these stamps, so none are owed.
-            boolean started = subscription.cursor.position(sync.shard) != ReportCursor.UNSET;
-            if (started && (feed == null ? 0 : feed.stream.watermark()) < sync.stamps.get(sync.shard)) {
+            // Notices that have not started will start after this stamp, so none are owed.
+            boolean owed = sync.shard < shardCount || subscription.cursor.position(sync.shard) != ReportCursor.UNSET;
+            if (owed && (feed == null ? 0 : feed.stream.watermark()) < sync.stamps.get(sync.shard)) {
                 return false;
             }
         }

@@ -2,6 +2,7 @@ package kestrel.gateway;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import kestrel.platform.Agent;
 import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
@@ -23,15 +24,18 @@ final class Services implements Agent {
     /** Whether funds finds this gateway much slower than the others. */
     boolean sick;
 
+    private final Backend backend;
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
 
     Services(Backend backend, Venue venue, Lease lease) {
+        this.backend = backend;
         this.lease = lease;
         this.venue = venue;
         forwarder = new Forwarder(backend, venue.listing().partitions(), stopwatch);
-        reports = new Reports(backend, venue.listing().shards(), stopwatch);
-        freshness = new Freshness(backend);
+        reports = new Reports(
+                backend, venue.listing().shards(), stopwatch, new Probe(backend, forwarder, this::anyPartition));
+        freshness = new Freshness(backend, forwarder);
         backend.start(forwarder);
         configure(venue);
     }
@@ -64,12 +68,18 @@ final class Services implements Agent {
         return partitions * PARTITION_IMPAIRMENT + reports.unreachableShards() + (sick ? 1 : 0);
     }
 
+    private int anyPartition() {
+        return IntStream.range(0, venue.listing().partitions())
+                .filter(backend::reachesFunds)
+                .findFirst()
+                .orElse(0);
+    }
+
     @Override
     public long step(long nowNanos) {
         stopwatch.step(nowNanos);
         forwarder.fills.step(nowNanos);
-        freshness.step();
-        long due = lease.step(nowNanos);
+        long due = Math.min(freshness.step(nowNanos), lease.step(nowNanos));
         if (lease.isHeld()) {
             due = Math.min(due, reports.step(nowNanos));
         }

@@ -56,9 +56,13 @@ final class ShardFeeds {
         return live.stream.isOpen() && live.stream.isReachable();
     }
 
-    /** Whether a subscription with no place here would get one at once. */
-    boolean isOpen() {
-        return live.stream.isOpen();
+    /** Whether the live feed has a position, and knows its stamp. */
+    boolean hasPlace() {
+        return live.stream.isOpen() && live.stream.stamp() != 0;
+    }
+
+    void place(ReportCursor cursor) {
+        live.advance(cursor);
     }
 
     void add(Subscription subscription) {
@@ -178,7 +182,7 @@ final class ShardFeeds {
 
     /** Returns whether there is a place ahead of the subscription at which a gap could end. */
     private boolean notePresent(Subscription subscription) {
-        if (!isBehindPresent(subscription) && live.stream.isOpen() && live.stream.stamp() != 0) {
+        if (!isBehindPresent(subscription) && hasPlace()) {
             live.advance(subscription.present());
         }
         return isBehindPresent(subscription);

@@ -11,6 +11,7 @@ final class Subscription {
     final Accounts accounts;
     final ReportSink sink;
     final FanOut fanOut;
+    final boolean takesNotices;
 
     /** For each shard and the transfer lane, the feed that is exactly at this subscription's place, or null while it waits for one. */
     final @Nullable Feed[] feeds;
@@ -21,6 +22,9 @@ final class Subscription {
     private @Nullable ReportCursor present;
     /** Its cursor may be ahead of the logs, so the client is not yet told that it holds. */
     boolean inDoubt;
+
+    /** It has yet to get its first place in the logs. See {@link Starts}. */
+    boolean isStarting;
 
     boolean closed;
 
@@ -33,7 +37,8 @@ final class Subscription {
 
     long lastLookup;
 
-    Subscription(Accounts accounts, ReportCursor cursor, ReportSink sink, FanOut fanOut) {
+    Subscription(Accounts accounts, ReportCursor cursor, boolean takesNotices, ReportSink sink, FanOut fanOut) {
+        this.takesNotices = takesNotices;
         this.fanOut = fanOut;
         this.accounts = accounts;
         this.cursor = cursor;

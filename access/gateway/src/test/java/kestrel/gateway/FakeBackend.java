@@ -3,7 +3,6 @@ package kestrel.gateway;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
@@ -21,6 +20,10 @@ final class FakeBackend implements Backend {
     final Set<Integer> lostShards = new HashSet<>();
     boolean fundsCut;
     boolean repliesHeld;
+    boolean venueHeld;
+    /** As when the shards' copies answer, but are not live yet. */
+    boolean stampsUnknown;
+
     boolean reportsHeld;
     long unsentBytes;
     int catchUpStreams;
@@ -56,18 +59,13 @@ final class FakeBackend implements Backend {
 
     @Override
     public Venue venue() {
-        heard = fundsCut && heard != null ? heard : venue.venue;
+        heard = (fundsCut || venueHeld) && heard != null ? heard : venue.venue;
         return heard;
     }
 
     @Override
     public boolean reachesFunds(int partition) {
         return !fundsCut;
-    }
-
-    @Override
-    public void echo(Consumer<Boolean> answered) {
-        answered.accept(!fundsCut);
     }
 
     @Override
@@ -167,7 +165,7 @@ final class FakeBackend implements Backend {
 
         @Override
         public long stamp() {
-            return stamp;
+            return stampsUnknown ? 0 : stamp;
         }
 
         @Override

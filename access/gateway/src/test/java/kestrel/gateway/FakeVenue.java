@@ -28,6 +28,7 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.Trade;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.AnswerRun;
@@ -91,7 +92,7 @@ final class FakeVenue {
     private final long[] pairSeqs = new long[SHARDS];
     private final long[] tradeSeqs = new long[SHARDS];
     private final long[] nextTransferRow = new long[PARTITIONS];
-    private long stamp;
+    private long stamp = Stamp.at(1);
 
     static Venue venue(long version, List<Key> keys) {
         List<Pair> pairs = IntStream.range(0, SHARDS)
@@ -178,6 +179,7 @@ final class FakeVenue {
                 timerCalls.add(timer);
                 yield new AccountReply.TimerSet(timer.callId(), true);
             }
+            case Call.ReadPlaces(long id) -> new Reply.Places(id, stamp, places());
             case Call.ReadProgress(long id) ->
                 new Reply.Progress(
                         id,
@@ -186,6 +188,14 @@ final class FakeVenue {
                         logs.getLast().lastStamp);
             default -> throw new IllegalArgumentException("no test makes the call " + call);
         };
+    }
+
+    private ReportCursor places() {
+        ReportCursor places = new ReportCursor(SHARDS);
+        for (int shard = 0; shard < SHARDS; shard++) {
+            places.advance(shard, logs.get(shard).end, ShardLog.chainAt(logs.get(shard).end), stamp);
+        }
+        return places;
     }
 
     private Reply transfer(int partition, Call.Transfers chunk) {

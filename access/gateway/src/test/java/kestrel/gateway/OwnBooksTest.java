@@ -11,6 +11,7 @@ import kestrel.client.Checkpoint;
 import kestrel.client.Event;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Transfer;
@@ -155,15 +156,14 @@ class OwnBooksTest {
 
     @Test
     void aCheckpointHoldsARequestThatTheClientIsAboutToRefuse() {
-        rig.gatewayHost(0).kill();
-        rig.startGateway(0);
-        rig.backends[0].lostShards.add(PAIR);
         Rig.User first = rig.connect(Rig.optionsFor(0));
-        first.send(buy(1, 5, PAIR));
+        Request limitWithMaxSpend = buy(1, 5, PAIR);
+        limitWithMaxSpend.maxSpend = 1;
+        first.send(limitWithMaxSpend);
 
         Rig.User second = rig.connect(Rig.optionsFor(1).resume(first.client.checkpoint()));
         second.finish();
-        assertThat(second.story()).containsExactly("5 refused shard_recovering");
+        assertThat(second.story()).containsExactly("5 rejected bad_amount");
         assertThat(second.reports.getFirst().tag).isEqualTo(5);
     }
 

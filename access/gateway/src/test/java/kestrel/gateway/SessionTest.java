@@ -126,22 +126,19 @@ class SessionTest {
     }
 
     @Test
-    void aFreshClientSendsNothingToAShardWhoseReportsHaveNotStarted() {
+    void aFreshClientMissesNoEventOfAShardThatItsGatewayHasNeverReached() {
         rig.venue.match(buy(1, 9, 1));
         rig.gatewayHost(0).kill();
         rig.startGateway(0);
         rig.backends[0].lostShards.add(1);
         Rig.User user = rig.connect(Rig.optionsFor(0));
         user.send(buy(1, 1, 1), buy(1, 2, 0));
-        user.finish();
-        rig.backends[0].lostShards.clear();
         rig.run(20);
-        user.send(buy(1, 3, 1));
+        rig.backends[0].lostShards.clear();
         user.finish();
 
-        assertThat(user.story())
-                .containsExactly("1 refused shard_recovering", "2 accepted", "2 resting", "3 accepted", "3 resting");
-        assertThat(rig.venue.accepted).extracting("clientOrderId").containsExactly(9L, 2L, 3L);
+        assertThat(user.story()).containsExactlyInAnyOrder("1 accepted", "1 resting", "2 accepted", "2 resting");
+        assertThat(rig.venue.accepted).extracting("clientOrderId").containsExactly(9L, 1L, 2L);
     }
 
     @Test

@@ -26,8 +26,8 @@ class SubscriptionIndexTest {
         SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
         List<Subscription> open = new ArrayList<>();
         for (int round = 0; round < 1000; round++) {
-            Subscription added =
-                    new Subscription(slice(random).plus(slice(random)), new ReportCursor(1), UNUSED, new FanOut());
+            Subscription added = new Subscription(
+                    slice(random).plus(slice(random)), new ReportCursor(1), true, UNUSED, new FanOut());
             added.feeds[0] = feed;
             index.add(added);
             open.add(added);
@@ -52,7 +52,8 @@ class SubscriptionIndexTest {
         SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
         List<Subscription> open = new ArrayList<>();
         for (int first = 200; first > 0; first -= 4) {
-            open.add(new Subscription(Accounts.range(first, first + 2), new ReportCursor(1), UNUSED, new FanOut()));
+            open.add(new Subscription(
+                    Accounts.range(first, first + 2), new ReportCursor(1), true, UNUSED, new FanOut()));
             open.getLast().feeds[0] = feed;
             index.add(open.getLast());
             LongStream.concat(LongStream.range(0, 210), LongStream.of(Long.MAX_VALUE))

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import kestrel.client.AccountOrders;
 import kestrel.client.Client;
@@ -50,24 +51,30 @@ final class Calls {
         return switch (operation) {
             case STATUS -> {
                 long id = fields.count(Field.CLIENT_ORDER_ID);
-                yield client.get()
-                        .fate(account, id)
-                        .thenApply(fate -> (markets, out) -> Reports.writeFate(
-                                fate, markets, out.number("account", account).number("client_order_id", id)));
+                yield read(
+                        client.get(),
+                        asked -> asked.fate(account, id)
+                                .thenApply(fate -> (markets, out) -> Reports.writeFate(
+                                        fate,
+                                        markets,
+                                        out.number("account", account).number("client_order_id", id))));
             }
-            case ORDERS -> client.get().openOrders(account, pair).thenApply(Calls::orders);
-            case BALANCES -> client.get().balances(account).thenApply(rows -> balances(account, rows));
+            case ORDERS ->
+                read(client.get(), asked -> asked.openOrders(account, pair).thenApply(Calls::orders));
+            case BALANCES ->
+                read(client.get(), asked -> asked.balances(account).thenApply(rows -> balances(account, rows)));
             case FILLS -> {
                 int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
-                yield client.get()
-                        .fills(account, limit, readMark(fields))
-                        .thenApply(page -> fills(
-                                account,
-                                page.rows(),
-                                page.next() == null
-                                        ? ""
-                                        : page.next().stamp() + "-"
-                                                + page.next().skipped()));
+                yield read(
+                        client.get(),
+                        asked -> asked.fills(account, limit, readMark(fields))
+                                .thenApply(page -> fills(
+                                        account,
+                                        page.rows(),
+                                        page.next() == null
+                                                ? ""
+                                                : page.next().stamp() + "-"
+                                                        + page.next().skipped())));
             }
             case CANCEL_AFTER ->
                 client.get()
@@ -89,6 +96,12 @@ final class Calls {
             case TRADES -> shift.prices.trades(pair);
             case NEW, CANCEL, REPLACE, MASS_CANCEL -> throw new IllegalArgumentException(operation + " is a request");
         };
+    }
+
+    /** The client may be using another gateway, and answer with a pair or an asset that this one has yet to hear of. */
+    private static CompletableFuture<Body> read(Client client, Function<Client, CompletableFuture<Body>> question) {
+        return question.apply(client)
+                .thenApply(body -> (markets, out) -> body.accept(markets.orLater(client.markets()), out));
     }
 
     /** Funds knows timers and sessions by number. */

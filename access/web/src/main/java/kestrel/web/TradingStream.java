@@ -14,6 +14,7 @@ import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Gap;
+import kestrel.client.Markets;
 import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
@@ -152,9 +153,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
             try {
                 if (UnlistedPair.isCode(report.pair)) {
                     String pairName = Objects.requireNonNull(unlisted.remove(report.tag));
-                    Requests.writeUnlisted(report, pairName, shift.markets(), startReport());
+                    Requests.writeUnlisted(report, pairName, markets(), startReport());
                 } else {
-                    Reports.write(report, shift.markets(), startReport());
+                    Reports.write(report, markets(), startReport());
                 }
                 reports.endObject();
             } catch (RuntimeException e) {
@@ -196,9 +197,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     public boolean onGap(Gap gap) {
         if (socket.isOpen()) {
             sendReports();
-            socket.send(
-                    Reports.writeGap(gap, shift.markets(), shift.json().object().text("type", "gap"))
-                            .endObject());
+            socket.send(Reports.writeGap(gap, markets(), shift.json().object().text("type", "gap"))
+                    .endObject());
         }
         return true;
     }
@@ -227,6 +227,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
             slices.add(new Accounts.Slice(first, last, 1, 0));
         }
         return new Accounts(slices);
+    }
+
+    /** The client may be using another gateway, which is ahead of this one or behind it. */
+    private Markets markets() {
+        return shift.markets().orLater(client.markets());
     }
 
     private void onReady() {
@@ -276,7 +281,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     }
 
     private boolean offer(Operation operation, Fields fields) {
-        Requests.read(operation, fields, shift.markets(), request);
+        Requests.read(operation, fields, markets(), request);
         boolean taken = proxy.offer(request, ++lastTag, request.resent);
         if (taken && UnlistedPair.isCode(request.pair)) {
             unlisted.put(lastTag, fields.pairName());

@@ -43,6 +43,8 @@ public final class PlainResult {
     /** From the pair to the pair sequence number. */
     private int termsAt;
 
+    private int pairBytes;
+
     private int eventAt;
     private int eventEnd;
     private int secondEventAt;
@@ -112,12 +114,17 @@ public final class PlainResult {
         firstByte = first;
         bytes = source;
         termsAt = start + pairAt;
+        pairBytes = pairEnd - pairAt;
         eventAt = start + event;
         eventEnd = start + released;
         secondEventAt = start + second;
         secondEventEnd = start + secondReleased;
         entry.skip(end);
         return true;
+    }
+
+    public int pair() {
+        return (int) varint(bytes, termsAt, pairBytes);
     }
 
     /**

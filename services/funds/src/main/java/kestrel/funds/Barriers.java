@@ -3,6 +3,7 @@ package kestrel.funds;
 import java.util.Arrays;
 import java.util.BitSet;
 import kestrel.protocol.Listing;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,17 @@ public final class Barriers {
             watermarks = Arrays.copyOf(watermarks, shard + 1);
         }
         watermarks[shard] = Math.max(watermarks[shard], watermark);
+    }
+
+    /** Where funds stands in each shard's log. A shard that has been away for the whole term has its last entry's stamp. */
+    ReportCursor places() {
+        ReportCursor places = context.resultsCursor();
+        for (int shard = 0; shard < places.shards(); shard++) {
+            long known = Math.max(state.lanes.appliedStamp(shard), shard < watermarks.length ? watermarks[shard] : 0);
+            // Zero would say that the stamp is not known.
+            places.advance(shard, places.position(shard), places.chain(shard), Math.max(1, known));
+        }
+        return places;
     }
 
     /** Follows a shard's entry. The account is that of the request that the entry cut short, or zero. */

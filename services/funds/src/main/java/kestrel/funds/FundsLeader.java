@@ -22,6 +22,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.state.Invariant;
@@ -139,6 +140,13 @@ final class FundsLeader implements Leadership {
                             envelope,
                             read.callId(),
                             () -> reads.readProgress(caller, read, context.stampFloor()));
+                case Call.ReadPlaces(long callId) ->
+                    limited(
+                            caller,
+                            envelope,
+                            callId,
+                            () -> outbox.reply(
+                                    caller, new Reply.Places(callId, context.stampFloor(), barriers.places())));
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
                 case Call.Operate call -> operators.operate(caller, envelope, call);
                 case Call.ReadVenue call -> operators.readVenue(caller, envelope, call);

@@ -107,6 +107,12 @@ public final class ReportCursor {
         }
     }
 
+    /** For a log in which it has no place: it starts inside a gap, just after the stamp. */
+    public void startAt(int shard, long stamp) {
+        advance(shard, 0, 0);
+        passStamp(shard, stamp);
+    }
+
     /** Moves through a gap, where there are no positions. */
     public void passStamp(int shard, long stamp) {
         stamps[shard] = Math.max(stamps[shard], stamp);

@@ -24,6 +24,7 @@ public final class ReportWriter {
     private Encoder out = new Encoder(0);
     private int pair;
     private long pairSeq;
+    private int highestPair;
 
     public void start(int shard, long positionAfter, int chainAfter, long stamp, Encoder frame) {
         out = frame.clear()
@@ -34,6 +35,12 @@ public final class ReportWriter {
         out.u8(ReportRecord.STAMP).i64(stamp);
         codec.reset();
         pairSeq = 0;
+        highestPair = 0;
+    }
+
+    /** Among the frame's records so far. */
+    public int highestPair() {
+        return highestPair;
     }
 
     /** The reader's current record, for the account that made the request. */
@@ -44,6 +51,7 @@ public final class ReportWriter {
                 codec.write(result.isContinued() ? continuation(result.request) : result.request, out);
                 out.varint(result.pairSeq);
                 pair = result.request.pair;
+                highestPair = Math.max(highestPair, pair);
                 pairSeq = result.pairSeq;
             }
             case TRADE ->
@@ -55,6 +63,7 @@ public final class ReportWriter {
 
     /** The same bytes as for the request and each of its events. */
     public void forRequester(PlainResult result) {
+        highestPair = Math.max(highestPair, result.pair());
         result.copyTo(codec, RESTING_BYTE, DONE_BYTE, out);
     }
 
@@ -67,6 +76,7 @@ public final class ReportWriter {
         }
         if (pairSeq != result.pairSeq || pair != result.request.pair) {
             pair = result.request.pair;
+            highestPair = Math.max(highestPair, pair);
             pairSeq = result.pairSeq;
             out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
         }

@@ -23,6 +23,7 @@ public sealed interface Call
                 Call.Transfers,
                 Call.SessionTransfers,
                 Call.ReadProgress,
+                Call.ReadPlaces,
                 Call.Operate,
                 Call.ReadVenue,
                 AccountCall,
@@ -44,6 +45,7 @@ public sealed interface Call
             case Transfers.TYPE -> Transfers.read(in);
             case SessionTransfers.TYPE -> SessionTransfers.read(in);
             case ReadProgress.TYPE -> new ReadProgress(in.varint());
+            case ReadPlaces.TYPE -> new ReadPlaces(in.varint());
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
             case AccountCall.ReadFate.TYPE ->
@@ -97,6 +99,16 @@ public sealed interface Call
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).i64(session).varint(epoch);
+        }
+    }
+
+    /** Waits for no shard, so it also serves as a round trip to a true leader. Answered by {@link Reply.Places}. */
+    record ReadPlaces(long callId) implements Call {
+        static final int TYPE = 33;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId);
         }
     }
 

@@ -18,6 +18,7 @@ public sealed interface Reply
                 Reply.Orders,
                 Reply.Transferred,
                 Reply.Progress,
+                Reply.Places,
                 Reply.Decided,
                 Reply.Configured,
                 AccountReply,
@@ -41,6 +42,8 @@ public sealed interface Reply
                         in.count(),
                         in.list(row -> new Transferred.Failure(row.varint(), row.code(Reason.values()))));
             case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag(), in.varint());
+            case Places.TYPE ->
+                new Places(in.varint(), in.varint(), ReportCursor.read(in).withStampsFrom(in));
             case Decided.TYPE -> new Decided(in.varint(), in.varint(), in.text());
             case Configured.TYPE -> new Configured(in.varint(), Venue.read(in));
             case AccountReply.FateOf.TYPE -> new AccountReply.FateOf(in.varint(), Fate.read(in));
@@ -174,6 +177,17 @@ public sealed interface Reply
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).list(appliedStamps, (stamp, to) -> to.varint(stamp));
             out.flag(settled).varint(laneStamp);
+        }
+    }
+
+    /** How far funds has taken each shard's log, with stamps, and a stamp for the present in the transfer lane. */
+    record Places(long callId, long laneStamp, ReportCursor taken) implements Reply {
+        static final int TYPE = 33;
+
+        @Override
+        public void write(Encoder out) {
+            taken.write(out.u8(TYPE).varint(callId).varint(laneStamp));
+            taken.writeStamps(out);
         }
     }
 

@@ -190,10 +190,8 @@ final class Calls {
         } else if (reason == Reason.AT_CAPACITY && call.isTransfer()) {
             // So does this, since accounts and balances are never closed.
             remove(call)
-                    .completeExceptionally(
-                            new ClientException(
-                                    reason,
-                                    "funds has no room for another account or balance until it gets more memory or partitions"));
+                    .completeExceptionally(new ClientException(
+                            reason, "funds has no room for another account or balance until it gets more memory"));
         } else if (reason == Reason.AT_CAPACITY && call.call instanceof AccountCall.CancelAfter) {
             // And this, until another timer ends.
             remove(call).completeExceptionally(new ClientException(reason, "there is no room for another timer"));

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
@@ -86,7 +85,6 @@ public final class Client implements Agent {
     private boolean ready;
     private boolean midFrame;
     private boolean workDue;
-    private boolean allShardsStarted;
     private @Nullable ClientException failure;
 
     public Client(Platform platform, ClientOptions options, ReportListener listener) {
@@ -176,7 +174,7 @@ public final class Client implements Agent {
         if (TermsCheck.hasBadMaxSpend(request) && !request.market) {
             // The wire has no place for it, so funds would never see it.
             unsent.add(Unsent.copyOf(request, tag, Reason.BAD_AMOUNT));
-        } else if (away || (!allShardsStarted && couldMissEvents(request, listing))) {
+        } else if (away) {
             unsent.add(Unsent.copyOf(request, tag, Reason.SHARD_RECOVERING));
         } else if (!open.add(request, tag)) {
             return false;
@@ -208,7 +206,12 @@ public final class Client implements Agent {
 
     /** What became of a request marked {@code once}, or of any order that is still open. */
     public CompletableFuture<Fate> fate(long account, long clientOrderId) {
-        return query(queries -> queries.fate(account, clientOrderId));
+        return query(queries -> queries.fate(account, clientOrderId, false));
+    }
+
+    /** For the venue's own doors: as {@link #fate}, but it answers {@code ACCEPTED} where that would wait for a shard that is down. */
+    public CompletableFuture<Fate> fateOfRepeat(long account, long clientOrderId) {
+        return query(queries -> queries.fate(account, clientOrderId, true));
     }
 
     /** One account's resting orders, in one pair or {@link Request#ALL_PAIRS}, and the cursor at which they are true. */
@@ -447,7 +450,7 @@ public final class Client implements Agent {
 
     /** It cannot wait for the client to be ready, since a resumed client is ready only once such requests are answered. */
     private CompletableFuture<Fate> fateOfFirst(Request repeated) {
-        return new Queries(calls, () -> markets().listing()).fate(repeated.account, repeated.clientOrderId);
+        return new Queries(calls, () -> markets().listing()).fate(repeated.account, repeated.clientOrderId, true);
     }
 
     private void whileMidFrame(Runnable reporting) {
@@ -462,18 +465,6 @@ public final class Client implements Agent {
         return subscribed
                 && attachments.stream()
                         .allMatch(attachment -> attachment.isStarted() || (isNewSession && outages.isAway(attachment)));
-    }
-
-    /** Until a shard's reports have a starting point, they might start after this request's events. */
-    private boolean couldMissEvents(Request request, Listing listing) {
-        if (request.action == Action.MASS_CANCEL && request.pair == Request.ALL_PAIRS) {
-            return accounts.contains(request.account)
-                    && listing.pairs().stream().anyMatch(pair -> cursor.position(pair.shard()) == ReportCursor.UNSET);
-        }
-        return request.pair >= 0
-                && request.pair < listing.pairs().size()
-                && cursor.position(listing.pairs().get(request.pair).shard()) == ReportCursor.UNSET
-                && accounts.contains(request.account);
     }
 
     private void refuseUnsent() {
@@ -600,9 +591,6 @@ public final class Client implements Agent {
                     for (int shard = 0; valve.isWhole() && shard <= cursor.transferLane(); shard++) {
                         cursor.advance(shard, reached);
                     }
-                    allShardsStarted = allShardsStarted
-                            || IntStream.range(0, cursor.shards())
-                                    .allMatch(shard -> cursor.position(shard) != ReportCursor.UNSET);
                     tellCursor();
                 }
                 // The listing with a new partition may come just after news of its leader.

@@ -43,10 +43,10 @@ final class Queries {
                 .thenApply(Reply.Balances::rows);
     }
 
-    CompletableFuture<Fate> fate(long account, long clientOrderId) {
+    CompletableFuture<Fate> fate(long account, long clientOrderId, boolean ofRepeat) {
         return calls.make(
                         ownerOf(account),
-                        id -> new AccountCall.ReadFate(id, account, clientOrderId),
+                        id -> new AccountCall.ReadFate(id, account, clientOrderId, ofRepeat),
                         AccountReply.FateOf.class)
                 .thenApply(AccountReply.FateOf::fate);
     }

@@ -30,7 +30,6 @@ import kestrel.platform.Connection;
 import kestrel.platform.Network;
 import kestrel.platform.Pacer;
 import kestrel.platform.Tls;
-import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;
 
 /** TCP connections on one event loop. */
@@ -73,7 +72,7 @@ final class SocketNetwork implements Network {
     private final List<SocketConnection> unflushed = new ArrayList<>();
     private final Map<Tls, Network> secured = new HashMap<>();
     private final Pacer pacer = new Pacer();
-    private @Nullable Worker resolver;
+    private final Resolver resolver;
     private long noteAtNanos;
 
     SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
@@ -81,6 +80,7 @@ final class SocketNetwork implements Network {
         this.netty = netty;
         this.options = options;
         transport = options.transport();
+        resolver = new Resolver(loop, SocketNetwork::resolve);
     }
 
     @Override
@@ -166,10 +166,7 @@ final class SocketNetwork implements Network {
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
             loop.post(() -> dial(connection, resolve(address)));
         } else {
-            if (resolver == null) {
-                resolver = loop.newWorker("resolver");
-            }
-            resolver.submit(() -> resolve(address), remote -> dial(connection, remote));
+            resolver.resolve(address, connection::isClosed, remote -> dial(connection, remote));
         }
         return connection;
     }

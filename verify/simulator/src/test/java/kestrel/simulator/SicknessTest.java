@@ -127,6 +127,24 @@ class SicknessTest {
     }
 
     @Test
+    void leadersThatAreCutCrosswiseFromTheGatewaysHandOver() {
+        Floor floor = new Floor(2);
+        List<Machine> gateways =
+                floor.cluster.machines.stream().filter(Machine::isGateway).toList();
+        List<Machine> leaders =
+                floor.cluster.machines.stream().filter(Machine::leads).toList();
+        for (int i = 0; i < leaders.size(); i++) {
+            floor.world.network().cutBothWays(leaders.get(i).host, gateways.get(i).host);
+        }
+
+        floor.pass(4);
+
+        assertThat(leaders).hasSize(2).allMatch(old -> !old.leads() && old.sickness() == Sickness.GATEWAY_LINK);
+        assertThat(gateways).hasSize(2).allMatch(gateway -> gateway.vital(Vital.READY) == 1);
+        floor.requireGoodService();
+    }
+
+    @Test
     void clientsLeaveASlowGatewayAndReturn() {
         Floor floor = new Floor(1);
         Machine gateway = floor.firstOf(Role.GATEWAY);

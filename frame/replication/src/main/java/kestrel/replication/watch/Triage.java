@@ -133,17 +133,21 @@ public final class Triage {
                 Sickness.GATEWAY_LINK,
                 Yardstick.median(known.gateways(), name -> probes.waitNanos(name, nowNanos)),
                 Weight.HOLDS_UP_CLIENTS));
-        for (String member : known.foreigners()) {
-            // Only a cut matters here: a slow link to one of many members is that member's trouble.
-            boolean cut = probes.waitNanos(member, nowNanos) == Yardstick.FOR_EVER;
-            if (!cut) {
-                reachedAt.put(member, nowNanos);
-            }
-            boolean lasts = nowNanos - reachedAt.getOrDefault(member, 0L) > NOTICING_NANOS;
-            waits.add(new Wait(
-                    Sickness.FUNDS_LINK, cut ? Yardstick.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE));
-        }
+        // But a gateway needs every leader, so leaders that are each cut from another one leave clients nowhere to
+        // move.
+        known.gateways().forEach(gateway -> waits.add(cutFrom(gateway, Sickness.GATEWAY_LINK, nowNanos)));
+        known.foreigners().forEach(member -> waits.add(cutFrom(member, Sickness.FUNDS_LINK, nowNanos)));
         return waits;
+    }
+
+    /** Only a cut matters here: a slow link to one of many processes is that one's trouble. */
+    private Wait cutFrom(String process, Sickness cause, long nowNanos) {
+        boolean cut = probes.waitNanos(process, nowNanos) == Yardstick.FOR_EVER;
+        if (!cut) {
+            reachedAt.put(process, nowNanos);
+        }
+        boolean lasts = nowNanos - reachedAt.getOrDefault(process, 0L) > NOTICING_NANOS;
+        return new Wait(cause, cut ? Yardstick.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE);
     }
 
     private void judge(Peers known, Yardstick usual, long nowNanos) {

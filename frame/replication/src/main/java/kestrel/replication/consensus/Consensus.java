@@ -257,9 +257,12 @@ public final class Consensus {
             group.patience.onHeardAgain(group.host.platform().nanos());
         }
         long term = message.varint();
-        if (log == null
-                || (recovery != null && !recovery.knowsTerm())
-                || from.serial() < recoveredOn[group.indexOf(from)]) {
+        if (from.serial() < recoveredOn[group.indexOf(from)]) {
+            // The later link may have been that of a replaced machine. A sender that still lives then dials again.
+            group.host.mesh().hangUpOn(from.peer());
+            return;
+        }
+        if (log == null || (recovery != null && !recovery.knowsTerm())) {
             return;
         }
         if (term < group.term()) {

@@ -53,6 +53,22 @@ class RecoveryTest {
     }
 
     @Test
+    void aLeaderIsFollowedAlthoughTheMachineThatItReplacedHasAskedSince() {
+        Link leader = recoverAndDial();
+        long before = member.log().log.end();
+        Link replaced = dial(trio.host("old a").start(platform -> new Mesh(platform, Trio.SPEC, "a")));
+        replaced.begin(MessageType.ASK_STANDING).varint(0);
+        replaced.send();
+        trio.runSeconds(1);
+        trio.host("old a").kill();
+
+        sendSyncedEntry(leader);
+        sendSyncedEntry(leader);
+
+        assertThat(member.log().log.end()).isGreaterThan(before);
+    }
+
+    @Test
     void anAnswerFromBeforeAnotherMembersRestartDoesNotCount() {
         answersLeftAtB = 1;
         puppet("b");

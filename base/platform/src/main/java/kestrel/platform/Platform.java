@@ -18,6 +18,14 @@ public interface Platform {
     /** Time since the Unix epoch. It may be wrong, and may jump either way. */
     long wallMicros();
 
+    /**
+     * Rises by the time for which the machine was suspended, which {@link #nanos} leaves out, as far as the system knows of it.
+     * It is right to about 10 ms, and too slow to ask every turn.
+     */
+    default long suspendedNanos() {
+        return 0;
+    }
+
     /** Unpredictable on a real machine, seeded in the simulator. */
     RandomGenerator random();
 

@@ -39,7 +39,7 @@ public enum Reason {
     VENUE_HALTED(true),
     BELOW_MIN_VALUE(false),
     ABOVE_MAX_QUANTITY(false),
-    /** The gateway has not heard of the pair's listing yet. */
+    /** The gateway has not heard of the pair's listing yet, or funds is in doubt of the time. */
     NOT_READY(true),
     /** A resent request whose first copy funds may have forgotten, or that a later one has superseded. This copy had no effect, and the first's is not known. */
     TOO_OLD(false),

@@ -165,6 +165,18 @@ public final class EventLoop implements Platform, AutoCloseable {
         return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + now.get(ChronoField.MICRO_OF_SECOND);
     }
 
+    /** The uptime counts a suspension, and the monotonic clock does not. */
+    @Override
+    public long suspendedNanos() {
+        try {
+            String uptime = Files.readString(Path.of("/proc/uptime"));
+            return (long) (Double.parseDouble(uptime.substring(0, uptime.indexOf(' '))) * 1e9) - System.nanoTime();
+        } catch (IOException _) {
+            // Other systems do not say.
+            return 0;
+        }
+    }
+
     @Override
     public RandomGenerator random() {
         return random;

@@ -28,6 +28,7 @@ public final class Host {
     private double clockRate = 1;
     private long clockSetAtNanos;
     private long clockWhenSetNanos;
+    private long suspendedNanos;
     private long wallOffsetMicros = World.EPOCH_MICROS;
 
     Host(World world, String name, SplittableRandom random) {
@@ -115,6 +116,20 @@ public final class Host {
             world.note(name, "* paused for " + duration.toMillis() + " ms");
             process.pause(duration.toNanos());
         }
+    }
+
+    /** A pause that the monotonic clock leaves out. The system may not know of it, as when a hypervisor does it. */
+    public void suspend(Duration duration, boolean known) {
+        pause(duration.plusNanos(1));
+        world.after(duration.toNanos(), () -> {
+            clockWhenSetNanos -= duration.toNanos();
+            wallOffsetMicros += duration.toNanos() / 1000;
+            suspendedNanos += known ? duration.toNanos() : 0;
+        });
+    }
+
+    long suspendedNanos() {
+        return suspendedNanos;
     }
 
     /** Has the machine say that other programs take its processors. Simulated work takes no time, so it is no slower. */

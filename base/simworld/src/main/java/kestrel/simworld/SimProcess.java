@@ -72,6 +72,11 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
+    public long suspendedNanos() {
+        return host.suspendedNanos();
+    }
+
+    @Override
     public RandomGenerator random() {
         requireOwnThread();
         return random;

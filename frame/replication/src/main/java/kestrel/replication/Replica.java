@@ -243,7 +243,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                     && clock.isSet()) {
                 sequencer = newSequencer();
             }
-            if (sequencer != null) {
+            if (sequencer != null && clock.isSet()) {
                 // Gateways must have a venue before any reply that was decided under it.
                 publishVenue();
                 announcer.announceVenue();
@@ -259,7 +259,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** The rest of a turn: applying entries or feedback, and upkeep. */
     public long work(long nowNanos) {
-        long deadline = sequencer != null ? sequencer.work(nowNanos) : applyEntries(nowNanos);
+        long deadline =
+                sequencer == null ? applyEntries(nowNanos) : clock.isSet() ? sequencer.work(nowNanos) : Agent.IDLE;
         publishVenue();
         clock.step(nowNanos);
         boolean flooded = sequencer != null && sequencer.isFlooded();

@@ -300,6 +300,9 @@ final class Sequencer {
         round.pressure = census.isShortOfDisk()
                 ? Reason.DISK_FULL
                 : log.log.end() - saved > MAX_UNCOMMITTED_BYTES ? Reason.OVERLOADED : null;
+        if (round.pressure == null && clock.isInDoubt()) {
+            round.pressure = Reason.NOT_READY;
+        }
         return round;
     }
 

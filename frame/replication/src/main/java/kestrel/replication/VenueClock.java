@@ -25,6 +25,9 @@ final class VenueClock {
     /** A larger one must be wanted for as long as it is large, or for this long. Members may share a host's clock. */
     private static final long LONGEST_DOUBT_MICROS = 60_000_000;
 
+    /** Two clocks that differ by more than this cannot both be sound. */
+    private static final long LARGE_MICROS = 10 * SMALL_MICROS;
+
     private static final long NOTE_GAP_NANOS = 60_000_000_000L;
     private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -46,6 +49,8 @@ final class VenueClock {
         NONE,
         /** Only two clocks have been read, and they differ. */
         GUESSED,
+        /** As {@link #GUESSED}, and the other is far later. */
+        GUESSED_EARLIER,
         AGREED
     }
 
@@ -56,23 +61,35 @@ final class VenueClock {
     private long offset;
     private long doubtedSince = NEVER;
     private long notedAt = NEVER;
+    private long lastOwn;
+    private long suspendedNanos;
+    private int leaps;
+
+    /** From a leap of the wall clock until another member has answered. The monotonic clock may have stood still. */
+    private boolean shaken;
 
     /** {@code loggedMicros} is the time of the log's last entry, as far as this member knows it. */
     VenueClock(Mesh mesh, List<Link> otherMembers, LongSupplier loggedMicros) {
         platform = mesh.platform();
         peers = otherMembers.stream().map(Peer::new).toList();
         this.loggedMicros = loggedMicros;
-        mesh.onCall(
-                MessageType.ASK_TIME,
-                (_, answer) -> answer.accept(new Encoder()
-                        .i64(platform.wallMicros())
-                        .flag(footing == Footing.AGREED)
-                        .i64(micros())));
+        lastOwn = platform.wallMicros() - platform.nanos() / 1000;
+        suspendedNanos = platform.suspendedNanos();
+        mesh.onCall(MessageType.ASK_TIME, (_, answer) -> {
+            boolean sure = isSet() && footing == Footing.AGREED;
+            answer.accept(new Encoder().i64(platform.wallMicros()).flag(sure).i64(micros()));
+        });
     }
 
-    /** False until another member's clock has been read. */
+    /** False until another member's clock has been read, and again after each leap of this one's. Nothing is decided then. */
     boolean isSet() {
-        return footing != Footing.NONE;
+        var _ = readOwn();
+        return footing != Footing.NONE && !shaken;
+    }
+
+    /** Whether the time may be far behind, so that orders could trade after their expiry. */
+    boolean isInDoubt() {
+        return footing == Footing.GUESSED_EARLIER;
     }
 
     /** Since the Unix epoch. A correction may move it either way. */
@@ -86,29 +103,55 @@ final class VenueClock {
             if (nowNanos >= peer.askAt && !peer.asked && peer.link.isOpen()) {
                 peer.asked = true;
                 peer.askAt = nowNanos + ASK_GAP_NANOS;
+                int leapsBefore = leaps;
                 peer.link.call(MessageType.ASK_TIME, new Encoder(0), answer -> {
                     peer.asked = false;
-                    if (answer != null) {
-                        onAnswer(peer, nowNanos, answer);
+                    long own = readOwn();
+                    if (answer != null && leaps == leapsBefore) {
+                        onAnswer(peer, own, nowNanos, answer);
                     }
                 });
             }
         }
     }
 
-    private void onAnswer(Peer peer, long askedNanos, Decoder answer) {
+    /** Returns the wall clock's offset. */
+    private long readOwn() {
         // In this order, a pause between the two readings can only make the wall clock seem behind.
-        long wall = platform.wallMicros();
+        long own = platform.wallMicros() - platform.nanos() / 1000;
+        if (own - lastOwn > SMALL_MICROS) {
+            long suspendedBefore = suspendedNanos;
+            suspendedNanos = platform.suspendedNanos();
+            long missed = Math.min((suspendedNanos - suspendedBefore) / 1000, own - lastOwn);
+            offset += missed > SMALL_MICROS / 2 ? missed : 0;
+            shaken = true;
+            leaps++;
+            for (Peer peer : peers) {
+                peer.heardAt = NEVER;
+                peer.askAt = 0;
+            }
+        }
+        lastOwn = own;
+        return own;
+    }
+
+    private void onAnswer(Peer peer, long own, long askedNanos, Decoder answer) {
         long nowNanos = platform.nanos();
         long now = nowNanos / 1000;
         long theirWall = answer.i64();
         peer.least = theirWall - now;
         peer.most = theirWall - askedNanos / 1000;
         peer.heardAt = nowNanos;
-        long own = wall - now;
-        if (answer.flag() && footing != Footing.AGREED) {
-            long theirTime = answer.i64();
+        shaken = false;
+
+        boolean sure = answer.flag();
+        long theirTime = answer.i64();
+        boolean inStep = Math.abs(theirTime - theirWall) <= SMALL_MICROS;
+        // A monotonic clock can stand still, and never leaps. So of two times that are each kept by one, the later is
+        // right.
+        if (sure && (footing != Footing.AGREED || (inStep && theirTime - now - offset > SMALL_MICROS))) {
             footing = Footing.AGREED;
+            doubtedSince = NEVER;
             offset = own >= theirTime - now && own <= theirTime - askedNanos / 1000 ? own : theirTime - now;
         }
         review(own, nowNanos);
@@ -133,13 +176,20 @@ final class VenueClock {
             long other = Math.clamp(offset, least, most);
             moveTo(Math.clamp(offset, Math.min(own, other), Math.max(own, other)), nowNanos);
         } else {
-            // Of two times after the log's, this takes the earlier, which can still be put right. Whether the earlier
-            // is
-            // before the log's would be no test: a slow answer makes a right clock seem so.
-            long logged = loggedMicros.getAsLong() - nowNanos / 1000;
-            offset = Math.abs(own - logged) <= Math.abs(least - logged) ? own : least;
-            footing = Footing.GUESSED;
+            guess(own, least, most, nowNanos);
         }
+    }
+
+    /**
+     * Of two distant times after the log's, this takes the earlier, which can still be put right. Whether the earlier is
+     * before the log's would be no test: a slow answer makes a right clock seem so.
+     */
+    private void guess(long own, long least, long most, long nowNanos) {
+        long later = Math.max(own, least);
+        long logged = loggedMicros.getAsLong() - nowNanos / 1000;
+        long nearer = Math.abs(own - logged) <= Math.abs(least - logged) ? own : least;
+        offset = Math.max(own - most, least - own) > LARGE_MICROS ? nearer : later;
+        footing = offset == later ? Footing.GUESSED : Footing.GUESSED_EARLIER;
     }
 
     private void moveTo(long wanted, long nowNanos) {
@@ -157,7 +207,14 @@ final class VenueClock {
     }
 
     private void noteIfWrong(long own, long nowNanos) {
-        if (Math.abs(own - offset) > 10 * SMALL_MICROS && nowNanos - notedAt >= NOTE_GAP_NANOS) {
+        if (nowNanos - notedAt < NOTE_GAP_NANOS) {
+            return;
+        }
+        if (isInDoubt() && nowNanos > READING_LASTS_NANOS) {
+            notedAt = nowNanos;
+            platform.note("two members' clocks differ, and the third is away, so new orders are refused;"
+                    + " set the clocks, or start the third member");
+        } else if (Math.abs(own - offset) > LARGE_MICROS) {
             notedAt = nowNanos;
             platform.note("this host's clock has moved " + describe(own - offset)
                     + ", and the venue's time is not following it; check the funds hosts' clocks");

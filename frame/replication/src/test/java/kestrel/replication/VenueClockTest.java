@@ -11,6 +11,7 @@ import kestrel.platform.Agent;
 import kestrel.simworld.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VenueClockTest {
@@ -98,6 +99,55 @@ class VenueClockTest {
             world.host("a").pause(Duration.ofMillis(900 + pauses));
             expectError(Duration.ZERO, 2, "a", "b", "c");
         }
+    }
+
+    /** The system knows of a suspension of its own, and not of one by its hypervisor. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aMemberThatWasSuspendedNeverOffersTheTimeAtWhichItStopped(boolean known, boolean thirdIsAway) {
+        start("a", "b", "c");
+        if (thirdIsAway) {
+            world.host("c").kill();
+        }
+        world.host("a").suspend(Duration.ofSeconds(30), known);
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(world.runUntil(clock("a")::isSet, Duration.ofSeconds(2))).isTrue();
+
+        assertThat(clock("a").micros() - world.trueWallMicros()).isBetween(-20_000L, 20_000L);
+        expectError(Duration.ZERO, 70, "a", "b");
+    }
+
+    @Test
+    void membersThatWereSuspendedTogetherGoOnAtTheTrueTime() {
+        start("a", "b", "c");
+        Trio.NAMES.forEach(name -> world.host(name).suspend(HOUR, true));
+        world.runFor(HOUR.plusMillis(500));
+
+        expectError(Duration.ZERO, 70, "a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-20, 3600})
+    void twoMembersThatStartOnTheEarlierOfTwoDistantTimesAreInDoubtUntilTheThirdComes(long errorSeconds) {
+        loggedMicros = world.trueWallMicros() - 15_000_000;
+        world.host("a").jumpWallClock(Duration.ofSeconds(errorSeconds));
+        start("a", "b");
+        assertThat(clocks.values()).allMatch(VenueClock::isInDoubt);
+
+        start("c");
+
+        assertThat(clocks.values()).noneMatch(VenueClock::isInDoubt);
+        expectError(Duration.ZERO, 1, "a", "b", "c");
+    }
+
+    @Test
+    void twoMembersThatStartALittleApartTakeTheLaterTime() {
+        world.host("a").jumpWallClock(Duration.ofMillis(-500));
+        start("a", "b");
+
+        assertThat(clocks.values()).noneMatch(VenueClock::isInDoubt);
+        expectError(Duration.ZERO, 10, "a", "b");
     }
 
     private void start(String... names) {

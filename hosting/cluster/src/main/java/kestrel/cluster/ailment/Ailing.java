@@ -76,6 +76,11 @@ public final class Ailing implements Platform {
     }
 
     @Override
+    public long suspendedNanos() {
+        return real.suspendedNanos();
+    }
+
+    @Override
     public RandomGenerator random() {
         return real.random();
     }

@@ -32,6 +32,11 @@ public interface LeaderContext {
     /** The venue's time, in microseconds since the Unix epoch. A correction may move it either way. */
     long micros();
 
+    /** How much later than {@link #micros} it may truly be, while two members' clocks differ and the third is away. */
+    default long doubtMicros() {
+        return 0;
+    }
+
     /** No later batch has an earlier stamp. It can be ahead of {@link #micros}. */
     long stampFloor();
 

@@ -113,6 +113,11 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public long doubtMicros() {
+        return round.doubtMicros;
+    }
+
+    @Override
     public long stampFloor() {
         return round.stampFloor;
     }

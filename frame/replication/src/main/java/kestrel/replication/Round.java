@@ -37,6 +37,7 @@ final class Round {
     // How things stood when it was sent off.
     long nowNanos;
     long micros;
+    long doubtMicros;
     long stampFloor;
     /** Whether long replies must leave this round to the requests. */
     boolean hurried;

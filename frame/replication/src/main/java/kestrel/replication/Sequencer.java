@@ -291,6 +291,7 @@ final class Sequencer {
 
     private Round describe(Round round) {
         round.micros = clock.micros();
+        round.doubtMicros = clock.doubtMicros();
         round.stampFloor = Math.max(floor, lastStamp);
         round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
@@ -300,9 +301,6 @@ final class Sequencer {
         round.pressure = census.isShortOfDisk()
                 ? Reason.DISK_FULL
                 : log.log.end() - saved > MAX_UNCOMMITTED_BYTES ? Reason.OVERLOADED : null;
-        if (round.pressure == null && clock.isInDoubt()) {
-            round.pressure = Reason.NOT_READY;
-        }
         return round;
     }
 

@@ -49,8 +49,6 @@ final class VenueClock {
         NONE,
         /** Only two clocks have been read, and they differ. */
         GUESSED,
-        /** As {@link #GUESSED}, and the other is far later. */
-        GUESSED_EARLIER,
         AGREED
     }
 
@@ -61,6 +59,7 @@ final class VenueClock {
     private long offset;
     private long doubtedSince = NEVER;
     private long notedAt = NEVER;
+    private long laterGuess;
     private long lastOwn;
     private long suspendedNanos;
     private int leaps;
@@ -87,9 +86,9 @@ final class VenueClock {
         return footing != Footing.NONE && !shaken;
     }
 
-    /** Whether the time may be far behind, so that orders could trade after their expiry. */
-    boolean isInDoubt() {
-        return footing == Footing.GUESSED_EARLIER;
+    /** How much later the time may truly be. It is zero unless the time rests on the earlier of two distant clocks. */
+    long doubtMicros() {
+        return footing == Footing.GUESSED ? laterGuess - offset : 0;
     }
 
     /** Since the Unix epoch. A correction may move it either way. */
@@ -185,11 +184,11 @@ final class VenueClock {
      * before the log's would be no test: a slow answer makes a right clock seem so.
      */
     private void guess(long own, long least, long most, long nowNanos) {
-        long later = Math.max(own, least);
+        laterGuess = Math.max(own, least);
         long logged = loggedMicros.getAsLong() - nowNanos / 1000;
         long nearer = Math.abs(own - logged) <= Math.abs(least - logged) ? own : least;
-        offset = Math.max(own - most, least - own) > LARGE_MICROS ? nearer : later;
-        footing = offset == later ? Footing.GUESSED : Footing.GUESSED_EARLIER;
+        offset = Math.max(own - most, least - own) > LARGE_MICROS ? nearer : laterGuess;
+        footing = Footing.GUESSED;
     }
 
     private void moveTo(long wanted, long nowNanos) {
@@ -210,10 +209,11 @@ final class VenueClock {
         if (nowNanos - notedAt < NOTE_GAP_NANOS) {
             return;
         }
-        if (isInDoubt() && nowNanos > READING_LASTS_NANOS) {
+        if (doubtMicros() > 0 && nowNanos > READING_LASTS_NANOS) {
             notedAt = nowNanos;
-            platform.note("two members' clocks differ, and the third is away, so new orders are refused;"
-                    + " set the clocks, or start the third member");
+            platform.note(
+                    "two members' clocks differ, and the third is away, so orders that a deadline between the two bears on are refused;"
+                            + " set the clocks, or start the third member");
         } else if (Math.abs(own - offset) > LARGE_MICROS) {
             notedAt = nowNanos;
             platform.note("this host's clock has moved " + describe(own - offset)

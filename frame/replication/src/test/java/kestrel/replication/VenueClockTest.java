@@ -133,11 +133,12 @@ class VenueClockTest {
         loggedMicros = world.trueWallMicros() - 15_000_000;
         world.host("a").jumpWallClock(Duration.ofSeconds(errorSeconds));
         start("a", "b");
-        assertThat(clocks.values()).allMatch(VenueClock::isInDoubt);
+        assertThat(clocks.values())
+                .allMatch(clock -> Math.abs(clock.doubtMicros() - Math.abs(errorSeconds) * 1_000_000) < 20_000);
 
         start("c");
 
-        assertThat(clocks.values()).noneMatch(VenueClock::isInDoubt);
+        assertThat(clocks.values()).allMatch(clock -> clock.doubtMicros() == 0);
         expectError(Duration.ZERO, 1, "a", "b", "c");
     }
 
@@ -146,7 +147,7 @@ class VenueClockTest {
         world.host("a").jumpWallClock(Duration.ofMillis(-500));
         start("a", "b");
 
-        assertThat(clocks.values()).noneMatch(VenueClock::isInDoubt);
+        assertThat(clocks.values()).allMatch(clock -> clock.doubtMicros() == 0);
         expectError(Duration.ZERO, 10, "a", "b");
     }
 

@@ -233,6 +233,9 @@ final class Admission {
         if (!context.isShardLive(shard)) {
             return Reason.SHARD_RECOVERING;
         }
+        if (removals.isInDoubt(request)) {
+            return Reason.NOT_READY;
+        }
         // Those who cause an overload are refused first.
         long mostBacklog = capacity.limits().shardBacklog();
         boolean overloaded = backlog >= mostBacklog && (backlog >= mostBacklog * 3 / 2 || !throttles.isLight(key));

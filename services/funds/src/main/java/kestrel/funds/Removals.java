@@ -160,6 +160,20 @@ public final class Removals {
         return expiresAt != 0 && expiresAt <= Stamp.micros(context.stampFloor()) && expiresAt > context.micros();
     }
 
+    /** Whether a deadline may have passed that the clock has not reached: the order's own, or that of one that it could meet. */
+    boolean isInDoubt(Request order) {
+        long doubt = context.doubtMicros();
+        if (doubt == 0) {
+            return false;
+        }
+        long latest = context.micros() + doubt;
+        long validUntil = order.options.validUntil();
+        long expiresAt = order.options.expiresAt();
+        return state.expiries.isDue(latest)
+                || (validUntil != 0 && validUntil < latest)
+                || (expiresAt > context.micros() && expiresAt <= latest);
+    }
+
     /** Has {@link #expireAheadOfOrder} look after an order that its shard will not end by itself. */
     void time(Request order) {
         order.expiresByTimer = true;

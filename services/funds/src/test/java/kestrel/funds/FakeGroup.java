@@ -54,6 +54,7 @@ final class FakeGroup implements LeaderContext {
 
     long bodyBytes;
     long micros;
+    long doubtMicros;
 
     private final int partition;
     private final Limits limits;
@@ -179,6 +180,11 @@ final class FakeGroup implements LeaderContext {
     @Override
     public long micros() {
         return micros;
+    }
+
+    @Override
+    public long doubtMicros() {
+        return doubtMicros;
     }
 
     @Override

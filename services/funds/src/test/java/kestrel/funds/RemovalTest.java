@@ -129,6 +129,21 @@ class RemovalTest extends Story {
     }
 
     @Test
+    void whileItMayBeLaterThanTheClockSaysNothingTradesThatADeadlineInBetweenWouldStop() {
+        answers(buy(1, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(5_000_000)));
+        group.doubtMicros = 20_000_000;
+
+        assertThat(answers(sell(2, BTC_USD, 1, 1), cancel(3, BTC_USD, 1))).containsExactly("not_ready", "locked 0");
+        assertThat(answers(
+                        buy(4, BTC_USD, 1, 1).with(NO_OPTIONS.withValidUntil(5_000_000)),
+                        buy(5, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(5_000_000)),
+                        buy(6, BTC_USD, 1, 1)
+                                .with(NO_OPTIONS.withExpiry(30_000_000).withValidUntil(30_000_000)),
+                        buy(7, BTC_USD, 1, 1)))
+                .containsExactly("not_ready", "not_ready", "locked 1", "locked 1");
+    }
+
+    @Test
     void aClockThatWasOnceAheadDoesNotEndOrdersEarly() {
         passMillis(5000);
         venue.advanceMillis(-4000);

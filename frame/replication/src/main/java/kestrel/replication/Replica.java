@@ -67,6 +67,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final Triage triage;
     private final DeathWatch deathWatch;
     private final SplitSteps splitSteps;
+    private final Relocations relocations;
     private final RecentDirectories directories = new RecentDirectories();
 
     /** Null once the member takes part in its group. */
@@ -99,6 +100,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         this.leaders = leaders;
         this.machines = machines;
         group = new Group(host, partition);
+        relocations = new Relocations(host, leaders);
         census = new Census(host, leaders);
         clock = new VenueClock(
                 host.mesh(),
@@ -271,6 +273,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         announcer.setStalled(triage.isMatchingStalled());
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
+            relocations.save();
             tendSplit(nowNanos);
             if (sequencer != null) {
                 reconfigure(sequencer, nowNanos);
@@ -554,7 +557,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     private @Nullable Venue decideVenue(Venue current, long nowNanos) {
-        Venue next = splitSteps.plan(current, census.isShortOfDisk(), nowNanos);
+        Venue next = relocations.plan(current);
+        if (next != null) {
+            group.note("logs the new address of a member that was replaced while its partition had no leader");
+            return next;
+        }
+        next = splitSteps.plan(current, census.isShortOfDisk(), nowNanos);
         if (next != null) {
             return next;
         }

@@ -135,7 +135,11 @@ public final class Growth {
 
     private ProcessSpec enrol(ProcessSpec process) {
         List<ProcessSpec> members = FolderEdits.with(site.folder, List.of(process));
-        site.operate(new Enrol(process.enrolment()));
+        if (LostMember.isAwaited(site, process)) {
+            LostMember.relocate(site, process);
+        } else {
+            site.operate(new Enrol(process.enrolment()));
+        }
         FolderEdits.setMembers(site.folder, members);
         if (ThisMachine.hosts(process)) {
             site.cluster.start(List.of(process.name()), site.timeout());

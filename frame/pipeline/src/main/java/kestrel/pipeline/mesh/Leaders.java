@@ -2,11 +2,16 @@ package kestrel.pipeline.mesh;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Enrolment;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,7 @@ public final class Leaders {
     private long venueStamp;
     private Runnable venueListener = () -> {};
     private boolean needsEveryPartition;
+    private List<Relocation> relocations = List.of();
 
     private static final class Member {
         final int partition;
@@ -46,6 +52,9 @@ public final class Leaders {
         watchNewPartitions();
         mesh.onLinkChange(this::onLinkChange);
         mesh.on(MessageType.LEADER, this::onLeader);
+        mesh.on(
+                MessageType.RELOCATIONS,
+                (_, message) -> message.list(Relocation::read).forEach(this::relocate));
         mesh.on(MessageType.VENUE, (_, message) -> offer(message.i64(), Venue.read(message)));
     }
 
@@ -102,7 +111,10 @@ public final class Leaders {
     /** Takes a committed version that this process already had. */
     public void offer(long stamp, Venue committed) {
         if (venue == null || committed.version() > venue.version()) {
-            mesh.enrol(committed.placement());
+            relocations = relocations.stream()
+                    .filter(relocation -> !relocation.isSettledBy(committed))
+                    .toList();
+            enrol(committed.placement());
             watchNewPartitions();
             if (needsEveryPartition && committed.listing().partitions() > partitions.length) {
                 throw new ConfigurationException(
@@ -113,6 +125,33 @@ public final class Leaders {
             venueStamp = stamp;
             venueListener.run();
         }
+    }
+
+    /** Those that the latest venue has not settled. */
+    public List<Relocation> relocations() {
+        return relocations;
+    }
+
+    /** From now on the member is dialled at its successor's address, and no other machine is taken for it. */
+    public void relocate(Relocation given) {
+        String name = given.successor().name();
+        Predicate<Relocation> ofMember = known -> known.successor().name().equals(name);
+        if ((venue != null && given.isSettledBy(venue))
+                || relocations.stream().filter(ofMember).anyMatch(known -> known.serial() >= given.serial())) {
+            return;
+        }
+        relocations = Stream.concat(relocations.stream().filter(ofMember.negate()), Stream.of(given))
+                .toList();
+        enrol(venue == null ? new Placement(List.of()) : venue.placement());
+        mesh.hangUpOn(name);
+    }
+
+    private void enrol(Placement logged) {
+        List<Enrolment> successors =
+                relocations.stream().map(Relocation::successor).toList();
+        mesh.enrol(logged.withEnrolled(
+                Stream.concat(logged.enrolled().stream(), successors.stream()).toList()));
+        mesh.holdToTheirAddresses(successors.stream().map(Enrolment::name).toList());
     }
 
     /** Whether some process is short of disk, so that everyone should let go of logs soon. */

@@ -192,13 +192,14 @@ public final class Link {
     private void shakeHands(Handshake steps, Connection to) {
         try {
             if (address != null) {
-                sendPlain(to, steps.proof(incoming));
+                sendPlain(to, steps.proof(incoming).text(mesh.ownAddress()));
             } else if (!challenged) {
                 challenged = true;
                 sendPlain(to, steps.challenge(incoming, mesh.self()));
                 return;
             } else {
                 peer = steps.accept(incoming);
+                mesh.requireWelcome(peer, incoming.text());
             }
         } catch (MalformedException e) {
             if (address == null && e instanceof UnknownFormatException) {

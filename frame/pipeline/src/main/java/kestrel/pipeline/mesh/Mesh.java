@@ -16,6 +16,7 @@ import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
 import kestrel.protocol.Placement;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class Mesh implements Agent {
     private ClusterSpec filed;
     private ClusterSpec spec;
     private boolean superseded;
+    private List<String> heldToAddress = List.of();
     private @Nullable String lastRefusal;
     private long linkSerial;
     private long tickAt;
@@ -110,6 +112,28 @@ public final class Mesh implements Agent {
                 dial(link, process);
             }
         }
+    }
+
+    /** Under these names, only a process with the address that {@link #spec} gives may connect. */
+    void holdToTheirAddresses(List<String> processes) {
+        heldToAddress = processes;
+    }
+
+    /** Throws if the dialer is a machine that has been given up as lost. */
+    void requireWelcome(String dialer, String address) {
+        if (heldToAddress.contains(dialer) && !addressIn(spec, dialer).equals(address)) {
+            throw new MalformedException(
+                    dialer + " at " + address + " has been replaced by the process at " + addressIn(spec, dialer));
+        }
+    }
+
+    /** Where this process's own cluster file has it. A tool has no address. */
+    String ownAddress() {
+        return addressIn(filed, self);
+    }
+
+    private static String addressIn(ClusterSpec cluster, String process) {
+        return cluster.find(process).map(found -> found.address().toString()).orElse("");
     }
 
     private void dial(Link link, ProcessSpec process) {

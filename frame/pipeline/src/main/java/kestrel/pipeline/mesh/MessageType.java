@@ -77,6 +77,10 @@ public enum MessageType {
     ASK_TIME,
     /** Asks a funds member which history the venue is in. */
     ASK_HISTORY,
+    /** Gives a funds member a {@link Relocation}. The answer says whether it has that on its disk. */
+    RELOCATE,
+    /** From a funds member to those that watch it: each {@link Relocation} that is not logged yet. */
+    RELOCATIONS,
     /** Asks a funds member on the same host for its process id. */
     ASK_PROCESS_ID,
     /** From a funds member: the named process has been killed, though its connections are still open. */

@@ -1,0 +1,46 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class LostMemberTest {
+    private static final String LOST = "funds-2";
+
+    @TempDir
+    Path dir = Path.of("");
+
+    @Test
+    void aMemberThatDoesNotReturnFromALossOfPowerIsReplacedWithNoLeader() {
+        try (TestCluster cluster = new TestCluster(dir, "--set=mark_out_ms=600000")) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            String trades = cluster.succeed("trades");
+            cluster.handle.processes().kill(cluster.folder.names());
+            ClusterFolder.deleteTree(cluster.folder.dataDir(LOST));
+            cluster.handle
+                    .processes()
+                    .start(cluster.folder.names().stream()
+                            .filter(name -> !name.equals(LOST))
+                            .toList());
+            TestCluster.await(() -> cluster.handle.status(List.of("funds-0", "funds-1"), Duration.ofSeconds(1)).stream()
+                    .allMatch(state -> state.status() != null));
+
+            Invocation.of("process", "replace", LOST, "--dir=" + dir, "--host=127.0.0.2")
+                    .output();
+
+            cluster.succeed("up");
+            assertThat(cluster.succeed("trades")).isEqualTo(trades);
+            cluster.trade(200);
+            cluster.succeed("audit");
+        }
+    }
+}

@@ -162,7 +162,9 @@ public final class Link {
             if (address != null && nowNanos >= redialAt) {
                 moved = false;
                 heardAt = nowNanos;
-                connection = route == null ? mesh.network().connect(address, listener()) : route.connect(listener());
+                connection = route == null
+                        ? mesh.network().connect(address, listener())
+                        : route.connect(address, listener());
             }
         } else if (nowNanos - heardAt > timeoutNanos || moved || (open && route != null && route.review(nowNanos))) {
             close();

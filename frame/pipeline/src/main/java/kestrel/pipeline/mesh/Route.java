@@ -1,15 +1,21 @@
 package kestrel.pipeline.mesh;
 
 import java.util.List;
+import kestrel.platform.Address;
 import kestrel.platform.Connection;
 import org.jspecify.annotations.Nullable;
 
-/** The way of one link through relays: the usual one if it works, else its stand-in until the usual one works again. */
+/**
+ * The way of one link through relays: the usual one if it works, else its stand-in, else none, until the usual one works again.
+ */
 final class Route {
     /** A relay dials a process only when first asked for it, so one refusal says little. */
     private static final int TRIES_FOR_EACH_DETOUR = 4;
 
     private static final long REVIEW_NANOS = 3_000_000_000L;
+
+    /** For the relays to start, and be dialled. */
+    private static final long FIRST_PATIENCE_NANOS = 2_000_000_000L;
 
     private final Mesh mesh;
     private final Tunnels tunnels;
@@ -19,23 +25,30 @@ final class Route {
     private boolean onDetour;
     private boolean usualWorks;
     private long reviewAt;
+    private long directFrom;
 
     Route(Mesh mesh, Tunnels tunnels, String target, List<String> relays) {
         this.mesh = mesh;
         this.tunnels = tunnels;
         this.target = target;
         this.relays = relays;
+        directFrom = mesh.platform().nanos() + FIRST_PATIENCE_NANOS;
     }
 
     /** Returns null if the relay cannot be reached just now. */
     @Nullable
-    Connection connect(Connection.Listener listener) {
+    Connection connect(Address address, Connection.Listener listener) {
         tries++;
         onDetour = tries % TRIES_FOR_EACH_DETOUR == 0 || (tries > 1 && !usual().isOpen());
         usualWorks = false;
         reviewLater();
         Link carrier = onDetour ? mesh.link(relays.getLast()) : usual();
-        return carrier.isOpen() ? tunnels.open(carrier, target, listener) : null;
+        if (carrier.isOpen()) {
+            return tunnels.open(carrier, target, listener);
+        }
+        return onDetour && !usual().isOpen() && mesh.platform().nanos() >= directFrom
+                ? mesh.network().connect(address, listener)
+                : null;
     }
 
     /** For a link that is open. Returns true if it should dial again, to end a detour. */

@@ -64,6 +64,25 @@ class RelayTest {
     }
 
     @Test
+    void dialsDirectlyWhileNoRelayAnswersAndComesBackToOne() {
+        rig.runMillis(15_000);
+        rig.world.host("spare-0").cutPower();
+        rig.world.host("spare-1").kill();
+        rig.runMillis(1200);
+        sayToAll("direct");
+        assertThat(heard).hasSize(MATCHING);
+
+        start("spare-0");
+        rig.runMillis(15_000);
+        int generation = links.getFirst().generation();
+        rig.world.host("spare-0").kill();
+        rig.runMillis(1200);
+
+        assertThat(links.getFirst().isOpen()).isTrue();
+        assertThat(links.getFirst().generation()).isGreaterThan(generation);
+    }
+
+    @Test
     void closesOnlyTheLinkOfAProcessThatDies() {
         rig.runMillis(15_000);
         List<Integer> generations = links.stream().map(Link::generation).toList();

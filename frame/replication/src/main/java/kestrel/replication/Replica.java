@@ -145,8 +145,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         });
         host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
             // Only a member that has recovered still holds all that it has acknowledged.
-            answer.accept(
-                    new Encoder().i64(log != null && newcomer == null && consensus.isCurrent() ? log.lastStamp() : 0));
+            answer.accept(new Encoder()
+                    .i64(log != null && newcomer == null && consensus.isCurrent() ? log.lastSlicesStamp() : 0));
         });
         host.mesh().onLinkChange(link -> {
             if (sequencer != null) {

@@ -83,6 +83,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     /** Where the machine's venue was first seen; it is announced once that has committed. */
     private long venuePosition;
 
+    /** The commit when the log was opened. A venue from before it may be of a history that a restore has ended. */
+    private long foundCommit;
+
     private long venueStamp;
     private long venueVersion = -1;
 
@@ -373,6 +376,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     @Override
     public void onLogOpened(Log opened, SnapshotHeader from) {
         log = new ReplicatedLog(opened, from, this::onTruncated);
+        foundCommit = log.commit();
         if (newcomer == null) {
             consensus.open(log);
         }
@@ -498,7 +502,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             venuePosition = state.position();
             venueStamp = state.stamp();
         }
-        if (visible() >= venuePosition) {
+        if (visible() >= venuePosition && state.position() >= foundCommit) {
             leaders.offer(venueStamp, venue);
         }
     }

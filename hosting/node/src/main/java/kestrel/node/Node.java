@@ -70,6 +70,7 @@ public final class Node implements Agent {
         mesh.listen();
         leaders = new Leaders(mesh);
         leaders.requireEveryPartition();
+        leaders.keepTo(history);
         condition = new Condition(mesh, leaders);
         if (process.role() == Role.GATEWAY) {
             Gateway gateway =

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Enrolment;
+import kestrel.protocol.History;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class Leaders {
     private final Mesh mesh;
     private @Nullable Venue venue;
     private long venueStamp;
+    private long history = History.UNKNOWN;
     private Runnable venueListener = () -> {};
     private boolean needsEveryPartition;
     private List<Relocation> relocations = List.of();
@@ -108,9 +110,15 @@ public final class Leaders {
         needsEveryPartition = true;
     }
 
+    /** Venues of any other history are ignored, such as those that a restored log leads through. */
+    public void keepTo(long onlyHistory) {
+        history = onlyHistory;
+    }
+
     /** Takes a committed version that this process already had. */
     public void offer(long stamp, Venue committed) {
-        if (venue == null || committed.version() > venue.version()) {
+        boolean ended = history != History.UNKNOWN && committed.listing().history() != history;
+        if (!ended && (venue == null || committed.version() > venue.version())) {
             relocations = relocations.stream()
                     .filter(relocation -> !relocation.isSettledBy(committed))
                     .toList();

@@ -15,7 +15,10 @@ import kestrel.audit.Survey;
 import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.mesh.Relays;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
@@ -126,8 +129,27 @@ public final class Readiness {
                 IntStream.rangeClosed(0, survey.wiring().venue().placement().settlementIndex())
                         .mapToObj(index -> twinObstacle(process.name(), index))
                         .flatMap(Optional::stream)
-                        .findFirst();
+                        .findFirst()
+                        .or(() -> relayObstacle(process.name()));
         };
+    }
+
+    /** The links of both twins of a shard would break together if they both went through this relay. */
+    private Optional<String> relayObstacle(String name) {
+        List<String> relays = Relays.of(site.folder.spec());
+        if (!relays.contains(name) || !survey.processes().containsKey(name)) {
+            return Optional.empty();
+        }
+        for (String other : relays) {
+            long upMicros = site.remote
+                    .call(other, MessageType.VITALS, new Encoder(), Vitals::read)
+                    .map(vitals -> vitals.sum(Vital.UPTIME_SECONDS))
+                    .orElse(0L);
+            if (!other.equals(name) && upMicros < Relays.RETURN_NANOS / 1000) {
+                return Optional.of("links have yet to return to the relay " + other);
+            }
+        }
+        return Optional.empty();
     }
 
     /** The only gateway has nobody to wait for. Its clients wait, and resend. */

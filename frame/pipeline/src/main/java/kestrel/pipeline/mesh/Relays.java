@@ -12,6 +12,9 @@ import kestrel.pipeline.spec.Setting;
  * settlement twin. So they are dealt into groups, and the rest reach a whole group in one packet to its relay.
  */
 public final class Relays {
+    /** By this time after a relay's start, the links that went round it have come back. */
+    public static final long RETURN_NANOS = 3 * Route.REVIEW_NANOS;
+
     private Relays() {}
 
     /** The first {@link Setting#RELAYS} spares. */

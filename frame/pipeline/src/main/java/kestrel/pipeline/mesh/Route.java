@@ -12,7 +12,7 @@ final class Route {
     /** A relay dials a process only when first asked for it, so one refusal says little. */
     private static final int TRIES_FOR_EACH_DETOUR = 4;
 
-    private static final long REVIEW_NANOS = 3_000_000_000L;
+    static final long REVIEW_NANOS = 3_000_000_000L;
 
     /** For the relays to start, and be dialled. */
     private static final long FIRST_PATIENCE_NANOS = 2_000_000_000L;

@@ -7,7 +7,7 @@
 **Cause.** The start listed the open orders to find their accounts, and then read each account with a cursor. An order that ended before the listing had no row, so its fill was dropped between others.
 The cursors, which kept a fill from being counted again, were only in the connection's memory. And there was a call for each account.
 
-**Fix.** Each page of the listing has the cursor at which it is true, and there are no other calls. A row notes that position on the tape. So does the drop copy for the last page, and its reports start there; earlier events only change its rows.
+**Fix.** Each page of the listing has the cursor at which it is true, so a copy of many accounts needs no other calls. A row notes that position on the tape. So does the drop copy for the last page, and its reports start there; earlier events only change its rows.
 
 **Cost.** A page of orders ends with a cursor, which earlier clients do not read. The tape has a fourth format.
 

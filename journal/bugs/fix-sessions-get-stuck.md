@@ -11,5 +11,6 @@
 | A reset after `cursor_expired` met the same gap | Only the connection knew that the ledger had failed | The tape says so |
 | A drop copy with a backlog could not log on to a small machine | Its first block exceeded the key's room | Funds tells the room as the tape is opened, and the session stalls at half of it |
 | Behind a replace that waited on a dead shard, the session went deaf | The client library holds back such a replace's acceptance until it knows the side | A FIX session is told at once |
+| A drop copy's first Logon got no answer while any shard was down | It listed all the key's orders | Up to eight accounts are read one by one, which waits only for their own shards. A listing that cannot begin gets a Logout |
 
-**Tests.** `FixHindranceTest`.
+**Tests.** `FixHindranceTest`, `FixBacklogTest` and `FixGapTest.aResetGivesUpAGapThatTheLedgerDidNotFill`. The backlog also showed that a long block's early pieces named a start beyond their own end, which funds refuses.

@@ -8,4 +8,6 @@
 
 **Fix.** An order of the session's that is on its way is PendingNew. An answer that was overtaken takes the state of the order's last event.
 
-**Tests.** `FixNamesTest.anOrderThatWaitsInFundsIsPendingNew` and `aStatusNeverTakesAFillBack`.
+By reading, a drop copy also gave `AvgPx` 0 for the first fill of a plain order that was placed in its gap, until the gap was repaired. That fill's price is now the average.
+
+**Tests.** `FixGapTest.aDropCopyHasTheAverageOfAPlainOrderThatWasPlacedInItsGap`, `FixNamesTest.anOrderThatWaitsInFundsIsPendingNew` and `aStatusNeverTakesAFillBack`.

@@ -157,7 +157,16 @@ final class Executions {
     private @Nullable OrderState stateAfter(Report event, @Nullable Request cause, int row) {
         OrderState told = event.order;
         if (!dropCopy || (told != null && (row == NONE || !told.label().isEmpty()))) {
-            return told;
+            // The venue keeps no value for a plain order, and one from a gap has no row yet.
+            boolean isFirstFill = told != null && event.event == Event.FILL && told.filled() == event.quantity;
+            return (told != null && isFirstFill && told.filledValue() == 0)
+                    ? new OrderState(
+                            told.label(),
+                            told.price(),
+                            told.total(),
+                            told.filled(),
+                            valueAfter(UNTOUCHED, event.price, event.quantity))
+                    : told;
         }
         if (row == NONE && !store.tableState().isGap()) {
             return null;

@@ -1,11 +1,16 @@
 package kestrel.fix;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.client.AccountOrders;
 import kestrel.client.Report;
 import kestrel.fix.wire.Kestrel;
+import kestrel.protocol.Request;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.RecordTable;
@@ -20,6 +25,10 @@ final class FreshStart {
             "at_capacity: these accounts have too many orders for one session; name fewer in tag " + Kestrel.ACCOUNTS;
 
     private static final int MAX_WAITING_EVENTS = 1 << 18;
+    private static final int FEW_ACCOUNTS = 8;
+
+    /** For the first page, which waits while a shard that is down has requests to answer. */
+    private static final Duration PATIENCE = Session.CALL_TIMEOUT.dividedBy(2);
 
     private final VenueSession venue;
     private final SessionContext context;
@@ -49,11 +58,40 @@ final class FreshStart {
     }
 
     void run(Consumer<Report> events, Runnable sequel) {
-        if (logon.isDropCopy() || store.accountsInUse().stream().anyMatch(logon.accounts()::contains)) {
-            venue.then(venue.client().listOrderPages(this::onPage), _ -> finish(events, sequel));
-        } else {
-            finish(events, sequel);
-        }
+        List<Long> accounts = (logon.isDropCopy()
+                        ? logon.accounts().slices().stream().flatMap(FreshStart::firstAccounts)
+                        : store.accountsInUse().stream().filter(logon.accounts()::contains))
+                .distinct()
+                .limit(FEW_ACCOUNTS + 1)
+                .toList();
+        CompletableFuture<Void> all = accounts.size() > FEW_ACCOUNTS ? listAll() : listEach(accounts);
+        venue.then(all, _ -> finish(events, sequel));
+        venue.then(venue.pause(PATIENCE), _ -> {
+            if (!done && pages.isEmpty()) {
+                context.turnAway("shard_recovering: the accounts' open orders cannot be listed now; log on again");
+            }
+        });
+    }
+
+    private CompletableFuture<Void> listAll() {
+        return venue.client().listOrderPages(this::onPage);
+    }
+
+    /** The read of one account waits only for the shards where it has orders. It is refused if they are very many. */
+    private CompletableFuture<Void> listEach(List<Long> accounts) {
+        List<CompletableFuture<AccountOrders>> reads = accounts.stream()
+                .map(account -> venue.client().openOrders(account, Request.ALL_PAIRS))
+                .toList();
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> reads.forEach(read -> onPage(read.join())))
+                .exceptionallyCompose(_ -> listAll());
+    }
+
+    /** One more than a few, if it has so many. */
+    private static Stream<Long> firstAccounts(Accounts.Slice slice) {
+        long first = slice.first() + Math.floorMod(slice.residue() - slice.first(), slice.modulus());
+        return Stream.iterate(first, slice::contains, account -> account + slice.modulus())
+                .limit(FEW_ACCOUNTS + 1);
     }
 
     private void onPage(AccountOrders page) {
@@ -75,7 +113,7 @@ final class FreshStart {
 
     private void finish(Consumer<Report> events, Runnable sequel) {
         if (waiting.size() == MAX_WAITING_EVENTS || listed > OrderTable.MAX_ORDERS) {
-            context.logOut(TOO_MANY);
+            context.turnAway(TOO_MANY);
             return;
         }
         store.orders.retain(

@@ -558,7 +558,8 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     /** For a refused Logon, or a session that can never be resumed. The Logout uses up none of its numbers. */
-    private void turnAway(String why) {
+    @Override
+    public void turnAway(String why) {
         finish();
         if (parts == null || parts.outbound.sentSeq() == 0) {
             connection.refuseLogon(logon.venue(), logon.firm(), logon.seq(), why);

@@ -19,6 +19,9 @@ interface SessionContext {
     /** Stops trading, and says why in a Logout. */
     void logOut(String why);
 
+    /** Refuses the Logon, and writes nothing. */
+    void turnAway(String why);
+
     void onFailure(Throwable cause);
 
     Markets markets();

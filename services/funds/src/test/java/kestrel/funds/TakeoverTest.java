@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
@@ -64,6 +65,22 @@ class TakeoverTest extends Story {
         assertThat(client.replies).contains(NOT_READY);
         assertThat(group.machine().netDeposits(USD)).isEqualTo(1000);
         assertThat(later.ask(withdrawal())).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
+    }
+
+    @Test
+    void aRestoreStopsItsTimer() {
+        client.ask(timer(200));
+        assertThat(group.leadership.clearBooks()).isFalse();
+        group.leadership.endSessions();
+        venue.run();
+        group.failOver();
+
+        FakeClient later = takeOver();
+        later.send(buy(1, BTC_USD, 1, 1));
+        passMillis(1000);
+        assertThat(later.ask(new AccountCall.CancelAfter(1, ANN, 0, 0, 0)))
+                .isEqualTo(new AccountReply.TimerSet(1, false));
+        assertThat(((Reply.Orders) later.ask(new Call.ListOrders(1, 0))).rows()).hasSize(1);
     }
 
     private Call timer(long millis) {

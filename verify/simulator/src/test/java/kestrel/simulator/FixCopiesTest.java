@@ -26,8 +26,11 @@ class FixCopiesTest extends FixScene {
         ann.send(buy("before", 1, 1, 10)).expect("150=0");
         loseAnswersTo(() -> ann.send(massCancel("m") + "|1=1").send(buy("after", 1, 1, 10)));
         assertThat(labelsOf(1)).isEmpty();
-        ann.logOn(1, "").expectOnly("150=4|11=before", "35=r|531=7", "150=0|11=after");
-        assertThat(labelsOf(1)).containsExactly("after");
+        // Funds cannot tell which of the two was sent first, and so takes no copy of the order.
+        ann.logOn(1, "").expectOnly("150=4|11=before", "35=r|531=7", "150=8|11=after|58=too_old");
+
+        ann.send(massCancel("n") + "|1=1").send(buy("last", 1, 1, 10)).expectOnly("35=r|531=7", "150=0|11=last");
+        assertThat(labelsOf(1)).containsExactly("last");
     }
 
     @Test

@@ -54,6 +54,19 @@ class FixHindranceTest extends FixScene {
     }
 
     @Test
+    void aDropCopyStartsBesideADeadShardOrIsToldWhyNot() {
+        ann.send(onB(buy("b", 5, 1, 10))).send(buy("a", 1, 1, 10)).sync();
+        cluster.holders("shard-1").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        ann.send(onB(cancel("c", "b", 5)));
+        run(100);
+        ScriptedFirm copy = dropCopy();
+        copy.dial(0, "").expect("35=5|58=shard_recovering*");
+        copy.logOn(0, "|141=Y|9002=1-4");
+        bob.send(buy("hit", BOB, 1, 10).replace("|54=1", "|54=2"));
+        copy.expect("150=F|11=a");
+    }
+
+    @Test
     void readsThatWaitForADeadShardLeaveTheSessionOpen() {
         ann.send(buy("a", 1, 1, 10)).send(onB(buy("b", 1, 1, 10))).expectOnly("150=0", "150=0");
         cluster.holders("shard-0").forEach(twin -> twin.stop(false, Duration.ofHours(1)));

@@ -179,16 +179,17 @@ class FixResumeTest extends FixScene {
         tidy.expectOnly("150=H|39=2|58=reversed own=unknown");
     }
 
-    @Test
-    void aNewDropCopyLeavesNoFillOutBetweenOthers() {
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "1,10-30"})
+    void aNewDropCopyLeavesNoFillOutBetweenOthers(String accounts) {
         for (long id = 1; id <= 4; id++) {
             Request bid = new Request().limit(1, id, 0, Side.BUY, TimeInForce.GTC, 10, 1);
             fromDesk(id == 2 ? bid : bid.with(RequestOptions.NONE.withLabel("quote-" + id)));
         }
-        // The listing waits for this cancel, and so for its shard.
+        // The listing waits for this order, and so for its shard.
         cluster.holders("shard-1").forEach(twin -> twin.host.pause(Duration.ofMillis(600)));
-        fromDesk(new Request().cancel(3, 1, 1, 77));
-        ScriptedFirm copy = dropCopy().dial(0, "|9002=1");
+        fromDesk(new Request().limit(1, 77, 1, Side.BUY, TimeInForce.GTC, 10, 1));
+        ScriptedFirm copy = dropCopy().dial(0, "|9002=" + accounts);
         run(100);
         for (long id = 1; id <= 3; id++) {
             fromDesk(new Request().limit(2, id, 0, Side.SELL, TimeInForce.GTC, 10, 1));
@@ -198,17 +199,18 @@ class FixResumeTest extends FixScene {
         copy.expectOnly("150=F|527=4");
     }
 
-    @Test
-    void aDropCopyThatWasListedAheadOfItsGatewayCountsNoFillTwiceAfterAMove() {
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "1,10-30"})
+    void aDropCopyThatWasListedAheadOfItsGatewayCountsNoFillTwiceAfterAMove(String accounts) {
         fromDesk(new Request().limit(1, 1, 0, Side.BUY, TimeInForce.GTC, 10, 10));
         run(100);
         for (Machine gateway : machines(Role.GATEWAY)) {
             machines(Role.MATCHING).forEach(twin -> world.network().cut(twin.host, gateway.host));
         }
         fromDesk(new Request().limit(2, 1, 0, Side.SELL, TimeInForce.GTC, 10, 4));
-        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=" + accounts);
         copy.hangUp();
-        copy.logOn(1, "|9002=1");
+        copy.logOn(1, "|9002=" + accounts);
         world.network().healAll();
         run(3000);
         bobSells(6, 10);

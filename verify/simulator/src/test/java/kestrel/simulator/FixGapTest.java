@@ -1,0 +1,60 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Setting;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import org.junit.jupiter.api.Test;
+
+/** Sessions that stay away for longer than the shard logs last. */
+class FixGapTest extends FixScene {
+    FixGapTest() {
+        super(TUNING.with(Setting.SEGMENT_BYTES, 512)
+                .with(Setting.CACHE_BYTES, 512)
+                .with(Setting.SNAPSHOT_INTERVAL_MS, 200)
+                .with(Setting.RESUME_GRACE_MS, 200));
+    }
+
+    @Test
+    void aDropCopyHasTheAverageOfAPlainOrderThatWasPlacedInItsGap() {
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        copy.logOut();
+        fromDesk(new Request().limit(1, 1, 0, Side.BUY, TimeInForce.GTC, 5, 10));
+        fromDesk(new Request().limit(2, 1, 0, Side.SELL, TimeInForce.GTC, 10, 4));
+        outlastLogs();
+        // The gap is not repaired until this has been answered.
+        cluster.holders("shard-1").forEach(twin -> twin.host.pause(Duration.ofMillis(1800)));
+        fromDesk(new Request().cancel(3, 1, 1, 77));
+        copy.logOn(1, "|9002=1").expect("35=B|148=gap");
+        fromDesk(new Request().replace(1, 2, 0, 1, 11, 10).with(RequestOptions.NONE.withOnce()));
+        copy.expect("150=5");
+        copy.expect("150=F|14=4|6=10");
+    }
+
+    @Test
+    void aResetGivesUpAGapThatTheLedgerDidNotFill() {
+        ann.send(buy("a", 1, 1, 5)).expect("150=0");
+        ann.logOut();
+        outlastLogs();
+        machines(Role.SETTLEMENT).forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        ann.logOn(0, "").expect("35=B|148=gap");
+        run(30_000);
+        ann.expect("35=5|58=cursor_expired*");
+
+        ann.logOn(1, "|141=Y").expect("35=B|148=cursor_expired");
+        ann.send(cancel("c", "a", 1)).expect("150=4");
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    private void outlastLogs() {
+        for (long id = 1; id <= 300; id++) {
+            fromDesk(new Request().limit(4, id, 0, Side.BUY, TimeInForce.IOC, 1, 1));
+            run(10);
+        }
+    }
+}

@@ -18,7 +18,7 @@ For the kind: `Platform.requireOwnThread` is called by links, sockets and partne
 In the simulator every task of a worker or a partner counts as another thread, even when it runs at once, and may not touch the platform.
 
 **Tests.** With the check and without the fix, 15 of the first 16 seeds fail (the planted bug `ledger-asked-from-the-partner`).
-`NetworkTest.anotherThreadIsRefusedBeforeItSendsAnything` and `WorldTest.aTaskThatTouchesThePlatformStopsItsProcessWhereverItRuns` cover the checks.
+`NetworkTest.anotherThreadIsRefusedBeforeItSendsAnything` and `WorldTest.aTaskThatTouchesThePlatformStopsItsProcessWhereverItRuns` cover the checks, and `ReplicaTest` the draining.
 The tester's script then sent 3,620 repeated deposits with no message damaged.
 
 **Cost.** One comparison of threads for each message, and one more turn for a search of the ledger.

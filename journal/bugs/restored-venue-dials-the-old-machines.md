@@ -10,6 +10,6 @@ venue on the way, with its old keys too. The others moved their links to the old
 **Fix.** A process ignores any venue that is not of the history in its cluster file. For a venue that an earlier release restored, whose file names none, a member
 also announces nothing until it has applied what its log held as committed when it was opened.
 
-**Test.** `EndedVenueTest`. The second rule has only the tester's script, run with that line taken out of the cluster file.
+**Tests.** `EndedVenueTest`, and for the second rule `ReplicaTest` (the planted bug `replay-announces-old-venues`).
 
 **Cost.** When all three members restart, the venue is announced after their replay, and not during it.

@@ -1,0 +1,126 @@
+package kestrel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import kestrel.log.ArchiveTail;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.health.Condition;
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Mesh;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.platform.DiskFile;
+import kestrel.platform.Partner;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Venue;
+import kestrel.simworld.SimDisk;
+import kestrel.state.FeedbackReducer;
+import kestrel.state.LeaderContext;
+import kestrel.state.Leadership;
+import kestrel.state.ReplicatedMachine;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A member alone with a short log. Only some simulated processes have a partner, so each story is told several times. */
+class ReplicaTest {
+    private static final int LIVES = 8;
+    private static final int COMMITS = 5;
+
+    /** Each entry makes a version of the venue. */
+    private static final class Counter implements ReplicatedMachine {
+        private long applied;
+
+        @Override
+        public void apply(long stamp, Batch batch) {
+            applied++;
+        }
+
+        @Override
+        public Venue venue() {
+            Placement placement = new Placement(List.of(List.of("b"), List.of("b"), List.of("c")));
+            return new Venue(applied, new Listing(1, 1, List.of(), List.of()), List.of(), placement);
+        }
+
+        @Override
+        public Leadership lead(LeaderContext context) {
+            throw new AssertionError("a member alone never leads");
+        }
+
+        @Override
+        public FeedbackReducer newReducer() {
+            throw new AssertionError("a member alone never leads");
+        }
+
+        @Override
+        public void save(Encoder out) {}
+
+        @Override
+        public void load(Decoder in) {}
+    }
+
+    private final Trio trio = new Trio();
+    private final SimDisk disk = trio.host("a").disk();
+    private final List<Long> announced = new ArrayList<>();
+
+    @BeforeEach
+    void writeALog() {
+        Trio.NAMES.forEach(trio::start);
+        IntStream.range(0, COMMITS).forEach(_ -> trio.commit());
+        trio.runSeconds(1);
+        Trio.NAMES.forEach(name -> trio.host(name).kill());
+        for (String path : disk.files(Store.logPath("funds"))) {
+            byte[] bytes = disk.readAll(path);
+            try (DiskFile copy = disk.create(path.replace("funds", ServiceNames.funds(0)))) {
+                copy.write(0, bytes, 0, bytes.length);
+            }
+        }
+    }
+
+    @Test
+    void itAnnouncesNoVenueThatItsCommittedLogLeadsPast() {
+        for (int life = 0; life < LIVES; life++) {
+            var _ = restart();
+        }
+
+        assertThat(announced).hasSize(LIVES).allMatch(version -> version >= COMMITS);
+    }
+
+    @Test
+    void itWaitsForItsPartnerBeforeItsFilesAreReplaced() {
+        for (int life = 0; life < LIVES; life++) {
+            Replica replica = restart();
+            List<String> order = new ArrayList<>();
+            var _ = replica.partner().run(Partner.Task.BACKGROUND, () -> order.add("applied"));
+
+            replica.onClosing();
+
+            assertThat(order).containsExactly("applied");
+        }
+    }
+
+    private Replica restart() {
+        List<Replica> started = new ArrayList<>();
+        trio.host("a").kill();
+        trio.host("a").start(platform -> {
+            Mesh mesh = new Mesh(platform, Trio.SPEC, "a");
+            Host host = new Host(mesh, disk);
+            Leaders leaders = new Leaders(mesh);
+            leaders.onVenue(
+                    () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
+            ArchiveTail tail = new ArchiveTail(host.folder("archive"), "a");
+            Replica replica =
+                    new Replica(host, leaders, new Condition(mesh, leaders), 0, _ -> new Counter(), null, tail);
+            started.add(replica);
+            return nowNanos -> Math.min(replica.replicate(nowNanos), replica.work(nowNanos));
+        });
+        trio.runSeconds(1);
+        return started.getFirst();
+    }
+}

@@ -11,14 +11,19 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import kestrel.client.BlockingClient;
 import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
+import kestrel.pipeline.stream.QuorumView;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Placement;
@@ -77,7 +82,18 @@ final class TestVenue implements AutoCloseable {
         client.transfer(new TransferBatch("opening", deposits), _ -> {});
         try (RemoteCluster cluster = new RemoteCluster(folder.spec())) {
             Cut.settled(cluster);
+            await(() ->
+                    folder.members(Role.FUNDS).stream().allMatch(member -> hearsEveryShard(cluster, member.name())));
         }
+    }
+
+    /** Until then it refuses a shard's orders, which {@link #send} does not try again. */
+    private static boolean hearsEveryShard(RemoteCluster cluster, String member) {
+        List<Integer> live = cluster.call(member, MessageType.QUORUM_VIEW, new Encoder(), QuorumView::read).stream()
+                .flatMap(view -> view.processes().values().stream())
+                .flatMap(health -> health.liveServices().stream())
+                .toList();
+        return IntStream.range(0, LISTING.shards()).allMatch(live::contains);
     }
 
     static void await(BooleanSupplier condition) {

@@ -81,6 +81,7 @@ public final class Client implements Agent {
     private ReportCursor cursor = new ReportCursor(0);
     private @Nullable Markets markets;
     private @Nullable Proxy proxy;
+    private @Nullable Consumer<RuntimeException> bugs;
     private boolean subscribed;
     private boolean ready;
     private boolean midFrame;
@@ -502,8 +503,44 @@ public final class Client implements Agent {
         return true;
     }
 
+    /** For the venue's own doors: about how much memory the session's requests take. */
+    public long heldBytes() {
+        long bytes = 0;
+        for (int i = 0; i < attachments.size(); i++) {
+            bytes += attachments.get(i).window.heldBytes();
+        }
+        return bytes;
+    }
+
+    /** From now on, what it or its listener throws stops this client, and not its thread. */
+    void contain(Consumer<RuntimeException> onBug) {
+        bugs = onBug;
+    }
+
+    /** Nothing more is told of its requests, since its state can no longer be trusted. */
+    void onBug(RuntimeException bug) {
+        if (bugs == null) {
+            throw bug;
+        }
+        bugs.accept(bug);
+        ClientException cause =
+                new ClientException(ClientException.INTERNAL, "the gateway failed to serve the session");
+        try {
+            if (stop(cause)) {
+                listener.onFailure(cause);
+            }
+        } catch (RuntimeException again) {
+            bugs.accept(again);
+        }
+    }
+
     /** What the gateway sends. */
     private final class Inbox implements Dialer.Owner {
+        @Override
+        public void onBug(RuntimeException bug) {
+            Client.this.onBug(bug);
+        }
+
         @Override
         public void wake() {
             Client.this.wake();

@@ -3,6 +3,7 @@ package kestrel.client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 
@@ -17,6 +18,15 @@ public final class ClientGroup implements Agent {
 
         Member(ClientOptions options, ReportListener listener) {
             client = new Client(platform, options, listener, this::wake);
+        }
+
+        long step(long nowNanos) {
+            try {
+                return client.step(nowNanos);
+            } catch (RuntimeException bug) {
+                client.onBug(bug);
+                return IDLE;
+            }
         }
 
         void wake() {
@@ -46,6 +56,13 @@ public final class ClientGroup implements Agent {
         return member.client;
     }
 
+    /** The same, but what the client or its listener throws goes to {@code onBug}, and stops that client alone. */
+    public Client add(ClientOptions options, ReportListener listener, Consumer<RuntimeException> onBug) {
+        Client client = add(options, listener);
+        client.contain(onBug);
+        return client;
+    }
+
     @Override
     public long step(long nowNanos) {
         if (nowNanos >= Math.max(earliestNanos, nextSweepNanos)) {
@@ -57,7 +74,7 @@ public final class ClientGroup implements Agent {
         long gatheredNanos = IDLE;
         for (int left = woken.size(); left > 0; left--) {
             Member member = woken.removeFirst();
-            member.dueNanos = member.client.step(nowNanos);
+            member.dueNanos = member.step(nowNanos);
             member.awake = false;
             if (member.dueNanos <= nowNanos) {
                 member.wake();

@@ -45,6 +45,9 @@ final class Dialer {
         void onMessage(GatewayMessage message);
 
         void onFailure(ClientException failure);
+
+        /** The handling of a frame has thrown. */
+        void onBug(RuntimeException bug);
     }
 
     private static final long MILLI = 1_000_000;
@@ -324,6 +327,8 @@ final class Dialer {
             } catch (MalformedException e) {
                 // Some of the frame's reports may have been told, so resuming could repeat them.
                 owner.onFailure(new ClientException("malformed", "from gateway " + address() + ": " + e.getMessage()));
+            } catch (RuntimeException bug) {
+                owner.onBug(bug);
             }
         }
 

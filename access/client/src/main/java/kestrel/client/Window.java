@@ -46,6 +46,9 @@ final class Window {
     /** A ring of this size stays in the processor's cache. */
     private static final int SMALL_CAPACITY = 4096;
 
+    /** An open request may take as much again: for its options, its place aside, or its copy on the way. */
+    private static final int SLOT_BYTES = 176;
+
     private static final State[] STATES = State.values();
 
     private final int maxCapacity;
@@ -82,6 +85,11 @@ final class Window {
 
     int capacity() {
         return ring.length;
+    }
+
+    /** About how much memory it takes. */
+    long heldBytes() {
+        return (long) SLOT_BYTES * (ring.length + open);
     }
 
     int open() {

@@ -46,7 +46,7 @@ public final class WebConsole {
 
     private void serveState(Exchange exchange) {
         exchange.require(Key.Access.OPERATE);
-        exchange.then(watcher.look(), round -> {
+        exchange.ask(0, watcher::look, round -> {
             Json out = new Json().object().text("gateway", doors.name());
             new Picture(round, doors.directory().venue(), doors.site()::url).write(out);
             exchange.answer(200, out.endObject());

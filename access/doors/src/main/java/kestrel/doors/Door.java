@@ -5,8 +5,12 @@ import io.netty.channel.Channel;
 /** A protocol that a gateway serves on a port of its own. */
 @FunctionalInterface
 public interface Door {
-    /** Further connections are closed at once. */
     int MAX_CONNECTIONS = 10_000;
+
+    /** Further connections are closed at once. A door that bounds those without a key by itself has room for them on top. */
+    default int maxSockets() {
+        return MAX_CONNECTIONS;
+    }
 
     /** Adds the protocol's handlers to a new connection, on its loop's thread. TLS is in place, where it is used. */
     void accept(Channel channel, DoorLoop loop);

@@ -11,6 +11,7 @@ import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
 import kestrel.client.ReportListener;
 import kestrel.platform.Agent;
+import kestrel.platform.BugNotes;
 import kestrel.platform.Platform;
 import kestrel.runtime.EventLoop;
 
@@ -22,6 +23,7 @@ public final class DoorLoop implements Agent {
     private final Doors doors;
     private final EventLoop loop;
     private final ClientGroup clients;
+    private final BugNotes bugs;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final Set<Channel> channels = new HashSet<>();
 
@@ -29,6 +31,7 @@ public final class DoorLoop implements Agent {
         this.doors = doors;
         this.loop = loop;
         clients = new ClientGroup(loop);
+        bugs = new BugNotes(loop);
     }
 
     public Doors doors() {
@@ -47,10 +50,15 @@ public final class DoorLoop implements Agent {
 
     /**
      * A new client, which this loop steps until it is closed. See {@link Doors#clientOptions}. The listener must
-     * override {@code onFailure}, and must not throw: that would stop the gateway.
+     * override {@code onFailure}. If it or the client throws, that client fails as {@code internal}.
      */
     public Client connect(ClientOptions options, ReportListener listener) {
-        return clients.add(options, listener);
+        return clients.add(options, listener, bugs::note);
+    }
+
+    /** Tells the operator of a bug that has ended a request or a session. */
+    public void noteBug(Throwable bug) {
+        bugs.note(bug);
     }
 
     /** Runs the task once, after this turn's reads. Flushing there gives a connection one write for a turn. */

@@ -18,6 +18,7 @@ import kestrel.client.ClientOptions;
 import kestrel.client.Markets;
 import kestrel.marketdata.MarketData;
 import kestrel.platform.Address;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 import kestrel.runtime.EventLoop;
@@ -37,6 +38,7 @@ public final class Doors implements AutoCloseable {
     record Running(LoopThread thread, DoorLoop loop) {}
 
     private final Site site;
+    private final MemoryBudget memory;
     private final Consumer<Consumer<Boolean>> confirmVenue;
     private final BooleanSupplier holdsLease;
     private final Consumer<Throwable> onFailure;
@@ -55,6 +57,7 @@ public final class Doors implements AutoCloseable {
      */
     public Doors(
             Site site,
+            MemoryBudget memory,
             Consumer<Consumer<Boolean>> confirmVenue,
             BooleanSupplier holdsLease,
             Consumer<Throwable> onFailure,
@@ -63,6 +66,7 @@ public final class Doors implements AutoCloseable {
         this.confirmVenue = confirmVenue;
         this.holdsLease = holdsLease;
         this.site = site;
+        this.memory = memory;
         this.onFailure = onFailure;
         acceptor = startThread("doors");
     }
@@ -129,6 +133,11 @@ public final class Doors implements AutoCloseable {
             marketData = new MarketData(site.spec(), site.name(), onFailure);
         }
         return marketData;
+    }
+
+    /** One for all the gateway's doors, the binary one included. */
+    public MemoryBudget memory() {
+        return memory;
     }
 
     public Site site() {

@@ -31,6 +31,9 @@ final class Port extends ChannelInboundHandlerAdapter {
     /** One such read a turn, so that a flood from one connection leaves the others their share. */
     private static final int MOST_READ_BYTES = 64 * 1024;
 
+    /** More wait in the kernel, or a busy thread would take on so many at once that it evicts some before it has read them. */
+    private static final int MAX_UNREGISTERED = 128;
+
     private final Doors doors;
     private final String name;
     private final int threadCount;
@@ -39,6 +42,7 @@ final class Port extends ChannelInboundHandlerAdapter {
     private final List<DoorLoop> loops = new ArrayList<>();
     private final List<HandshakeWatch> watches = new ArrayList<>();
     private final AtomicInteger connections = new AtomicInteger();
+    private final AtomicInteger unregistered = new AtomicInteger();
     private @Nullable DoorLoop acceptor;
     private @Nullable Door door;
     private int next;
@@ -72,13 +76,13 @@ final class Port extends ChannelInboundHandlerAdapter {
     }
 
     void open() {
-        server.config().setAutoRead(true);
+        server.config().setAutoRead(unregistered.get() < MAX_UNREGISTERED);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        if (connections.get() >= Door.MAX_CONNECTIONS) {
+        if (door != null && connections.get() >= door.maxSockets()) {
             channel.unsafe().closeForcibly();
             return;
         }
@@ -139,8 +143,14 @@ final class Port extends ChannelInboundHandlerAdapter {
         });
         connections.incrementAndGet();
         var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+        if (unregistered.incrementAndGet() >= MAX_UNREGISTERED) {
+            server.config().setAutoRead(false);
+        }
         loop.post(() -> {
             var _ = loop.register(channel);
+            if (unregistered.getAndDecrement() == MAX_UNREGISTERED) {
+                Objects.requireNonNull(acceptor).post(this::open);
+            }
         });
     }
 }

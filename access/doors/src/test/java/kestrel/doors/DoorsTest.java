@@ -7,6 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.client.ClientOptions;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Address;
+import kestrel.platform.MemoryBudget;
 import kestrel.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -16,10 +17,11 @@ import org.junit.jupiter.api.Timeout;
 class DoorsTest {
     private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
-    private final Doors doors = new Doors(new Nowhere(), _ -> {}, () -> true, _ -> {}, loop -> {
-        loops.add(loop);
-        threads.add(Thread.currentThread());
-    });
+    private final Doors doors =
+            new Doors(new Nowhere(), new MemoryBudget(1 << 30, false), _ -> {}, () -> true, _ -> {}, loop -> {
+                loops.add(loop);
+                threads.add(Thread.currentThread());
+            });
 
     @Test
     void closingEndsAThreadThatALateConnectionStarts() throws InterruptedException {

@@ -3,6 +3,7 @@ package kestrel.gateway;
 import java.util.List;
 import java.util.Objects;
 import kestrel.platform.Connection;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
@@ -25,6 +26,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     static final long CONGESTED_BYTES = 256 << 10;
 
     private static final int MAX_SPARE_FRAME_BYTES = 1 << 20;
+    /** With its place in the index. */
+    private static final int SLICE_BYTES = 256;
+
     private static final ReportCursor NO_CURSOR = new ReportCursor(0);
 
     private record LoggedOn(Services services, Key key, Forwarder.Route route) {}
@@ -33,6 +37,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private final ReportWriter reports = new ReportWriter();
     private final NoticeQueue notices = new NoticeQueue();
     private @Nullable Connection connection;
+    private MemoryBudget.@Nullable Holder holder;
+    private MemoryBudget.@Nullable Meter meter;
     private @Nullable LoggedOn loggedOn;
     private @Nullable Subscription subscription;
     private @Nullable Encoder frame;
@@ -43,7 +49,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private int toldImpairment;
     private long heardSweep;
-    private long countedBacklogBytes;
+    private long sliceBytes;
 
     BinaryConnection(BinaryDoor door) {
         this.door = door;
@@ -53,10 +59,14 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     public void onOpen(Connection opened) {
         connection = opened;
         heardSweep = door.sweeps;
-        if (door.connections.size() >= door.limits.connections()) {
+        // Those that have not logged on take no place, or they could keep everyone out. The budget bounds them.
+        if (door.shares.isFull()) {
             close(Closure.TOO_MANY_CONNECTIONS, "the gateway holds " + door.limits.connections() + " connections");
         } else {
             door.connections.add(this);
+            holder = door.memory.open(() -> door.evicted.add(this));
+            meter = holder.newMeter();
+            opened.meterFrames(holder.newMeter());
         }
     }
 
@@ -78,6 +88,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             }
         } catch (MalformedException e) {
             close(Closure.MALFORMED, String.valueOf(e.getMessage()));
+        } catch (RuntimeException bug) {
+            door.bugs.note(bug);
+            close(Closure.NOT_READY, "the gateway failed to handle a frame");
         }
     }
 
@@ -171,6 +184,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         } else if (connection != null) {
             door.holding.add(this);
             sendNotices();
+            count(unsentBytes());
         }
     }
 
@@ -234,8 +248,18 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
     }
 
+    void closeForMemory() {
+        if (unsentBytes() > 0) {
+            close(Closure.TOO_SLOW, "the key's connections leave more unread than the gateway has memory for");
+        } else {
+            close(
+                    Closure.TOO_MANY_CONNECTIONS,
+                    "the gateway is short of memory, and connections like this one hold most");
+        }
+    }
+
     void sweep() {
-        countBacklog();
+        count(unsentBytes());
         if (loggedOn == null && door.hasPassed(door.limits.logonTimeout(), heardSweep)) {
             close(Closure.TIMED_OUT, "no logon came");
         } else if (door.hasPassed(door.limits.idleTimeout(), heardSweep) && !door.paused.contains(this)) {
@@ -284,7 +308,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                     close(Closure.NOT_READY, "the gateway may not have had the latest keys");
                 }
             });
-        } else if (connection != null && !door.shares.tryTake(key.id())) {
+        } else if (connection != null
+                && !(Objects.requireNonNull(holder).tryAdmit(key.id(), door.memory.connectionBytes())
+                        && door.shares.tryTake(key.id()))) {
             close(Closure.TOO_MANY_CONNECTIONS, "the key has its share of the gateway's connections");
         } else if (connection != null) {
             connection.limitFrames(Frames.MAX_CLIENT_BYTES);
@@ -311,6 +337,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             case ClientMessage.Ping _ -> sendStatus();
             case ClientMessage.Subscribe(Accounts accounts, ReportCursor cursor, boolean withNotices)
             when subscription == null -> {
+                sliceBytes = (long) SLICE_BYTES * accounts.slices().size();
                 subscription = user.services.reports.subscribe(user.key, accounts, cursor, withNotices, this);
                 if (connection == null) {
                     user.services.reports.close(subscription);
@@ -332,22 +359,23 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     private void send(Encoder bytes) {
-        long backlog = countBacklog();
-        if (backlog > door.limits.backlogBytes()
-                || (backlog > 0 && door.totalBacklogBytes > door.limits.totalBacklogBytes())) {
+        long backlog = unsentBytes();
+        if (backlog > door.limits.backlogBytes()) {
             close(Closure.TOO_SLOW, "the client has not read " + backlog + " bytes");
+        } else if (!count(backlog + bytes.size())) {
+            closeForMemory();
         } else if (connection != null) {
             connection.send(bytes.array(), 0, bytes.size());
         }
     }
 
-    /** Brings this connection's part of the door's total up to date. Only a congested connection has one. */
-    private long countBacklog() {
-        long unsent = connection == null ? 0 : connection.unsentBytes();
-        long backlog = unsent > CONGESTED_BYTES ? unsent : 0;
-        door.totalBacklogBytes += backlog - countedBacklogBytes;
-        countedBacklogBytes = backlog;
-        return backlog;
+    private long unsentBytes() {
+        return connection == null ? 0 : connection.unsentBytes();
+    }
+
+    /** Returns false if the budget has evicted this connection. Buffers are about twice what they hold. */
+    private boolean count(long unsentBytes) {
+        return meter == null || meter.set(2 * unsentBytes + notices.heldBytes() + sliceBytes);
     }
 
     private void close(Closure closure, String detail) {
@@ -365,7 +393,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
         connection = null;
         door.holding.remove(this);
-        countBacklog();
+        if (holder != null) {
+            holder.close();
+        }
         door.connections.remove(this);
         door.paused.remove(this);
         if (loggedOn != null) {

@@ -4,10 +4,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
+import kestrel.platform.BugNotes;
 import kestrel.platform.ConnectionShares;
+import kestrel.platform.MemoryBudget;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
@@ -26,6 +30,11 @@ final class BinaryDoor implements Agent {
     final Platform platform;
     final Limits limits;
     final ConnectionShares shares;
+    final MemoryBudget memory;
+    final BugNotes bugs;
+    /** Any thread adds to it. */
+    final Queue<BinaryConnection> evicted = new ConcurrentLinkedQueue<>();
+
     final Set<BinaryConnection> connections = new LinkedHashSet<>();
     final Set<BinaryConnection> paused = new LinkedHashSet<>();
     /** Those with notices that wait. */
@@ -42,7 +51,6 @@ final class BinaryDoor implements Agent {
     Services services;
 
     int impairment;
-    long totalBacklogBytes;
 
     /** Counts sweeps, as a clock that is cheap to read for every frame and stands still while the process does. */
     long sweeps;
@@ -54,7 +62,9 @@ final class BinaryDoor implements Agent {
     private long sweepNanos;
     private long pausedStatusNanos;
 
-    BinaryDoor(Platform platform, Network network, Address address, Limits limits) {
+    BinaryDoor(Platform platform, Network network, Address address, Limits limits, MemoryBudget memory) {
+        this.memory = memory;
+        bugs = new BugNotes(platform);
         this.platform = platform;
         this.limits = limits;
         shares = new ConnectionShares(limits.connections());
@@ -87,6 +97,9 @@ final class BinaryDoor implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        for (BinaryConnection next; (next = evicted.poll()) != null; ) {
+            next.closeForMemory();
+        }
         if (services != null) {
             impairment = services.impairment();
             if (!holding.isEmpty()) {

@@ -9,6 +9,7 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
+import kestrel.platform.MemoryBudget;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
 import kestrel.protocol.Venue;
@@ -32,18 +33,29 @@ public final class Gateway implements Agent {
 
     /** Listens for clients at once. It takes the mesh's stream and desk messages, and its owner steps the mesh. */
     public Gateway(Platform platform, Mesh mesh, Leaders leaders, Condition condition, Address address) {
-        this(platform, mesh.network(), new MeshBackend(mesh, leaders), address, Limits.DEFAULT);
+        this(
+                platform,
+                mesh.network(),
+                new MeshBackend(mesh, leaders),
+                address,
+                Limits.DEFAULT,
+                new MemoryBudget(platform.heapBytes(), mesh.spec().tls() != null));
         isSick = () -> condition.sickness() != null;
         isStalled = leaders::isStalled;
         // Clients must hear of a new partition before any reply that assumes they have.
         leaders.onVenue(this::followVenue);
     }
 
-    Gateway(Platform platform, Network network, Backend backend, Address address, Limits limits) {
+    Gateway(Platform platform, Network network, Backend backend, Address address, Limits limits, MemoryBudget memory) {
         this.platform = platform;
         this.backend = backend;
         lease = new Lease(platform, backend);
-        door = new BinaryDoor(platform, network, address, limits);
+        door = new BinaryDoor(platform, network, address, limits, memory);
+    }
+
+    /** What the process's other doors share with this one. */
+    public MemoryBudget memory() {
+        return door.memory;
     }
 
     /** Whether it lets clients log on. Once true it stays so, and clients hear what it cannot reach. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NoticeQueue {
     private static final int MAX_EVENTS = 1 << 16;
+    private static final int EVENT_BYTES = 128;
 
     private record Held(GatewayMessage.Notices notices, long venueVersion) {}
 
@@ -25,6 +26,10 @@ final class NoticeQueue {
 
     boolean isEmpty() {
         return entries.isEmpty();
+    }
+
+    long heldBytes() {
+        return (long) EVENT_BYTES * (events + entries.size());
     }
 
     /** Returns false if it is full. */

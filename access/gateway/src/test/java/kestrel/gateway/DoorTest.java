@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 class DoorTest {
     private static final ClientMessage LOGON = new ClientMessage.Logon(Frames.VERSION, "trader", "secret", -1);
 
-    private final Rig rig = new Rig(1, new Limits(3, Duration.ofSeconds(1), Duration.ofSeconds(5), 1 << 20, 1 << 20));
+    private final Rig rig = new Rig(1, new Limits(3, Duration.ofSeconds(1), Duration.ofSeconds(5), 1 << 20));
 
     @Test
     void aWrongSecretAndAnUnknownKeyGetTheSameAnswer() {
@@ -89,6 +89,27 @@ class DoorTest {
         rig.run(5);
         assertThat(new Wire().closure()).isEqualTo(Closure.TOO_MANY_CONNECTIONS);
         assertThat(rig.connect(Rig.options()).client.describe()).contains("gateway-1");
+    }
+
+    @Test
+    void connectionsThatHaveShownNoKeyKeepNobodyOut() {
+        IntStream.range(0, 3).forEach(_ -> new Wire());
+        rig.run(5);
+        assertThat(rig.connect(Rig.options()).client.describe()).contains("gateway-0");
+    }
+
+    @Test
+    void aBugThatAFrameMeetsClosesOnlyItsConnection() {
+        Rig.User bystander = rig.connect(Rig.optionsFor(0));
+        rig.run(100);
+        Encoder call = Frames.startFunds(0, new Encoder());
+        new Call.ReadBalances(1, 1).write(call);
+        rig.backends[0].broken = true;
+        assertThat(new Wire().send(LOGON).send(call).closure()).isEqualTo(Closure.NOT_READY);
+
+        bystander.send(buy(1, 1, 0));
+        bystander.finish();
+        assertThat(bystander.client.reconnects()).isZero();
     }
 
     @Test

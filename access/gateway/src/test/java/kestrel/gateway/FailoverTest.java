@@ -165,7 +165,7 @@ class FailoverTest {
 
     @Test
     void aSlowClientIsClosedAndResumesWhileOthersGoOn() {
-        rig = new Rig(1, new Limits(10, Duration.ofSeconds(5), Duration.ofSeconds(30), 400_000, 1 << 30));
+        rig = new Rig(1, new Limits(10, Duration.ofSeconds(5), Duration.ofSeconds(30), 400_000));
         rig.world.network().window(4096);
         Rig.User slow = rig.connect(Rig.optionsFor(0));
         Rig.User quick = rig.connect(Rig.optionsFor(0));

@@ -18,6 +18,9 @@ final class FakeBackend implements Backend {
     private record Parcel(int partition, Encoder bytes) {}
 
     final Set<Integer> lostShards = new HashSet<>();
+    /** The next message to funds throws. */
+    boolean broken;
+
     boolean fundsCut;
     boolean repliesHeld;
     boolean venueHeld;
@@ -77,6 +80,10 @@ final class FakeBackend implements Backend {
 
     @Override
     public void send(int partition, Encoder message) {
+        if (broken) {
+            broken = false;
+            throw new IllegalStateException("a bug");
+        }
         forwarded++;
         if (!fundsCut) {
             venue.onMessage(origin, partition, Decoder.of(message.toArray()))

@@ -18,6 +18,7 @@ import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.platform.Address;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -36,6 +37,7 @@ final class Rig {
     final Gateway[] gateways = new Gateway[2];
 
     private final Limits limits;
+    private final long heapBytes;
     private int hosts;
 
     Rig() {
@@ -43,6 +45,11 @@ final class Rig {
     }
 
     Rig(long seed, Limits limits) {
+        this(seed, limits, 6L << 30);
+    }
+
+    Rig(long seed, Limits limits, long heapBytes) {
+        this.heapBytes = heapBytes;
         world = new World(seed);
         this.limits = limits;
         startGateway(0);
@@ -73,8 +80,13 @@ final class Rig {
     void startGateway(int index) {
         backends[index] = new FakeBackend(venue);
         gateways[index] = gatewayHost(index)
-                .start(platform ->
-                        new Gateway(platform, platform.network(), backends[index], ADDRESSES.get(index), limits));
+                .start(platform -> new Gateway(
+                        platform,
+                        platform.network(),
+                        backends[index],
+                        ADDRESSES.get(index),
+                        limits,
+                        new MemoryBudget(heapBytes, false)));
     }
 
     Host newHost() {

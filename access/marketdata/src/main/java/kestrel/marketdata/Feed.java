@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One subscriber's queue: a {@link Depth}, then the updates that follow on from it. Nothing waits for the subscriber.
- * If it lets the queue fill, the queue is dropped, and starts again with a depth once the subscriber next asks.
+ * If it lets the queue fill, or is slowest when all {@link Queues} together are full, the queue is dropped, and starts again with a depth once the subscriber next asks.
  */
 public final class Feed implements AutoCloseable {
     static final int MAX_QUEUED = 8192;
+
+    /** A queue that has held more is replaced once it is empty, since it keeps its largest size. */
+    private static final int FEW_QUEUED = 16;
 
     /** Tells the market-data thread, from any thread. */
     interface Source {
@@ -32,14 +35,18 @@ public final class Feed implements AutoCloseable {
     final int pair;
     private final Runnable wake;
     private final Source source;
-    private final ArrayDeque<Item> queue = new ArrayDeque<>();
+    private final Queues queues;
+    private ArrayDeque<Queues.Shared> queue = new ArrayDeque<>(FEW_QUEUED);
+    private boolean hasGrown;
+    private long unreadSinceRound;
     private State state = State.AWAITING_DEPTH;
     private boolean asleep = true;
     private @Nullable Rest rest;
     /** Once this has been read, the next piece is asked for. */
     private @Nullable Item lastPiece;
 
-    Feed(int pair, Runnable wake, Source source) {
+    Feed(int pair, Runnable wake, Source source, Queues queues) {
+        this.queues = queues;
         this.pair = pair;
         this.wake = wake;
         this.source = source;
@@ -50,7 +57,8 @@ public final class Feed implements AutoCloseable {
     public @Nullable Item poll() {
         Item item;
         synchronized (this) {
-            item = queue.poll();
+            item = take();
+            unreadSinceRound = queues.round();
             asleep = item == null;
             if (state == State.DROPPED) {
                 state = State.AWAITING_DEPTH;
@@ -70,7 +78,7 @@ public final class Feed implements AutoCloseable {
                 return;
             }
             state = State.CLOSED;
-            queue.clear();
+            clear();
         }
         source.stop(this);
     }
@@ -84,34 +92,71 @@ public final class Feed implements AutoCloseable {
         return state == State.FLOWING ? rest : null;
     }
 
-    void offerPiece(Item piece, @Nullable Rest after) {
+    /** Since when what is queued has waited for the subscriber. */
+    synchronized long unreadSinceRound() {
+        return queue.isEmpty() ? Long.MAX_VALUE : unreadSinceRound;
+    }
+
+    /** A subscriber with something queued has been woken, so it will ask again. */
+    synchronized void drop() {
+        if (!queue.isEmpty()) {
+            state = State.DROPPED;
+            lastPiece = null;
+            clear();
+        }
+    }
+
+    void offerPiece(Queues.Shared piece, @Nullable Rest after) {
         synchronized (this) {
             rest = after;
-            lastPiece = after == null ? null : piece;
+            lastPiece = after == null || state == State.DROPPED ? null : piece.item;
         }
         offer(piece);
     }
 
-    void offer(Item item) {
+    void offer(Queues.Shared shared) {
         synchronized (this) {
-            if (item instanceof Depth && (state == State.AWAITING_DEPTH || state == State.FLOWING)) {
+            if (shared.item instanceof Depth && (state == State.AWAITING_DEPTH || state == State.FLOWING)) {
                 state = State.FLOWING;
-                queue.clear();
+                clear();
             }
             if (state != State.FLOWING) {
                 return;
             }
             if (queue.size() == MAX_QUEUED) {
-                state = State.DROPPED;
-                queue.clear();
+                drop();
                 return;
             }
-            queue.add(item);
+            if (queue.isEmpty()) {
+                unreadSinceRound = queues.round();
+            }
+            queue.add(shared);
+            queues.add(shared);
+            hasGrown |= queue.size() > FEW_QUEUED;
             if (!asleep) {
                 return;
             }
             asleep = false;
         }
         wake.run();
+    }
+
+    private @Nullable Item take() {
+        Queues.Shared first = queue.poll();
+        if (first == null) {
+            return null;
+        }
+        queues.remove(first);
+        if (hasGrown && queue.isEmpty()) {
+            hasGrown = false;
+            queue = new ArrayDeque<>(FEW_QUEUED);
+        }
+        return first.item;
+    }
+
+    private void clear() {
+        while (!queue.isEmpty()) {
+            take();
+        }
     }
 }

@@ -37,7 +37,9 @@ final class Market {
     private boolean unpublished;
     private @Nullable Level bestBid;
     private @Nullable Level bestAsk;
-    private @Nullable Depth top;
+    private @Nullable Top top;
+
+    private record Top(Queues.Shared depth, Feed.@Nullable Rest rest) {}
 
     Market(int pair, PriceLevels levels) {
         this.pair = pair;
@@ -49,7 +51,8 @@ final class Market {
     }
 
     void offer(Item item) {
-        feeds.forEach(feed -> feed.offer(item));
+        Queues.Shared shared = new Queues.Shared(item);
+        feeds.forEach(feed -> feed.offer(shared));
     }
 
     void startAt(long pairSeq) {
@@ -109,15 +112,19 @@ final class Market {
         Feed.Rest rest = feeds.add(feed) ? null : feed.rest();
         refreshBest();
         if (rest == null) {
-            top = top == null ? depth(LEVELS_PER_PIECE, timeMicros) : top;
-            feed.offerPiece(top, restAfter(top.bids(), top.asks()));
+            if (top == null) {
+                Depth depth = depth(LEVELS_PER_PIECE, timeMicros);
+                top = new Top(new Queues.Shared(depth), restAfter(depth.bids(), depth.asks()));
+            }
+            feed.offerPiece(top.depth, top.rest);
             return;
         }
         // The levels are as they are now, and updates keep all that the feed has had so, whatever has come between.
         List<Level> bids = ladderAfter(Side.BUY, rest.afterBid());
         List<Level> asks = ladderAfter(Side.SELL, rest.afterAsk());
         feed.offerPiece(
-                new Update(pair, seq, seq, timeMicros, bids, asks, List.of(), bestBid, bestAsk, false),
+                new Queues.Shared(
+                        new Update(pair, seq, seq, timeMicros, bids, asks, List.of(), bestBid, bestAsk, false)),
                 restAfter(bids, asks));
     }
 

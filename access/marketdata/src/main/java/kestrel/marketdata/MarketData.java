@@ -31,6 +31,7 @@ public final class MarketData implements AutoCloseable {
             post(publisher -> publisher.stop(feed));
         }
     };
+    private final Queues queues = new Queues();
     private @Nullable Run run;
     private boolean closed;
 
@@ -64,7 +65,7 @@ public final class MarketData implements AutoCloseable {
 
     /** {@code wake} runs when the feed has its first item, and whenever it has one after a poll that found none. */
     public Feed subscribe(int pair, Runnable wake) {
-        Feed feed = new Feed(pair, wake, source);
+        Feed feed = new Feed(pair, wake, source, queues);
         source.start(feed);
         return feed;
     }
@@ -104,7 +105,7 @@ public final class MarketData implements AutoCloseable {
 
         Run() {
             thread = LoopThread.start("market-data", EventLoop.Options.defaults(), loop -> {
-                publisher = new Publisher(loop, spec, gateway, () -> stopIfIdle(loop));
+                publisher = new Publisher(loop, spec, gateway, queues, () -> stopIfIdle(loop));
                 return publisher;
             });
             var _ = thread.ended().exceptionally(failure -> {

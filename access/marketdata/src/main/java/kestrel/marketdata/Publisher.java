@@ -16,6 +16,7 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.platform.Agent;
+import kestrel.platform.MemoryBudget;
 import kestrel.platform.Platform;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
@@ -81,6 +82,8 @@ final class Publisher implements Agent {
     private final Leaders leaders;
     private final Upstreams upstreams;
     private final int turn;
+    private final Queues queues;
+    private final long maxQueuedBytes;
     private final Runnable onIdle;
     private final Map<Integer, Shard> shards = new HashMap<>();
     private final Map<Feed, Shard> placed = new HashMap<>();
@@ -92,7 +95,9 @@ final class Publisher implements Agent {
     private long version = -1;
     private @Nullable LaneFollower lane;
 
-    Publisher(Platform platform, ClusterSpec spec, String gateway, Runnable onIdle) {
+    Publisher(Platform platform, ClusterSpec spec, String gateway, Queues queues, Runnable onIdle) {
+        this.queues = queues;
+        maxQueuedBytes = MemoryBudget.marketDataBytes(platform.heapBytes());
         this.onIdle = onIdle;
         mesh = new Mesh(platform, spec, "(market data of " + gateway + ")");
         leaders = new Leaders(mesh);
@@ -164,6 +169,7 @@ final class Publisher implements Agent {
         for (Shard shard : shards.values()) {
             due = Math.min(due, serve(shard, requireNonNull(lane), nowNanos));
         }
+        queues.trim(placed.keySet(), maxQueuedBytes);
         shards.values().removeIf(shard -> closeIfUnused(shard, nowNanos));
         if (shards.isEmpty() && newFeeds.isEmpty() && newQuestions.isEmpty()) {
             onIdle.run();
@@ -242,7 +248,10 @@ final class Publisher implements Agent {
         }
         if (shard.follower.isCurrent()) {
             Mirror mirror = shard.follower.mirror;
-            shard.starting.forEach(feed -> mirror.market(feed.pair).start(feed, mirror.timeMicros()));
+            for (Feed feed : shard.starting) {
+                mirror.market(feed.pair).start(feed, mirror.timeMicros());
+                queues.trim(placed.keySet(), maxQueuedBytes);
+            }
             shard.starting.clear();
             shard.questions.removeIf(question -> {
                 boolean ready = question.canBeAnswered(reversals, nowNanos);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import kestrel.matching.PriceLevels;
 import kestrel.protocol.Side;
 import kestrel.protocol.market.Depth;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class FeedTest {
     private final Market market = new Market(0, new PriceLevels(new Memory()));
+    private final Queues queues = new Queues();
     private final List<Feed> restarts = new ArrayList<>();
     private final Feed.Source source = new Feed.Source() {
         @Override
@@ -32,8 +34,8 @@ class FeedTest {
 
     @Test
     void aSubscriberThatStopsReadingCostsOthersNothingAndStartsAgainFromADepth() {
-        Feed slow = new Feed(0, () -> {}, source);
-        Feed quick = new Feed(0, () -> {}, source);
+        Feed slow = new Feed(0, () -> {}, source, queues);
+        Feed quick = new Feed(0, () -> {}, source, queues);
         market.start(slow, 0);
         market.start(quick, 0);
         assertThat(quick.poll()).isInstanceOf(Depth.class);
@@ -55,6 +57,31 @@ class FeedTest {
     }
 
     @Test
+    void whenAllQueuesTogetherAreFullTheSlowestStartAgainAndSharedItemsCountOnce() {
+        long limitBytes = 100_000;
+        List<Feed> slow = Stream.generate(() -> new Feed(0, () -> {}, source, queues))
+                .limit(20)
+                .toList();
+        Feed quick = new Feed(0, () -> {}, source, queues);
+        market.start(quick, 0);
+        slow.forEach(feed -> market.start(feed, 0));
+
+        for (int seq = 1; seq <= 1000; seq++) {
+            market.onRequest(seq);
+            market.change(Side.BUY, 100, 1, 1);
+            market.publish(seq);
+            queues.trim(market.feeds, limitBytes);
+            assertThat(quick.poll()).extracting(Item::seq).isEqualTo(seq - 1L);
+            if (seq == 100) {
+                assertThat(slow).allMatch(feed -> feed.unreadSinceRound() == 0);
+            }
+        }
+
+        assertThat(slow).allMatch(feed -> feed.poll() == null);
+        assertThat(restarts).isEqualTo(slow);
+    }
+
+    @Test
     void aDeepBookComesInPiecesThatAddUpToItWhileItChanges() {
         int levels = 5 * Market.LEVELS_PER_PIECE / 2;
         Map<Long, Long> expected = new TreeMap<>();
@@ -62,7 +89,7 @@ class FeedTest {
             market.change(Side.SELL, price, 1, 1);
             expected.put(price, 1L);
         }
-        Feed feed = new Feed(0, () -> {}, source);
+        Feed feed = new Feed(0, () -> {}, source, queues);
         market.start(feed, 0);
         Map<Long, Long> book = new TreeMap<>();
         long seq = 0;

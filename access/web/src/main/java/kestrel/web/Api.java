@@ -25,21 +25,29 @@ final class Api {
 
     private static void serve(Operation operation, Exchange exchange) {
         Shift shift = exchange.connection.shift;
-        Fields fields = exchange.query();
-        if (operation.method.equals("POST")) {
-            fields.refuse(~0, "the query; put it in the body");
-            fields = Fields.ofObject(exchange.body());
-        }
+        Fields fields = read(operation, exchange);
         fields.check(operation.required, operation.optional);
         if (operation.isRequest()) {
             send(operation, fields, exchange);
             return;
         }
-        exchange.then(Calls.make(operation, fields, shift, exchange.login(), exchange::client, ""), body -> {
-            Json out = shift.json().object();
-            body.accept(shift.markets(), out);
-            exchange.answer(200, out.endObject());
-        });
+        exchange.ask(
+                Calls.answerBytes(operation, fields),
+                () -> Calls.make(operation, fields, shift, exchange.login(), exchange::client, ""),
+                body -> {
+                    Json out = shift.json().object();
+                    body.accept(shift.markets(), out);
+                    exchange.answer(200, out.endObject());
+                });
+    }
+
+    private static Fields read(Operation operation, Exchange exchange) {
+        Fields query = exchange.query();
+        if (!operation.method.equals("POST")) {
+            return query;
+        }
+        query.refuse(~0, "the query; put it in the body");
+        return Fields.ofObject(exchange.body());
     }
 
     private static void send(Operation operation, Fields fields, Exchange exchange) {

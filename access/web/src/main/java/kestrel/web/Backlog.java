@@ -11,6 +11,8 @@ final class Backlog {
     /** Of the messages since it was last empty. */
     private long bytes;
 
+    private long heldBytes;
+    private int mostOperations;
     private long answer;
     private int aheadOfAnswer;
 
@@ -22,6 +24,13 @@ final class Backlog {
     void add(List<Fields> message, int messageBytes) {
         bytes = operations.isEmpty() ? messageBytes : bytes + messageBytes;
         operations.addAll(message);
+        message.forEach(fields -> heldBytes += fields.heldBytes());
+        mostOperations = Math.max(mostOperations, operations.size());
+    }
+
+    /** The queue keeps its largest size. */
+    long heldBytes() {
+        return heldBytes + (long) Long.BYTES * mostOperations;
     }
 
     void addAnswer(long question) {
@@ -47,12 +56,18 @@ final class Backlog {
 
     /** Does nothing if serving it has cleared the backlog. */
     void removeFirst() {
-        if (operations.poll() != null && aheadOfAnswer > 0 && --aheadOfAnswer == 0) {
+        Fields served = operations.poll();
+        if (served == null) {
+            return;
+        }
+        heldBytes -= served.heldBytes();
+        if (aheadOfAnswer > 0 && --aheadOfAnswer == 0) {
             onAnswer.accept(answer);
         }
     }
 
     void clear() {
         operations.clear();
+        heldBytes = 0;
     }
 }

@@ -23,10 +23,14 @@ import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.OpenOrder;
+import org.jspecify.annotations.Nullable;
 
 /** The operations that are not requests, alike over HTTP and WebSocket. Funds checks the key's rights to each. */
 final class Calls {
     private static final int DEFAULT_ROWS = 100;
+    private static final int LEVEL_BYTES = 48;
+    private static final int TRADES_BYTES = 16 << 10;
+    private static final int PAGE_BYTES = 512 << 10;
 
     /** Writes an answer's fields into an open object. */
     @FunctionalInterface
@@ -91,8 +95,7 @@ final class Calls {
             case LEDGER -> shift.ledger.records(login.key(), fields, shift.markets());
             case LISTING -> completedFuture(Calls::writeListing);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
-            case DEPTH ->
-                shift.prices.depth(pair, (int) fields.count(Field.LIMIT, 1, Limits.DEPTH_LEVELS, DEFAULT_ROWS));
+            case DEPTH -> shift.prices.depth(pair, levels(fields));
             case TRADES -> shift.prices.trades(pair);
             case NEW, CANCEL, REPLACE, MASS_CANCEL -> throw new IllegalArgumentException(operation + " is a request");
         };
@@ -102,6 +105,32 @@ final class Calls {
     private static CompletableFuture<Body> read(Client client, Function<Client, CompletableFuture<Body>> question) {
         return question.apply(client)
                 .thenApply(body -> (markets, out) -> body.accept(markets.orLater(client.markets()), out));
+    }
+
+    /**
+     * About the most that an answer takes which other threads of the gateway make, and could make faster than this one writes.
+     * It is zero for those of funds, which this thread reads at its own pace.
+     */
+    static long answerBytes(Operation operation, Fields fields) {
+        return switch (operation) {
+            case DEPTH -> 2L * LEVEL_BYTES * levels(fields);
+            case TRADES -> TRADES_BYTES;
+            case HISTORY, LEDGER -> PAGE_BYTES;
+            default -> 0;
+        };
+    }
+
+    /** Work that throws at once gives a failed future, so that it ends as any other does. */
+    static <T extends @Nullable Object> CompletableFuture<T> started(Supplier<CompletableFuture<T>> work) {
+        try {
+            return work.get();
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static int levels(Fields fields) {
+        return (int) fields.count(Field.LIMIT, 1, Limits.DEPTH_LEVELS, DEFAULT_ROWS);
     }
 
     /** Funds knows timers and sessions by number. */

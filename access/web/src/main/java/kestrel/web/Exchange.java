@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.client.Client;
 import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
+import kestrel.platform.ByteShares;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
@@ -33,8 +35,17 @@ public final class Exchange {
     /** Any request may name, in its query, the history that it belongs to. */
     static final String HISTORY = "history";
 
+    /** A header or a parameter, beside its text. */
+    static final int ENTRY_BYTES = 160;
+
+    /** With what is left of a connection that has closed. */
+    private static final int EMPTY_BYTES = 2048;
+
     final HttpConnection connection;
     final HttpRequest request;
+    /** About how much memory the request takes, with the copies that serving it makes. */
+    final long heldBytes;
+
     private final QueryStringDecoder target;
     private final byte[] body;
     private final HttpHeaders answerHeaders =
@@ -47,6 +58,7 @@ public final class Exchange {
         this.request = request;
         this.body = body;
         target = new QueryStringDecoder(request.uri());
+        heldBytes = EMPTY_BYTES + sizeOf(request) + 3L * body.length;
     }
 
     public DoorLoop loop() {
@@ -87,15 +99,25 @@ public final class Exchange {
         return connection.shift.session(login()).client();
     }
 
-    /** Goes on, on this thread, once the future has completed on any. Its failure, or the sequel's, is the answer. */
-    public <T extends @Nullable Object> void then(CompletableFuture<T> future, Consumer<T> sequel) {
-        var _ = future.whenComplete((result, failure) -> loop().post(() -> {
-            if (failure != null) {
-                fail(failure);
-            } else {
-                attempt(() -> sequel.accept(result));
-            }
-        }));
+    /**
+     * Starts the work, and goes on, on this thread, once it has completed on any. Its failure, or the sequel's, is the answer.
+     * Throws a 503, with nothing started, unless the key has room for the request and a result of this size.
+     */
+    public <T extends @Nullable Object> void ask(
+            long resultBytes, Supplier<CompletableFuture<T>> work, Consumer<T> sequel) {
+        ByteShares room = connection.shift.memory.answers();
+        String keyId = connection.keyId();
+        long bytes = heldBytes + resultBytes;
+        if (!room.tryTake(keyId, bytes)) {
+            throw HttpError.noMemory();
+        }
+        var _ = Calls.started(work)
+                .whenComplete((result, failure) -> loop().post(() -> {
+                    room.release(keyId, bytes);
+                    if (connection.channel.isOpen()) {
+                        attempt(failure == null ? () -> sequel.accept(result) : () -> fail(failure));
+                    }
+                }));
     }
 
     /** Sets a header of the answer. Line breaks in it are refused. */
@@ -171,8 +193,9 @@ public final class Exchange {
             if (key.length < 2 || badKey.status() != 401) {
                 throw badKey;
             }
-            then(
-                    loop().doors().isSurelyBad(key[0], key[1], loop()),
+            ask(
+                    0,
+                    () -> loop().doors().isSurelyBad(key[0], key[1], loop()),
                     bad -> fail(bad ? badKey : HttpError.keysInDoubt()));
             return false;
         }
@@ -204,8 +227,23 @@ public final class Exchange {
         try {
             work.run();
         } catch (RuntimeException e) {
-            fail(e);
+            connection.attempt(() -> fail(e));
         }
+    }
+
+    private static long sizeOf(HttpRequest request) {
+        String uri = request.uri();
+        long bytes = 4L * uri.length();
+        for (int i = 0; i < uri.length(); i++) {
+            bytes += uri.charAt(i) == '&' || uri.charAt(i) == ';' ? ENTRY_BYTES : 0;
+        }
+        for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+            var header = headers.next();
+            bytes += ENTRY_BYTES
+                    + header.getKey().length()
+                    + 2L * header.getValue().length();
+        }
+        return bytes;
     }
 
     private void answer(int status, CharSequence contentType, ByteBuf content) {

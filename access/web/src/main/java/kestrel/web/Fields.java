@@ -24,6 +24,8 @@ import tools.jackson.core.json.JsonFactory;
 final class Fields implements TermsReader.Stated {
     private static final int MAX_NUMBER_CHARS = 100;
     private static final int MAX_NAME_CHARS = 100;
+    private static final int EMPTY_BYTES = 64 + Integer.BYTES * Field.ALL.size();
+    private static final int STRING_BYTES = 48;
     private static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNumberLength(MAX_NUMBER_CHARS)
@@ -35,6 +37,7 @@ final class Fields implements TermsReader.Stated {
     private final @Nullable String[] values = new String[Field.ALL.size()];
     private int present;
     private int unquoted;
+    private int heldBytes = EMPTY_BYTES;
 
     static Fields ofQuery(Map<String, List<String>> parameters) {
         Fields fields = new Fields();
@@ -78,6 +81,11 @@ final class Fields implements TermsReader.Stated {
         if (hasAny(fields)) {
             throw HttpError.malformed(Field.in(present & fields).getFirst().word + " does not go with " + what);
         }
+    }
+
+    /** About how much memory they take. */
+    int heldBytes() {
+        return heldBytes;
     }
 
     boolean has(Field field) {
@@ -253,5 +261,6 @@ final class Fields implements TermsReader.Stated {
         }
         present |= field.bit();
         values[field.ordinal()] = value;
+        heldBytes += STRING_BYTES + Character.BYTES * value.length();
     }
 }

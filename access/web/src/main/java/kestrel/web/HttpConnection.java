@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -33,6 +34,7 @@ import kestrel.doors.Directory;
 import kestrel.doors.Doors;
 import kestrel.doors.Login;
 import kestrel.platform.ConnectionShares;
+import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. It serves one request at a time, and reads no more while another waits behind it. Those that
@@ -42,11 +44,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
 
     final Shift shift;
     final Channel channel;
+    final Footprint footprint;
     private final ConnectionShares shares;
     private final Doorstep doorstep = new Doorstep();
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(1);
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
-    private final Runnable serveNext = this::serveNext;
+    private final Runnable serveNext = this::attemptNext;
+    private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private @Nullable HttpRequest reading;
     private @Nullable Exchange serving;
     private @Nullable String knownAuthorization;
@@ -54,7 +57,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     private @Nullable Directory knownDirectory;
     private long readingSinceNanos;
     private long changedNanos;
-    private boolean hasShare;
+    /** Of the request that is being read. */
+    private int headerLines;
+
+    private long waitingBytes;
+    private String keyId = MemoryBudget.NO_KEY;
     private boolean overShare;
     private boolean deaf;
     private boolean closing;
@@ -65,24 +72,46 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         this.channel = channel;
         readingSinceNanos = shift.nanos();
         changedNanos = readingSinceNanos;
+        footprint = new Footprint(shift, channel, () -> attempt(this::evict));
     }
 
     void start() {
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(Limits.HEADER_BYTES);
-        channel.pipeline().addLast(doorstep, new HttpRequestDecoder(limits), new HttpResponseEncoder(), this);
+                .setMaxHeaderSize(Limits.HEADER_BYTES)
+                .setHeadersFactory(counting(DefaultHttpHeadersFactory.headersFactory()))
+                .setTrailersFactory(counting(DefaultHttpHeadersFactory.trailersFactory()));
+        channel.pipeline()
+                .addFirst(footprint)
+                .addLast(doorstep, new HttpRequestDecoder(limits), new HttpResponseEncoder(), this);
         shift.watch(this, channel);
     }
 
-    /** Gives the connection up to another protocol. False if the client has sent more without waiting for that. */
-    boolean leave() {
+    /** An empty header takes forty times as much memory as it took to send. */
+    private DefaultHttpHeadersFactory counting(DefaultHttpHeadersFactory headers) {
+        var names = headers.getNameValidator();
+        return headers.withNameValidator(name -> {
+            headerLines++;
+            names.validateName(name);
+        });
+    }
+
+    /** The key that the connection counts for, if it has shown one. */
+    String keyId() {
+        return keyId;
+    }
+
+    /** Gives the connection up to another protocol, which takes so much more memory, or throws. */
+    void leave(long moreBytes) {
         if (!waiting.isEmpty() || reading != null || deaf) {
-            return false;
+            throw HttpError.malformed(WebSocket.WAIT_FOR_UPGRADE);
+        }
+        overShare = !footprint.tryAdmit(keyId, moreBytes);
+        if (overShare) {
+            throw HttpError.noShare();
         }
         shift.forget(this);
         channel.pipeline().remove(doorstep).remove(this);
-        return true;
     }
 
     Login logIn(@Nullable String authorization) {
@@ -99,19 +128,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         if (knownLogin == null) {
             throw HttpError.badKey();
         }
-        if (!hasShare) {
+        if (keyId.equals(MemoryBudget.NO_KEY)) {
             takeShare(knownLogin.key().id());
         }
         return knownLogin;
     }
 
     /** The connection counts for the first key that it shows, as a WebSocket too. */
-    private void takeShare(String keyId) {
-        overShare = !shares.tryTake(keyId);
+    private void takeShare(String shownKeyId) {
+        overShare = !footprint.tryAdmit(shownKeyId, shift.memory.connectionBytes()) || !shares.tryTake(shownKeyId);
         if (overShare) {
-            throw new HttpError(503, "too_many_connections", "the key has its share of the gateway's connections");
+            throw HttpError.noShare();
         }
-        hasShare = true;
+        keyId = shownKeyId;
         var _ = channel.closeFuture().addListener(_ -> shares.release(keyId));
     }
 
@@ -127,15 +156,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         }
         serving = null;
         changedNanos = shift.nanos();
+        footprint.onWrite(response.content().readableBytes());
         if (closing) {
             stopListening();
             waiting.clear();
+            waitingBytes = 0;
             var _ = channel.writeAndFlush(response).addListener(_ -> shift.endOutput(channel));
-            return;
+        } else {
+            var _ = channel.writeAndFlush(response, channel.voidPromise());
         }
-        var _ = channel.writeAndFlush(response, channel.voidPromise());
-        if (!waiting.isEmpty()) {
+        count();
+        if (footprint.isEvicted() && footprint.unsentBytes() > 0) {
+            Doors.shut(channel);
+        } else if (!waiting.isEmpty()) {
             shift.loop.atEndOfTurn(serveNext);
+        }
+    }
+
+    @Override
+    public void attempt(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException e) {
+            var _ = shift.explain(e);
+            Doors.shut(channel);
         }
     }
 
@@ -152,7 +196,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        serveNext();
+        attemptNext();
     }
 
     @Override
@@ -167,6 +211,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
 
     @Override
     public void check(long nowNanos) {
+        footprint.count();
         long quietNanos = nowNanos - changedNanos;
         if (serving != null) {
             if (quietNanos > Limits.ANSWER_NANOS) {
@@ -182,6 +227,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
             refuse(new HttpError(408, "too_slow", "the request did not arrive within 5 seconds"));
             serveNext();
         }
+    }
+
+    private void count() {
+        footprint.hold(waitingBytes
+                + (long) Exchange.ENTRY_BYTES * headerLines
+                + 2L * body.size()
+                + (serving == null ? 0 : serving.heldBytes));
+    }
+
+    /** The requests that wait have had no effect, but one that is being served may have. */
+    private void evict() {
+        if (serving == null && !closing) {
+            lastExchange().fail(HttpError.noMemory());
+        }
+        Doors.shut(channel);
     }
 
     private boolean isRevoked() {
@@ -226,7 +286,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         body.writeBytes(ByteBufUtil.getBytes(bytes));
         if (content instanceof LastHttpContent) {
             Exchange exchange = new Exchange(this, head, body.toByteArray());
-            body.reset();
+            body = new ByteArrayOutputStream(0);
+            headerLines = 0;
+            footprint.onMessage();
             reading = null;
             readingSinceNanos = NOT_STARTED;
             enqueue(exchange, () -> exchange.serve(shift.routes));
@@ -240,9 +302,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     /** Where the next request starts is no longer known, so this is the connection's last answer. */
     private void refuse(HttpError error) {
         stopListening();
-        HttpRequest last = new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/");
-        Exchange exchange = new Exchange(this, last, new byte[0]);
+        Exchange exchange = lastExchange();
         enqueue(exchange, () -> exchange.fail(error));
+    }
+
+    private Exchange lastExchange() {
+        return new Exchange(this, new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/"), new byte[0]);
     }
 
     private void stopListening() {
@@ -251,19 +316,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     }
 
     private void enqueue(Exchange exchange, Runnable start) {
+        waitingBytes += exchange.heldBytes;
         waiting.add(() -> {
+            waitingBytes -= exchange.heldBytes;
             serving = exchange;
             changedNanos = shift.nanos();
             start.run();
         });
     }
 
+    private void attemptNext() {
+        attempt(this::serveNext);
+    }
+
     private void serveNext() {
-        if (serving == null && !waiting.isEmpty() && channel.isWritable()) {
+        if (serving == null && !waiting.isEmpty() && channel.isWritable() && !footprint.isEvicted()) {
             waiting.removeFirst().run();
         }
         if (channel.pipeline().context(this) != null) {
             channel.config().setAutoRead(deaf || waiting.isEmpty());
+            count();
         }
     }
 

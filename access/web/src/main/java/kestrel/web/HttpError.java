@@ -38,6 +38,15 @@ public final class HttpError extends RuntimeException {
         return new HttpError(503, "not_ready", "the gateway may not have had the latest pairs; send the same again");
     }
 
+    static HttpError noShare() {
+        return new HttpError(503, "too_many_connections", "the key has its share of the gateway's connections");
+    }
+
+    static HttpError noMemory() {
+        return of(
+                Reason.OVERLOADED, "the gateway is short of memory, and this key or connection holds much; try again");
+    }
+
     static HttpError unknown() {
         return new HttpError(504, "unknown", "the venue has not answered; send the same again, or ask for its status");
     }

@@ -9,6 +9,7 @@ import kestrel.client.ClientException;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.doors.Login;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
@@ -22,16 +23,29 @@ final class KeySession implements ReportListener {
     private record Asked(Request request, String pairName, Exchange exchange) {}
 
     private final Shift shift;
+    private final MemoryBudget.Holder holder;
+    private final MemoryBudget.Meter meter;
     private final Client client;
     private final Map<Long, Asked> waiting = new HashMap<>();
     /** Requests that came while the client was logging on: at most one for each connection. */
     private final List<Asked> early = new ArrayList<>();
 
+    /** Of the requests that wait. They do so even after their connections have gone. */
+    private long askedBytes;
+
     private long lastTag;
     private long usedNanos;
 
+    /** Throws if the key has its share of the gateway's memory. */
     KeySession(Shift shift, Login login) {
         this.shift = shift;
+        MemoryBudget.Holder admitted =
+                shift.memory.tryOpen(login.key().id(), shift.clientBytes(), () -> shift.loop.post(this::evict));
+        if (admitted == null) {
+            throw HttpError.noShare();
+        }
+        holder = admitted;
+        meter = holder.newMeter();
         client = shift.loop.connect(
                 shift.loop
                         .doors()
@@ -40,8 +54,7 @@ final class KeySession implements ReportListener {
                         .shared(),
                 this);
         var _ = client.whenReady().thenRun(() -> {
-            early.forEach(one -> send(one.request, one.pairName, one.exchange));
-            early.clear();
+            takeEarly().forEach(one -> send(one.request, one.pairName, one.exchange));
         });
     }
 
@@ -59,10 +72,14 @@ final class KeySession implements ReportListener {
         if (exchange.isAnswered()) {
             return;
         }
-        if (!client.isReady()) {
+        if (holder.isEvicted()) {
+            exchange.fail(HttpError.noMemory());
+        } else if (!client.isReady()) {
             early.add(new Asked(request, pairName, exchange));
+            count(exchange.heldBytes);
         } else if (client.offer(request, ++lastTag)) {
             waiting.put(lastTag, new Asked(request, pairName, exchange));
+            count(exchange.heldBytes);
         } else {
             exchange.fail(HttpError.of(Reason.OVERLOADED, "too many of the key's requests are waiting"));
         }
@@ -70,9 +87,11 @@ final class KeySession implements ReportListener {
 
     /** Returns whether the session has stopped. */
     boolean check(long nowNanos) {
+        early.stream().filter(one -> one.exchange.isAnswered()).forEach(one -> count(-one.exchange.heldBytes));
         early.removeIf(one -> one.exchange.isAnswered());
         if (nowNanos - usedNanos > Limits.IDLE_NANOS) {
             client.endSession();
+            holder.close();
         }
         return hasStopped();
     }
@@ -82,6 +101,7 @@ final class KeySession implements ReportListener {
         Asked asked = waiting.remove(answer.tag);
         if (asked != null) {
             Exchange exchange = asked.exchange;
+            count(-exchange.heldBytes);
             exchange.attempt(() -> {
                 HttpError error = Reports.errorOf(answer);
                 Json out = shift.json().object();
@@ -98,7 +118,31 @@ final class KeySession implements ReportListener {
 
     @Override
     public void onFailure(ClientException failure) {
-        early.forEach(one -> one.exchange.fail(failure));
+        end(failure);
+    }
+
+    private void evict() {
+        client.close();
+        end(HttpError.noMemory());
+    }
+
+    /** The cause is the answer only to requests that never left. */
+    private void end(RuntimeException cause) {
+        holder.close();
+        takeEarly().forEach(one -> one.exchange.attempt(() -> one.exchange.fail(cause)));
+        waiting.values().forEach(one -> one.exchange.attempt(() -> one.exchange.fail(HttpError.unknown())));
+        waiting.clear();
+    }
+
+    private List<Asked> takeEarly() {
+        List<Asked> taken = List.copyOf(early);
         early.clear();
+        taken.forEach(one -> count(-one.exchange.heldBytes));
+        return taken;
+    }
+
+    private void count(long moreBytes) {
+        askedBytes += moreBytes;
+        var _ = meter.set(askedBytes + client.heldBytes());
     }
 }

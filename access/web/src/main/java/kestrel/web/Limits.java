@@ -25,10 +25,6 @@ final class Limits {
     static final long LEAST_SILENCE_NANOS = 1_000_000_000;
     /** A WebSocket with this much unsent is closed. */
     static final long UNSENT_BYTES = 32 << 20;
-    /** While a thread's WebSockets have this much unsent, so is any with {@link #CONGESTED_BYTES}. */
-    static final long THREAD_UNSENT_BYTES = 128 << 20;
-
-    static final long CONGESTED_BYTES = 256 << 10;
     /** Beyond this many unanswered calls, a WebSocket's operations wait. */
     static final int OPEN_CALLS = 256;
 

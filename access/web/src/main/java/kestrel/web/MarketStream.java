@@ -22,6 +22,9 @@ final class MarketStream implements WebSocket.Stream {
     /** Before the thread's other connections get their turn. */
     private static final int MESSAGES_PER_TURN = 64;
 
+    /** With nothing queued. */
+    private static final int FEED_BYTES = 512;
+
     private final WebSocket socket;
     private final boolean binary;
     private final List<Feed> feeds = new ArrayList<>();
@@ -54,7 +57,7 @@ final class MarketStream implements WebSocket.Stream {
         List<String> names = List.of(fields.text(Field.PAIRS).split(",", -1));
         for (String name : names) {
             if (UnlistedPair.isCode(markets.pairOrCode(name))) {
-                exchange.then(exchange.connection.shift.failUnlisted(name, markets), _ -> {});
+                exchange.ask(0, () -> exchange.connection.shift.failUnlisted(name, markets), _ -> {});
                 return;
             }
         }
@@ -66,7 +69,10 @@ final class MarketStream implements WebSocket.Stream {
                 .headers()
                 .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ItemCodec.SUBPROTOCOL, false);
         WebSocket.open(
-                exchange, binary ? ItemCodec.SUBPROTOCOL : null, socket -> new MarketStream(socket, pairs, binary));
+                exchange,
+                (long) FEED_BYTES * pairs.length,
+                binary ? ItemCodec.SUBPROTOCOL : null,
+                socket -> new MarketStream(socket, pairs, binary));
     }
 
     @Override

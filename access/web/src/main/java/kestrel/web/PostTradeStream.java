@@ -33,7 +33,7 @@ final class PostTradeStream implements WebSocket.Stream {
         Fields fields = exchange.query();
         fields.check(0, PARAMETERS);
         Bookmark from = exchange.connection.shift.ledger.bookmark(fields, Field.CURSOR, exchange.markets());
-        WebSocket.open(exchange, socket -> new PostTradeStream(socket, from));
+        WebSocket.open(exchange, 0, null, socket -> new PostTradeStream(socket, from));
     }
 
     @Override
@@ -53,7 +53,7 @@ final class PostTradeStream implements WebSocket.Stream {
         if (!reading) {
             reading = true;
             CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, shift.loop::post)
-                    .execute(this::read);
+                    .execute(() -> socket.attempt(this::read));
         }
     }
 

@@ -3,8 +3,6 @@ package kestrel.web;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,20 +14,28 @@ import java.util.concurrent.TimeUnit;
 import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 
 /** What the connections on one of the door's threads share. */
 final class Shift {
     private static final long CHECK_MILLIS = 200;
-    private static final long NOTE_GAP_NANOS = 10_000_000_000L;
+    private static final int MAX_KEPT_BYTES = 256 << 10;
+    private static final int CLIENT_BYTES = 12 << 10;
+    private static final int LISTED_BYTES = 192;
 
     /** Has deadlines, which are looked at a few times a second. */
     interface Watched {
         void check(long nowNanos);
+
+        /** Whatever the work throws ends this connection, and nothing else. */
+        void attempt(Runnable work);
     }
 
     final DoorLoop loop;
+    final MemoryBudget memory;
     final List<Route> routes;
     final Prices prices;
     final LedgerPages ledger;
@@ -37,16 +43,14 @@ final class Shift {
     final byte[] scratch = new byte[Limits.BODY_BYTES];
 
     final Cursors cursors = new Cursors();
-    /** Over all the thread's WebSockets. */
-    long unsentBytes;
 
     private final Set<Watched> watched = new LinkedHashSet<>();
     private final Map<Key, KeySession> sessions = new HashMap<>();
     private Json json = new Json();
-    private long nextNoteNanos;
 
     Shift(DoorLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
         this.loop = loop;
+        memory = loop.doors().memory();
         this.routes = routes;
         this.prices = prices;
         this.ledger = ledger;
@@ -72,8 +76,16 @@ final class Shift {
 
     /** An empty writer, which is the caller's until it next gives up the thread or calls this. */
     Json json() {
-        json = json.size() > Limits.CONGESTED_BYTES ? new Json() : json.clear();
+        json = json.size() > MAX_KEPT_BYTES ? new Json() : json.clear();
         return json;
+    }
+
+    /** What a client of the binary protocol costs however quiet it is. Each has its own listing, and a cursor. */
+    long clientBytes() {
+        Listing listing = markets().listing();
+        return CLIENT_BYTES
+                + (long) LISTED_BYTES
+                        * (listing.pairs().size() + listing.assets().size() + listing.shards());
     }
 
     /** Until the channel closes. */
@@ -95,14 +107,11 @@ final class Shift {
         return session;
     }
 
-    /** The error to answer with. A bug is also noted for the operator, though not so often as to fill a disk. */
+    /** The error to answer with. A bug is also noted for the operator. */
     HttpError explain(Throwable thrown) {
         HttpError error = HttpError.of(thrown);
-        if (error.status() == 500 && nanos() >= nextNoteNanos) {
-            nextNoteNanos = nanos() + NOTE_GAP_NANOS;
-            StringWriter trace = new StringWriter();
-            thrown.printStackTrace(new PrintWriter(trace));
-            loop.platform().note("the HTTP door failed on a request: " + trace);
+        if (error.status() == 500) {
+            loop.noteBug(thrown);
         }
         return error;
     }
@@ -115,7 +124,9 @@ final class Shift {
 
     private void check() {
         long nowNanos = nanos();
-        List.copyOf(watched).forEach(connection -> connection.check(nowNanos));
+        List.copyOf(watched).forEach(connection -> connection.attempt(() -> connection.check(nowNanos)));
         sessions.values().removeIf(session -> session.check(nowNanos));
+        // So that one large answer is not kept for ever.
+        var _ = json();
     }
 }

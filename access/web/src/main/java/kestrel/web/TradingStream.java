@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import kestrel.client.Checkpoint;
@@ -41,6 +42,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private static final int FULL_MESSAGE_BYTES = 16 * 1024;
 
     private static final int MAX_KEPT_BYTES = 96 * 1024;
+    private static final int UNLISTED_BYTES = 320;
 
     /** A connection's share of a turn, before the thread's others get theirs and its requests leave for funds. */
     private static final int OPERATIONS_PER_TURN = 96;
@@ -50,6 +52,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     /** A quiet client is still told its cursor this often, or the logs would be trimmed past it. */
     private static final long CURSOR_NANOS = 5_000_000_000L;
 
+    /** A call that has completed. {@code write} sends its message, and returns the size. */
+    private record Reply(long takenBytes, int fieldBytes, IntSupplier write) {}
+
     private final WebSocket socket;
     private final Shift shift;
     private final Client client;
@@ -58,8 +63,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private final Proxy proxy;
     private final Backlog backlog;
 
-    /** Calls that have completed. Each writes its message, and returns the size. */
-    private final ArrayDeque<IntSupplier> replies = new ArrayDeque<>(1);
+    private final ArrayDeque<Reply> replies = new ArrayDeque<>(1);
 
     /** By tag, the pairs that requests on their way have named, and that this gateway does not list. */
     private final Map<Long, String> unlisted = new HashMap<>(0);
@@ -76,6 +80,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private boolean turnPending;
     private long toldCursorNanos;
     private int openCalls;
+    private long openFieldBytes;
+    /** Of the key's room for answers. */
+    private long takenBytes;
+
+    private int largestReportsBytes;
     private int mistakes;
     private long mistakesSinceNanos;
 
@@ -109,11 +118,12 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
                     fields.text(Field.CURSOR), exchange.markets().listing().shards()));
         }
         String session = fields.text(Field.SESSION, "");
+        long quietBytes = exchange.connection.shift.clientBytes();
         if (session.isEmpty()) {
-            WebSocket.open(exchange, socket -> new TradingStream(socket, options, session));
+            WebSocket.open(exchange, quietBytes, null, socket -> new TradingStream(socket, options, session));
         } else {
             options.takeOver(Calls.name(session));
-            WebSocket.openWithheld(exchange, socket -> new TradingStream(socket, options, session));
+            WebSocket.openWithheld(exchange, quietBytes, socket -> new TradingStream(socket, options, session));
         }
     }
 
@@ -126,6 +136,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         } catch (HttpError e) {
             fail(new Fields(), e);
         }
+        countMemory();
         awaitEndOfTurn();
     }
 
@@ -142,9 +153,10 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     @Override
     public void onClose() {
         backlog.clear();
+        replies.forEach(this::endCall);
         replies.clear();
         // Not from inside one of the client's own calls, which would go on with a stopped client.
-        shift.loop.atEndOfTurn(session.isEmpty() ? client::endSession : client::close);
+        shift.loop.atEndOfTurn(() -> socket.attempt(session.isEmpty() ? client::endSession : client::close));
     }
 
     @Override
@@ -205,8 +217,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     @Override
     public void onFailure(ClientException failure) {
-        // A malformed frame may have been told in part, and those reports are beyond the cursor.
-        if (!failure.code().equals("malformed")) {
+        // A frame may have been told in part, and those reports are beyond the cursor.
+        if (!failure.code().equals("malformed") && !failure.code().equals(ClientException.INTERNAL)) {
             sendReports();
         }
         socket.close(failure);
@@ -257,17 +269,14 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         }
     }
 
-    /** Returns false if the session's window is full. */
+    /** Returns false if it must wait for room: in the session's window, or for its answer. */
     private boolean serve(Fields fields) {
         boolean isRequest = false;
         try {
             Operation operation = Operation.named(fields.text(Field.OP));
             fields.check(operation.required, operation.optional | ENVELOPE);
             isRequest = operation.isRequest();
-            if (isRequest) {
-                return offer(operation, fields);
-            }
-            call(operation, fields);
+            return isRequest ? offer(operation, fields) : call(operation, fields);
         } catch (HttpError | ClientException e) {
             HttpError error = HttpError.of(e);
             if (isRequest && error.isRejection()) {
@@ -289,16 +298,63 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         return taken;
     }
 
-    private void call(Operation operation, Fields fields) {
+    private boolean call(Operation operation, Fields fields) {
         if (!shift.loop.doors().holdsLease() && !operation.isAnsweredByFunds()) {
             throw HttpError.outOfTouch();
         }
-        var answer = Calls.make(operation, fields, shift, socket.login, () -> client, session);
+        long answerBytes = Calls.answerBytes(operation, fields);
+        long bytes = answerBytes == 0 ? 0 : answerBytes + fields.heldBytes();
+        if (bytes > 0 && !shift.memory.answers().tryTake(socket.login.key().id(), bytes)) {
+            if (takenBytes > 0) {
+                return false;
+            }
+            throw HttpError.noMemory();
+        }
+        takenBytes += bytes;
+        CompletableFuture<Calls.Body> answer;
+        try {
+            answer = Calls.make(operation, fields, shift, socket.login, () -> client, session);
+        } catch (RuntimeException e) {
+            giveBack(bytes);
+            throw e;
+        }
         openCalls++;
-        var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> {
-            replies.add(() -> failure == null ? reply(operation, fields, body) : fail(fields, shift.explain(failure)));
+        openFieldBytes += fields.heldBytes();
+        var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> onCompleted(new Reply(
+                bytes,
+                fields.heldBytes(),
+                () -> failure == null ? reply(operation, fields, body) : fail(fields, shift.explain(failure))))));
+        return true;
+    }
+
+    private void onCompleted(Reply reply) {
+        if (socket.isOpen()) {
+            replies.add(reply);
             awaitEndOfTurn();
-        }));
+        } else {
+            endCall(reply);
+        }
+    }
+
+    private void endCall(Reply reply) {
+        openCalls--;
+        openFieldBytes -= reply.fieldBytes;
+        giveBack(reply.takenBytes);
+    }
+
+    private void giveBack(long bytes) {
+        if (bytes > 0) {
+            takenBytes -= bytes;
+            shift.memory.answers().release(socket.login.key().id(), bytes);
+        }
+    }
+
+    private void countMemory() {
+        socket.hold(backlog.heldBytes()
+                + openFieldBytes
+                + client.heldBytes()
+                + (long) UNLISTED_BYTES * unlisted.size()
+                + 2L * largestReportsBytes);
     }
 
     private int reply(Operation operation, Fields fields, Calls.Body body) {
@@ -363,13 +419,16 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private void endTurn() {
         turnPending = false;
         sendReports();
-        for (int bytes = 0; bytes < REPLY_BYTES_PER_TURN && socket.isOpen() && !replies.isEmpty(); openCalls--) {
-            bytes += replies.removeFirst().getAsInt();
+        for (int bytes = 0; bytes < REPLY_BYTES_PER_TURN && socket.isOpen() && !replies.isEmpty(); ) {
+            Reply next = replies.removeFirst();
+            endCall(next);
+            bytes += next.write.getAsInt();
         }
         if (socket.isOpen() && !replies.isEmpty()) {
             awaitEndOfTurn();
         }
         serveBacklog();
+        countMemory();
     }
 
     private void sendReports() {
@@ -383,6 +442,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
                 notices.clear();
             }
             socket.send(withCursor(reports));
+            largestReportsBytes = Math.clamp(reports.size(), largestReportsBytes, MAX_KEPT_BYTES);
             reports = reports.size() > MAX_KEPT_BYTES ? new Json() : reports.clear();
         }
     }

@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import kestrel.doors.Doors;
@@ -61,7 +62,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     private static final int CLOSE_CODES = 4000;
 
     private static final int PINGS_PER_SILENCE = 3;
-    private static final String WAIT_FOR_UPGRADE = "wait for the upgrade before sending more";
+    static final String WAIT_FOR_UPGRADE = "wait for the upgrade before sending more";
 
     /** Keeps what is written from being sent. */
     private static final class Withheld extends ChannelOutboundHandlerAdapter {
@@ -69,9 +70,33 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         public void flush(ChannelHandlerContext context) {}
     }
 
+    /** Joins a message's frames, each of which has a buffer of its own until then. */
+    private final class Fragments extends WebSocketFrameAggregator {
+        private static final int FRAME_BYTES = 256;
+
+        Fragments() {
+            super(Limits.BODY_BYTES);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+            footprint.onMessage();
+            super.channelRead(context, message);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, WebSocketFrame frame, List<Object> out) throws Exception {
+            long bytes = fragmentBytes + FRAME_BYTES + frame.content().readableBytes();
+            super.decode(context, frame, out);
+            fragmentBytes = out.isEmpty() ? bytes : 0;
+            hold(streamBytes);
+        }
+    }
+
     final Shift shift;
     final Login login;
     private final Channel channel;
+    private final Footprint footprint;
     private final Runnable flush = this::flush;
     private @Nullable Stream stream;
     private @Nullable Withheld withheld;
@@ -79,34 +104,41 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     private long silenceNanos = Limits.SILENCE_NANOS;
     private long heardNanos;
     private long pingedNanos;
-    private long countedBytes;
+    private long fragmentBytes;
+    private long streamBytes;
     private boolean flushDue;
     private boolean closed;
 
-    private WebSocket(Shift shift, Login login, Channel channel) {
+    private WebSocket(Shift shift, Login login, Channel channel, Footprint footprint) {
+        this.footprint = footprint;
         this.shift = shift;
         this.login = login;
         this.channel = channel;
         heardNanos = shift.nanos();
     }
 
-    /** Upgrades the exchange's connection, or throws with nothing changed. */
-    static void open(Exchange exchange, Function<WebSocket, Stream> streams) {
-        open(exchange, null, streams);
-    }
-
-    /** {@code subprotocol} is one of those that the client has offered. */
-    static void open(Exchange exchange, @Nullable String subprotocol, Function<WebSocket, Stream> streams) {
-        open(exchange, subprotocol, false, streams);
+    /**
+     * Upgrades the exchange's connection, or throws.
+     *
+     * @param quietBytes the memory that the stream takes however quiet it is
+     * @param subprotocol one of those that the client has offered
+     */
+    static void open(
+            Exchange exchange, long quietBytes, @Nullable String subprotocol, Function<WebSocket, Stream> streams) {
+        open(exchange, quietBytes, subprotocol, false, streams);
     }
 
     /** The peer is sent nothing, not even the upgrade's answer, until {@link #release} or the socket's end. */
-    static void openWithheld(Exchange exchange, Function<WebSocket, Stream> streams) {
-        open(exchange, null, true, streams);
+    static void openWithheld(Exchange exchange, long quietBytes, Function<WebSocket, Stream> streams) {
+        open(exchange, quietBytes, null, true, streams);
     }
 
     private static void open(
-            Exchange exchange, @Nullable String subprotocol, boolean withhold, Function<WebSocket, Stream> streams) {
+            Exchange exchange,
+            long quietBytes,
+            @Nullable String subprotocol,
+            boolean withhold,
+            Function<WebSocket, Stream> streams) {
         HttpRequest request = exchange.request;
         HttpHeaders headers = request.headers();
         if (!request.method().equals(HttpMethod.GET)
@@ -119,10 +151,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             throw new HttpError(426, "not_websocket", "this path takes a WebSocket of version 13");
         }
         Channel channel = exchange.connection.channel;
-        WebSocket socket = new WebSocket(exchange.connection.shift, exchange.login(), channel);
-        if (!exchange.connection.leave()) {
-            throw HttpError.malformed(WAIT_FOR_UPGRADE);
-        }
+        WebSocket socket =
+                new WebSocket(exchange.connection.shift, exchange.login(), channel, exchange.connection.footprint);
+        exchange.connection.leave(quietBytes);
+        socket.footprint.handOver(() -> socket.attempt(socket::evict));
         if (withhold) {
             socket.withheld = new Withheld();
             channel.pipeline().addLast(socket.withheld);
@@ -131,7 +163,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                 new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
         upgrade.headers().set(headers);
         var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, FRAMES).handshake(channel, upgrade);
-        channel.pipeline().addLast(new WebSocketFrameAggregator(Limits.BODY_BYTES), socket);
+        channel.pipeline().addLast(socket.new Fragments(), socket);
         channel.config().setAutoRead(true);
         socket.shift.watch(socket, channel);
         socket.attempt(() -> socket.stream = streams.apply(socket));
@@ -154,6 +186,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     boolean isWritable() {
         return !closed && channel.isWritable();
+    }
+
+    /** Says how much the stream holds beyond its quiet size. */
+    void hold(long bytes) {
+        streamBytes = bytes;
+        footprint.hold(streamBytes + fragmentBytes);
     }
 
     /** Closes the socket instead, if the client is too far behind. */
@@ -192,12 +230,16 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         }
     }
 
-    /** Whatever the work throws ends this socket, and nothing else. */
-    void attempt(Runnable work) {
+    @Override
+    public void attempt(Runnable work) {
         try {
             work.run();
         } catch (RuntimeException e) {
-            close(e);
+            try {
+                close(e);
+            } catch (RuntimeException _) {
+                Doors.shut(channel);
+            }
         }
     }
 
@@ -217,10 +259,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     @Override
     public void check(long nowNanos) {
-        countUnsent();
+        footprint.count();
         if (closed) {
-            boolean draining = !channel.isWritable() && shift.unsentBytes <= Limits.THREAD_UNSENT_BYTES;
-            if (nowNanos - heardNanos > (draining ? Limits.SILENCE_NANOS : Limits.LINGER_NANOS)) {
+            if (nowNanos - heardNanos > (channel.isWritable() ? Limits.LINGER_NANOS : Limits.SILENCE_NANOS)) {
                 Doors.shut(channel);
             }
         } else if (!shift.loop.doors().directory().isCurrent(login)) {
@@ -267,8 +308,6 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         end();
-        shift.unsentBytes -= countedBytes;
-        countedBytes = 0;
     }
 
     @Override
@@ -309,15 +348,19 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     }
 
     private void write(WebSocketFrame frame) {
-        countUnsent();
-        if (countedBytes > Limits.UNSENT_BYTES
-                || (countedBytes > Limits.CONGESTED_BYTES && shift.unsentBytes > Limits.THREAD_UNSENT_BYTES)) {
+        if (footprint.isEvicted()) {
             frame.release();
-            close(new HttpError(408, "too_slow", "too much was left unread; resume from the last cursor"));
+            evict();
             return;
         }
+        if (footprint.unsentBytes() > Limits.UNSENT_BYTES) {
+            frame.release();
+            close(tooSlow());
+            return;
+        }
+        footprint.onWrite(frame.content().readableBytes());
         var _ = channel.write(frame, channel.voidPromise());
-        countUnsent();
+        footprint.count();
         if (!flushDue) {
             flushDue = true;
             shift.loop.atEndOfTurn(flush);
@@ -326,13 +369,18 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     private void flush() {
         flushDue = false;
+        // Netty hands what a flush throws to the pipeline.
         channel.flush();
+        footprint.count();
     }
 
-    private void countUnsent() {
-        long unsent = channel.isActive() ? channel.bytesBeforeWritable() : 0;
-        shift.unsentBytes += unsent - countedBytes;
-        countedBytes = unsent;
+    private void evict() {
+        close(channel.isWritable() ? HttpError.noMemory() : tooSlow());
+        Doors.shut(channel);
+    }
+
+    private static HttpError tooSlow() {
+        return new HttpError(408, "too_slow", "too much was left unread; resume from the last cursor");
     }
 
     /** Returns false if it had ended already. */

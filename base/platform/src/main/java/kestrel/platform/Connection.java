@@ -17,6 +17,12 @@ public interface Connection {
     /** A larger incoming frame closes the connection. */
     void limitFrames(int maxBytes);
 
+    /**
+     * Counts the memory of frames that have come in part. The meter is then the connection's own. Once it refuses, nothing more is
+     * delivered. A network that carries whole frames has nothing to count.
+     */
+    default void meterFrames(MemoryBudget.Meter meter) {}
+
     /** Pushes back on the peer. Frames already read may still be delivered. */
     void pauseReading(boolean paused);
 

@@ -15,6 +15,10 @@ public final class ConnectionShares {
         free = connections;
     }
 
+    public synchronized boolean isFull() {
+        return free == 0;
+    }
+
     public synchronized boolean tryTake(String keyId) {
         if (held.getOrDefault(keyId, 0) >= (long) HELD_PER_FREE * free) {
             return false;

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Courier {
     private static final int MAX_KEPT_BYTES = 1 << 20;
     private static final int MAX_SPARES = 32;
+    private static final int MAX_SPARE_BYTES = 4 << 20;
 
     interface Addressee {
         /** On the receiving loop. The bytes are valid only during the call. */
@@ -24,6 +25,7 @@ final class Courier {
         final List<Addressee> addressees = new ArrayList<>();
         final ByteBuf lengths = Unpooled.buffer();
         final ByteBuf bytes = Unpooled.buffer();
+        int keptBytes;
 
         @Override
         public void run() {
@@ -42,6 +44,7 @@ final class Courier {
     private final List<Parcel> spares = new ArrayList<>();
     private Parcel filling = new Parcel();
     private long bytesOnTheWay;
+    private long spareBytes;
 
     Courier(EventLoop to) {
         this.to = to;
@@ -58,6 +61,11 @@ final class Courier {
         filling.lengths.writeIntLE(0);
     }
 
+    /** Whether this turn has added so much that it should not wait for the turn's end. */
+    boolean isFull() {
+        return filling.bytes.writerIndex() + filling.lengths.writerIndex() >= MAX_KEPT_BYTES / 2;
+    }
+
     /** Sends what this turn has added, and returns how many bytes the other loop has yet to take. */
     long dispatch() {
         for (Parcel parcel = returned.poll(); parcel != null; parcel = returned.poll()) {
@@ -67,6 +75,7 @@ final class Courier {
             bytesOnTheWay += filling.bytes.writerIndex() + filling.lengths.writerIndex();
             to.post(filling);
             filling = spares.isEmpty() ? new Parcel() : spares.removeLast();
+            spareBytes -= filling.keptBytes;
         }
         return bytesOnTheWay;
     }
@@ -76,10 +85,12 @@ final class Courier {
             parcel.addressees.get(i).onTaken(parcel.lengths.getIntLE(i * Integer.BYTES));
         }
         bytesOnTheWay -= parcel.bytes.writerIndex() + parcel.lengths.writerIndex();
-        if (parcel.bytes.capacity() <= MAX_KEPT_BYTES && spares.size() < MAX_SPARES) {
+        if (parcel.bytes.capacity() <= MAX_KEPT_BYTES && spares.size() < MAX_SPARES && spareBytes < MAX_SPARE_BYTES) {
             parcel.addressees.clear();
             parcel.lengths.clear();
             parcel.bytes.clear();
+            parcel.keptBytes = parcel.bytes.capacity() + parcel.lengths.capacity();
+            spareBytes += parcel.keptBytes;
             spares.add(parcel);
         }
     }

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import kestrel.platform.Connection;
+import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts one connection's bytes into frames. */
@@ -18,26 +19,40 @@ final class FrameReader {
     static final class Space {
         private static final int MAX_SPARES = 64;
         private static final int MIN_SPARE_BYTES = 1024;
+        private static final int HEAP_PER_SPARE_BYTE = 128;
 
         private final byte[] wholeFrames = new byte[READ_BYTES];
         private final ArrayDeque<byte[]> spares = new ArrayDeque<>();
+        private final long maxSpareBytes;
+        private long spareBytes;
 
-        private byte[] take(int length) {
-            byte[] spare = spares.pollLast();
-            return spare != null && spare.length >= length
-                    ? spare
-                    : new byte[Math.clamp(length + (long) length / 2, MIN_SPARE_BYTES, Integer.MAX_VALUE - 8)];
+        Space(long heapBytes) {
+            maxSpareBytes = heapBytes / HEAP_PER_SPARE_BYTE;
+        }
+
+        /** A spare that is out of all proportion to the connection's limit is left for another. */
+        private byte[] take(int length, int maxFrameBytes) {
+            if (!spares.isEmpty() && spares.getLast().length / 2 <= maxFrameBytes) {
+                byte[] spare = spares.removeLast();
+                spareBytes -= spare.length;
+                if (spare.length >= length) {
+                    return spare;
+                }
+            }
+            return new byte[Math.clamp(length + (long) length / 2, MIN_SPARE_BYTES, Integer.MAX_VALUE - 8)];
         }
 
         private void giveBack(byte[] spare) {
-            if (spares.size() < MAX_SPARES) {
+            if (spares.size() < MAX_SPARES && spareBytes < maxSpareBytes) {
                 spares.addLast(spare);
+                spareBytes += spare.length;
             }
         }
     }
 
     private final Space space;
     private int maxFrameBytes = Connection.FIRST_FRAME_LIMIT;
+    private MemoryBudget.@Nullable Meter meter;
     private boolean stopped;
 
     // The frame that the last read ended in the middle of.
@@ -54,8 +69,13 @@ final class FrameReader {
         maxFrameBytes = maxBytes;
     }
 
+    void meter(MemoryBudget.Meter newMeter) {
+        meter = newMeter;
+    }
+
     void stop() {
         stopped = true;
+        body = null;
     }
 
     /** Returns false if a frame is over the limit. */
@@ -97,25 +117,42 @@ final class FrameReader {
             }
             length |= received.readUnsignedByte() << (Byte.SIZE * headerBytes);
         }
-        if (body == null) {
-            if (!isAllowed(length)) {
-                return false;
-            }
-            body = space.take(length);
+        if (body == null && !isAllowed(length)) {
+            return false;
         }
         int piece = Math.min(length - bodyBytes, received.readableBytes());
-        received.readBytes(body, bodyBytes, piece);
+        byte[] room = roomFor(bodyBytes + piece);
+        received.readBytes(room, bodyBytes, piece);
         bodyBytes += piece;
+        body = room;
         if (bodyBytes == length) {
-            byte[] whole = body;
-            listener.onFrame(whole, 0, length);
-            space.giveBack(whole);
+            listener.onFrame(room, 0, length);
+            space.giveBack(room);
             body = null;
             headerBytes = 0;
             length = 0;
             bodyBytes = 0;
         }
         return true;
+    }
+
+    /** Call it after each read, with what the layers below hold. */
+    void countMemory(int bytesBelow) {
+        if (meter != null && !meter.set((long) bytesBelow + (body == null ? 0 : body.length))) {
+            stop();
+        }
+    }
+
+    /** A client gets memory for the bytes that it has sent, and not for the length that it claims. */
+    private byte[] roomFor(int bytes) {
+        if (body != null && body.length >= bytes) {
+            return body;
+        }
+        byte[] larger = space.take(meter == null ? length : (int) Math.min(length, 2L * bytes), maxFrameBytes);
+        if (body != null) {
+            System.arraycopy(body, 0, larger, 0, bodyBytes);
+        }
+        return larger;
     }
 
     private boolean isAllowed(int frameBytes) {

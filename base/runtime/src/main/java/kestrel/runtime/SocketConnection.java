@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import kestrel.platform.Connection;
+import kestrel.platform.MemoryBudget;
 import kestrel.platform.Pacer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final FrameReader reader;
     private final @Nullable Supplier<SslHandler> encryption;
     private @Nullable Channel channel;
+    private @Nullable SslHandler tls;
     private State state = State.CONNECTING;
     private boolean paused;
     private String closeCause = "closed by the peer";
@@ -68,7 +70,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         channel = socket;
         socket.config().setAutoRead(!paused);
         if (encryption != null) {
-            socket.pipeline().addLast(encryption.get());
+            tls = encryption.get();
+            socket.pipeline().addLast(tls);
         }
         socket.pipeline().addLast(this);
     }
@@ -148,6 +151,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public void meterFrames(MemoryBudget.Meter meter) {
+        reader.meter(meter);
+    }
+
+    @Override
     public void pauseReading(boolean pause) {
         loop.requireOwnThread();
         paused = pause;
@@ -221,6 +229,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         try {
             if (state == State.CONNECTING && loop.isDelivering()) {
                 state = State.OPEN;
+                network.endHandshake(this);
                 long roundTripNanos = Transport.roundTripNanos(socket());
                 leastGapNanos = Pacer.leastGapNanos(roundTripNanos);
                 Transport.sendBurstsAtOnce(socket(), roundTripNanos);
@@ -243,6 +252,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         } finally {
             received.release();
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        reader.countMemory(tls instanceof TlsContext.Accepted accepted ? accepted.heldBytes() : 0);
     }
 
     @Override
@@ -293,6 +307,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private void release() {
         state = State.CLOSED;
+        network.endHandshake(this);
         reader.stop();
         if (filling != null) {
             filling.release();

@@ -19,14 +19,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
+import kestrel.platform.MemoryBudget;
 import kestrel.platform.Network;
 import kestrel.platform.Pacer;
 import kestrel.platform.Tls;
@@ -67,8 +70,12 @@ final class SocketNetwork implements Network {
     private final PooledByteBufAllocator buffers =
             new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, MAX_ORDER, CACHED_BUFFERS, CACHED_BUFFERS, false);
     private final ReadBuffer reads = new ReadBuffer(READS_PER_TURN);
-    private final FrameReader.Space space = new FrameReader.Space();
+    private final FrameReader.Space space;
     private final Set<Channel> channels = new HashSet<>();
+    /** Of accepted sockets, oldest first. */
+    private final SequencedSet<SocketConnection> handshakes = new LinkedHashSet<>();
+
+    private final int maxHandshakes;
     private final List<SocketConnection> unflushed = new ArrayList<>();
     private final Map<Tls, Network> secured = new HashMap<>();
     private final Pacer pacer = new Pacer();
@@ -81,6 +88,8 @@ final class SocketNetwork implements Network {
         this.options = options;
         transport = options.transport();
         resolver = new Resolver(loop, SocketNetwork::resolve);
+        maxHandshakes = Math.max(1, MemoryBudget.handshakes(loop.heapBytes()) / SOCKET_THREADS);
+        space = new FrameReader.Space(loop.heapBytes());
     }
 
     @Override
@@ -118,10 +127,19 @@ final class SocketNetwork implements Network {
 
     /** Takes a socket that this loop or another has accepted. */
     void accept(Channel channel, Connection.Listener listener, @Nullable TlsContext tls) {
-        adopt(
-                channel,
-                new SocketConnection(
-                        loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.accept(buffers)));
+        SocketConnection connection = new SocketConnection(
+                loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.accept(buffers));
+        if (tls != null) {
+            if (handshakes.size() >= maxHandshakes) {
+                handshakes.getFirst().lost("too many TLS handshakes are under way");
+            }
+            handshakes.add(connection);
+        }
+        adopt(channel, connection);
+    }
+
+    void endHandshake(SocketConnection connection) {
+        handshakes.remove(connection);
     }
 
     private SocketThread nextSocketThread() {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
+import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +61,15 @@ final class SocketThread {
     }
 
     private long step(long nowNanos) {
+        dispatchHomeward();
+        watched.removeIf(Far::flushAndReport);
+        return watched.isEmpty() ? Agent.IDLE : nowNanos + RECHECK_NANOS;
+    }
+
+    private void dispatchHomeward() {
         while (homeward.dispatch() > MAX_WAITING_BYTES && home.isDelivering()) {
             LockSupport.parkNanos(RECHECK_NANOS);
         }
-        watched.removeIf(Far::flushAndReport);
-        return watched.isEmpty() ? Agent.IDLE : nowNanos + RECHECK_NANOS;
     }
 
     /** A connection as the home loop sees it. As an addressee it takes what the peer has sent. */
@@ -102,6 +107,11 @@ final class SocketThread {
         @Override
         public void limitFrames(int maxBytes) {
             outward.task(() -> far.socket().limitFrames(maxBytes));
+        }
+
+        @Override
+        public void meterFrames(MemoryBudget.Meter meter) {
+            outward.task(() -> far.socket().meterFrames(meter));
         }
 
         @Override
@@ -156,6 +166,9 @@ final class SocketThread {
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
             homeward.frame(near, bytes, offset, length);
+            if (homeward.isFull()) {
+                dispatchHomeward();
+            }
         }
 
         @Override

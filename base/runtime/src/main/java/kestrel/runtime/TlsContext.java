@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import kestrel.platform.Address;
 import kestrel.platform.Tls;
@@ -42,7 +43,19 @@ final class TlsContext {
     }
 
     SslHandler accept(ByteBufAllocator buffers) {
-        return Objects.requireNonNull(listening).newHandler(buffers);
+        return new Accepted(Objects.requireNonNull(listening).newEngine(buffers));
+    }
+
+    /** The listening end. */
+    static final class Accepted extends SslHandler {
+        private Accepted(SSLEngine engine) {
+            super(engine);
+        }
+
+        /** It keeps the whole buffer of a read that ends within a record. */
+        int heldBytes() {
+            return internalBuffer().capacity();
+        }
     }
 
     private static SslContext listening(String identity) throws SSLException {

@@ -23,6 +23,7 @@ public final class GatewayDoors {
             ClusterFolder folder, String name, EventLoop gateway, Node node, Consumer<EventLoop> onThread) {
         Doors doors = new Doors(
                 new GatewaySite(folder, name),
+                node.clientMemory(),
                 answer -> gateway.post(() -> node.confirmVenue(answer)),
                 node::holdsLease,
                 failure -> gateway.post(() -> {

@@ -25,6 +25,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
+import kestrel.platform.MemoryBudget;
 import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
@@ -136,6 +137,11 @@ public final class Node implements Agent {
         if (role instanceof Gateway gateway) {
             gateway.confirmVenue(answer);
         }
+    }
+
+    /** See {@link Gateway#memory}. Only a gateway has one. */
+    public MemoryBudget clientMemory() {
+        return ((Gateway) role).memory();
     }
 
     /** See {@link Gateway#holdsLease}. */

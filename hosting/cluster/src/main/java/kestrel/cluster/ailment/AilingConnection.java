@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
+import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Stands between a socket and its listener, and holds frames back. As with TCP, a cut delays and loses nothing. */
@@ -94,6 +95,11 @@ final class AilingConnection implements Connection, Connection.Listener {
     @Override
     public void limitFrames(int maxBytes) {
         socket().limitFrames(maxBytes);
+    }
+
+    @Override
+    public void meterFrames(MemoryBudget.Meter meter) {
+        socket().meterFrames(meter);
     }
 
     @Override

@@ -15,6 +15,7 @@ import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
 import kestrel.doors.Doors;
 import kestrel.platform.Address;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -41,7 +42,13 @@ class BrokenDoorTest {
         Error broken = new NoClassDefFoundError("the door");
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
         // Its only thread ends by itself, and closes the port.
-        Doors doors = new Doors(new GatewaySite(folder, "gateway-0"), _ -> {}, () -> true, failure::complete, _ -> {});
+        Doors doors = new Doors(
+                new GatewaySite(folder, "gateway-0"),
+                new MemoryBudget(1 << 30, false),
+                _ -> {},
+                () -> true,
+                failure::complete,
+                _ -> {});
         doors.listen("http", address, 1, () -> {
             throw broken;
         });

@@ -1,0 +1,79 @@
+package kestrel.gateway;
+
+import static kestrel.gateway.Rig.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.client.Client;
+import kestrel.client.ClientException;
+import kestrel.client.ClientGroup;
+import kestrel.client.ClientOptions;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.client.ReportListener;
+import org.junit.jupiter.api.Test;
+
+/** What one client does costs only that client. */
+class ContainmentTest {
+    @Test
+    void manyConnectionsThatEachLeaveALittleUnreadAreClosedAndAnotherKeysIsNot() {
+        Rig rig = new Rig(1, Limits.DEFAULT, 12 << 20);
+        rig.world.network().window(4096);
+        List<Rig.User> slow =
+                Stream.generate(() -> rig.connect(Rig.optionsFor(0))).limit(20).toList();
+        Rig.User other = rig.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));
+        Stream.concat(slow.stream(), Stream.of(other)).forEach(user -> user.host.pause(Duration.ofSeconds(5)));
+
+        int count = 6000;
+        for (int id = 1; id <= count; id++) {
+            rig.venue.match(buy(1, id, 0));
+            rig.run(id % 100 == 0 ? 2 : 0);
+        }
+        assertThat(rig.gateways[0].connections()).isBetween(2, slow.size() - 1);
+
+        other.finish();
+        assertThat(other.client.reconnects()).isZero();
+        for (Rig.User user : slow) {
+            user.finish();
+            assertThat(user.of(Event.RESTING)).hasSize(count);
+        }
+    }
+
+    @Test
+    void aListenerThatThrowsStopsOnlyItsOwnClientOfADoorsGroup() {
+        Rig rig = new Rig();
+        List<RuntimeException> bugs = new ArrayList<>();
+        List<String> heard = new ArrayList<>();
+        List<Client> clients = new ArrayList<>();
+        rig.newHost().start(platform -> {
+            ClientGroup group = new ClientGroup(platform);
+            clients.add(group.add(
+                    Rig.options(),
+                    new ReportListener() {
+                        @Override
+                        public void onReport(Report report) {
+                            throw new IllegalStateException("a bug");
+                        }
+
+                        @Override
+                        public void onFailure(ClientException failure) {
+                            heard.add(failure.code());
+                        }
+                    },
+                    bugs::add));
+            clients.add(group.add(Rig.options(), _ -> heard.add("report"), bugs::add));
+            return group;
+        });
+        rig.await(() -> clients.stream().allMatch(Client::isReady));
+
+        rig.venue.match(buy(1, 1, 0));
+        rig.run(100);
+
+        assertThat(bugs).singleElement().extracting(Throwable::getMessage).isEqualTo("a bug");
+        assertThat(heard).containsOnlyOnce(ClientException.INTERNAL).contains("report");
+        assertThat(clients.getLast().isReady()).isTrue();
+    }
+}

@@ -1,0 +1,25 @@
+package kestrel.platform;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+
+/** Tells the operator of bugs that a client can bring about again and again, though not so often as to fill a disk. */
+public final class BugNotes {
+    private static final long GAP_NANOS = 10_000_000_000L;
+
+    private final Platform platform;
+    private long nextNanos;
+
+    public BugNotes(Platform platform) {
+        this.platform = platform;
+    }
+
+    public void note(Throwable bug) {
+        if (platform.nanos() >= nextNanos) {
+            nextNanos = platform.nanos() + GAP_NANOS;
+            StringWriter trace = new StringWriter();
+            bug.printStackTrace(new PrintWriter(trace));
+            platform.note("a door failed on a request: " + trace);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package kestrel.platform;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Memory that is counted once it is in use. Past the limit, the key that holds most loses its largest entry, so it is never a
+ * modest key that pays. The {@link MemoryBudget} guards it.
+ */
+final class MemoryPool {
+    private static final Comparator<Entry> LARGEST_THEN_OLDEST =
+            Comparator.<Entry>comparingLong(entry -> -entry.bytes).thenComparingLong(entry -> entry.number);
+
+    private static final class Group {
+        final NavigableSet<Entry> staying = new TreeSet<>(LARGEST_THEN_OLDEST);
+        long stayingBytes;
+        int leaving;
+    }
+
+    final class Entry {
+        private final long number = ++entries;
+        private final String keyId;
+        private final Group group;
+        private final Runnable onEvicted;
+        private long bytes;
+        private boolean evicted;
+
+        private Entry(String keyId, Runnable onEvicted) {
+            this.keyId = keyId;
+            this.onEvicted = onEvicted;
+            group = groups.computeIfAbsent(keyId, _ -> new Group());
+            group.staying.add(this);
+        }
+
+        /** Other threads free what is evicted, and a key must not outrun them. */
+        void resize(long more) {
+            if (more > 0 && !evicted && group.leaving > 0 && leavingBytes > limitBytes / 2) {
+                evict();
+            }
+            add(more);
+        }
+
+        void add(long more) {
+            if (evicted) {
+                bytes += more;
+                leavingBytes += more;
+                return;
+            }
+            unlist();
+            bytes += more;
+            group.staying.add(this);
+            group.stayingBytes += bytes;
+            stayingBytes += bytes;
+            while (stayingBytes > limitBytes) {
+                heaviest().staying.getFirst().evict();
+            }
+        }
+
+        void remove() {
+            if (evicted) {
+                leavingBytes -= bytes;
+                group.leaving--;
+            } else {
+                unlist();
+            }
+            if (group.staying.isEmpty() && group.leaving == 0) {
+                groups.remove(keyId);
+            }
+        }
+
+        private void evict() {
+            unlist();
+            evicted = true;
+            leavingBytes += bytes;
+            group.leaving++;
+            onEvicted.run();
+        }
+
+        private void unlist() {
+            group.staying.remove(this);
+            group.stayingBytes -= bytes;
+            stayingBytes -= bytes;
+        }
+    }
+
+    final long limitBytes;
+
+    private final Map<String, Group> groups = new LinkedHashMap<>();
+    private long stayingBytes;
+    /** Of entries that have been evicted and not yet removed. */
+    private long leavingBytes;
+
+    private long entries;
+
+    MemoryPool(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    Entry enter(String keyId, Runnable onEvicted) {
+        return new Entry(keyId, onEvicted);
+    }
+
+    private Group heaviest() {
+        return groups.values().stream()
+                .max(Comparator.comparingLong(group -> group.stayingBytes))
+                .orElseThrow();
+    }
+}

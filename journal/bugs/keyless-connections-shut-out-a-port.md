@@ -1,0 +1,14 @@
+# Connections with no key shut out a port
+
+Found by a model tester that had not written the code.
+
+**How it showed.** 10,000 HTTP connections stayed alive on 401s, and none of a good key's 80 cancels was served. By reading, the binary port had the same fault.
+
+**Cause.** A connection took one of the port's places before it had shown a key, and a full port closed the newcomer.
+
+**Fix.** On both ports only a key takes a place. Connections without one have their own part of the [budget](frame-lengths-ran-gateways-out-of-memory.md), where the
+largest and then the oldest makes room for a new one. Closing after a 401 would not have done: a client can connect again as fast as it is closed.
+
+**Tests.** `DoorMemoryTest.connectionsWithNoKeyMakeRoomForNewOnes` and `DoorTest.connectionsThatHaveShownNoKeyKeepNobodyOut`.
+
+**Cost.** A gateway may have up to 16,384 more sockets open.

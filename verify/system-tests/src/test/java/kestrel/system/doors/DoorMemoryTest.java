@@ -1,0 +1,217 @@
+package kestrel.system.doors;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static kestrel.system.doors.Jsons.assertHas;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import kestrel.cli.gateway.GatewaySite;
+import kestrel.cluster.Credential;
+import kestrel.doors.Doors;
+import kestrel.history.Page;
+import kestrel.history.Search;
+import kestrel.platform.Address;
+import kestrel.platform.MemoryBudget;
+import kestrel.protocol.Key;
+import kestrel.protocol.Venue;
+import kestrel.web.LedgerSource;
+import kestrel.web.Route;
+import kestrel.web.WebDoor;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+
+/** An HTTP door with one thread and a tiny budget, in front of a real venue. After each test another key must still trade. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class DoorMemoryTest {
+    private static final int MIB = 1 << 20;
+    private static final byte[] LARGE_ANSWER = new byte[12 * MIB];
+
+    private final TestVenue venue = new TestVenue(false);
+    private final long account = venue.newAccount();
+    private final Credential reader = venue.issue(Key.Access.READ, account);
+    private final String key = "Authorization: Bearer " + reader.id() + ":" + reader.secret() + "\r\n";
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final List<AutoCloseable> opened = new ArrayList<>();
+    private final CompletableFuture<Boolean> slowWorkStarted = new CompletableFuture<>();
+    private Address address = new Address("127.0.0.1", 1);
+    private int lastOrder;
+
+    DoorMemoryTest() throws InterruptedException {}
+
+    @AfterEach
+    void anotherKeyIsServed() throws Exception {
+        try {
+            String order = "'account':" + account + ",'client_order_id':" + ++lastOrder
+                    + ",'pair':'BTC-USD','side':'buy','price':'1','quantity':'1'";
+            web(venue.folder().trader()).post("/v1/orders", "{" + order + "}").is(200, "{'event':'accepted'}");
+            assertThat(failures).isEmpty();
+        } finally {
+            while (!opened.isEmpty()) {
+                opened.removeLast().close();
+            }
+        }
+    }
+
+    @AfterAll
+    void stop() {
+        venue.close();
+    }
+
+    @Test
+    void answersThatAreLeftUnreadAreDropped() throws IOException {
+        openDoor(256 * MIB);
+        List<Socket> sockets = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            sockets.add(send("GET /large HTTP/1.1\r\nConnection: close\r\n" + key + "\r\n"));
+            assertThat(status(sockets.getLast())).isEqualTo(200);
+        }
+        web(reader).get("/v1/key").is(200, "{}");
+
+        int whole = 0;
+        for (Socket socket : sockets) {
+            whole += socket.getInputStream().readAllBytes().length > LARGE_ANSWER.length ? 1 : 0;
+        }
+        assertThat(whole).isLessThan(4);
+    }
+
+    @Test
+    void connectionsWithNoKeyMakeRoomForNewOnes() throws IOException {
+        openDoor(16 * MIB);
+        Socket first = send("GET /v1/key HTTP/1.1\r\n\r\n");
+        assertThat(status(first)).isEqualTo(401);
+        for (int i = 0; i < 100; i++) {
+            assertThat(status(send("GET /v1/key HTTP/1.1\r\n\r\n"))).isEqualTo(401);
+        }
+        assertThat(new String(first.getInputStream().readAllBytes(), ISO_8859_1))
+                .contains("HTTP/1.1 503", "overloaded");
+    }
+
+    @Test
+    void emptyHeadersCountForTheMemoryThatTheyTake() throws IOException {
+        openDoor(16 * MIB);
+        assertThat(status(send("GET /openapi.json HTTP/1.1\r\n" + "a:\r\n".repeat(7000))))
+                .isEqualTo(503);
+    }
+
+    @Test
+    void operationsThatWaitCountForTheMemoryThatTheyTake() throws IOException, InterruptedException {
+        openDoor(16 * MIB);
+        WebClient.Socket stream = web(reader).stream("accounts=none");
+        stream.send("[" + "{},".repeat(21_000) + "{}]");
+        assertHas(stream.next("closing"), "{'status':503,'error':'overloaded'}");
+    }
+
+    @Test
+    void depthsWaitForRoomAndOneThatCanHaveNoneIsRefused() throws IOException, InterruptedException {
+        openDoor(16 * MIB);
+        WebClient.Socket stream = web(reader).stream("accounts=none");
+        String depth = "{'op':'depth','pair':'BTC-USD','limit':2000}";
+        stream.send("[" + (depth + ",").repeat(99) + depth.replace("2000", "10000") + "]");
+        for (int i = 0; i < 99; i++) {
+            stream.next("reply");
+        }
+        assertHas(stream.next("error"), "{'status':503,'error':'overloaded'}");
+        web(reader).get("/v1/depth?pair=BTC-USD&limit=10000").is(503, "{'error':'overloaded'}");
+    }
+
+    @Test
+    void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
+        openDoor(16 * MIB);
+        try (Socket _ = send("GET /slow HTTP/1.1\r\n" + key + "\r\n")) {
+            TestVenue.await(slowWorkStarted::isDone);
+        }
+        web(reader).get("/slow").is(503, "{'error':'overloaded'}");
+    }
+
+    @Test
+    void aKeyHasOnlyItsShareOfTheMemoryForQuietStreams() throws IOException {
+        openDoor(16 * MIB);
+        String upgrade = "GET /v1/stream?accounts=none HTTP/1.1\r\n" + key
+                + "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+        List<Integer> statuses = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            statuses.add(status(send(upgrade)));
+        }
+        assertThat(statuses).startsWith(101).endsWith(503);
+    }
+
+    private void openDoor(long heapBytes) throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = new Address("127.0.0.1", free.getLocalPort());
+        }
+        Doors doors = new Doors(
+                new GatewaySite(venue.folder(), "gateway-0"),
+                new MemoryBudget(heapBytes, false),
+                answer -> answer.accept(true),
+                () -> true,
+                failures::add,
+                _ -> {});
+        opened.add(doors);
+        List<Route> routes = List.of(
+                Route.get("/large", exchange -> exchange.answer(200, "text/plain", LARGE_ANSWER)),
+                Route.get(
+                        "/slow",
+                        exchange -> exchange.ask(
+                                MIB / 2,
+                                () -> {
+                                    slowWorkStarted.complete(true);
+                                    return new CompletableFuture<Boolean>();
+                                },
+                                _ -> {})));
+        doors.listen("http", address, 1, () -> new WebDoor(doors, new NoLedger(), routes));
+        // Funds tells no client the keys' hashes.
+        Venue told = venue.operator().venue();
+        List<Key> keys = Stream.of(reader, venue.folder().trader())
+                .map(known -> new Key(known.id(), Key.hash(known.secret()), Key.Access.TRADE, account, account))
+                .toList();
+        doors.onVenue(new Venue(told.version(), told.listing(), keys, told.placement()));
+    }
+
+    private WebClient web(Credential credential) {
+        WebClient web = new WebClient(
+                URI.create("http://" + address), "Bearer " + credential.id() + ":" + credential.secret(), null);
+        opened.add(web);
+        return web;
+    }
+
+    private Socket send(String text) throws IOException {
+        Socket socket = new Socket();
+        opened.add(socket);
+        socket.setReceiveBufferSize(64 << 10);
+        socket.connect(new InetSocketAddress(address.host(), address.port()));
+        socket.setSoTimeout((int) TestVenue.PATIENCE.toMillis());
+        socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+        return socket;
+    }
+
+    private static int status(Socket socket) throws IOException {
+        return Integer.parseInt(new String(socket.getInputStream().readNBytes(12), ISO_8859_1).substring(9));
+    }
+
+    private static final class NoLedger implements LedgerSource {
+        @Override
+        public Optional<Page> settledPage(Search search) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Optional<Page> currentPage(Search search) {
+            return Optional.empty();
+        }
+    }
+}

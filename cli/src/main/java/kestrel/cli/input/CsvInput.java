@@ -18,6 +18,7 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.Declined;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** One pass over a CSV file as people save it, with typed cells. Every error names its line and column. */
@@ -43,6 +44,12 @@ final class CsvInput {
     private final Amount amount = new Amount();
     private int numberColumn;
     private Rows.Row row;
+    private boolean hasShortRows;
+
+    /** Whether some row shows that the ignored column after an amount is one of its own. */
+    private boolean hasWholeRows;
+
+    private @Nullable CommandException spill;
 
     private CsvInput(Path file, Header header, Layout layout) {
         this.file = file;
@@ -87,13 +94,18 @@ final class CsvInput {
 
     /** Valid until the next number is read. */
     Amount amount(int column) {
+        noteSpill(column);
+        return number(column);
+    }
+
+    private Amount number(int column) {
         numberColumn = column;
         style.parse(text(column), amount);
         return amount;
     }
 
     long integer(int column, long min, long max) {
-        long value = amount(column).count(Step.ONE);
+        long value = number(column).count(Step.ONE);
         if (value < min || value > max || (value == 0 && amount.value().signum() != 0)) {
             throw badValue(
                     column,
@@ -153,6 +165,9 @@ final class CsvInput {
         if (row.cells().size() < layout.names().size() && !in.isLineBreak()) {
             throw fault(row.line(), row.cells().size(), "is missing, so the file looks cut off");
         }
+        if (spill != null && (hasShortRows || !hasWholeRows)) {
+            throw spill;
+        }
         style.checkNoDoubtRemains();
     }
 
@@ -192,16 +207,43 @@ final class CsvInput {
         }
     }
 
-    /** A cell with no heading is usually the second half of a number with a comma in it. */
+    /** A cell with no heading is usually the second half of a number with a comma in it, or was pushed there by one. */
     private void checkNoStrayCells() {
         List<String> names = layout.names();
         for (int place = row.cells().size() - 1; place > 0; place--) {
             if (place < names.size() && !names.get(place).isEmpty()) {
-                return;
+                break;
             }
             if (!row.cells().get(place).isEmpty()) {
                 throw fault(row.line(), place, quote(row.cells().get(place)) + " has no heading above it");
             }
+        }
+        if (row.cells().size() > names.size()) {
+            throw fault(
+                    row.line(),
+                    names.size(),
+                    "has no heading above it, so a number in this row may have been cut in two at a '"
+                            + layout.separator() + "'; give every row as many cells as the header");
+        }
+        hasShortRows |= row.cells().size() < names.size();
+    }
+
+    /** In a row that leaves out its last cell, 1,250.50 fills both its own column and one that is ignored. */
+    private void noteSpill(int column) {
+        int next = places[column] + 1;
+        if (layout.separator() != ','
+                || next >= row.cells().size()
+                || header.all().contains(layout.names().get(next))) {
+            return;
+        }
+        String joined = cell(column) + "," + row.cells().get(next);
+        if (!NumberStyle.isCommaGrouped(joined)) {
+            hasWholeRows = true;
+        } else if (spill == null) {
+            spill = fault(
+                    column,
+                    quote(joined) + " could be one number or two cells; write " + joined.replace(",", "") + ", or "
+                            + cell(column) + ".0," + row.cells().get(next));
         }
     }
 
@@ -226,7 +268,7 @@ final class CsvInput {
                         fewestMissing = missing;
                         bestLine = row.line();
                     }
-                    if (looksLikeData(names)) {
+                    if (looksLikeData(row.cells())) {
                         break;
                     }
                 }
@@ -243,7 +285,7 @@ final class CsvInput {
 
     /** Rows above the header are skipped as titles, which must never happen to data. */
     private static boolean looksLikeData(List<String> cells) {
-        return cells.stream().filter(cell -> cell.matches("[0-9.,]+")).count() >= 2;
+        return cells.stream().filter(NumberStyle::looksLikeNumber).count() >= 2;
     }
 
     private static String firstLine(JacksonException e) {
@@ -266,15 +308,18 @@ final class CsvInput {
         @Override
         public int read(byte[] into, int offset, int length) throws IOException {
             int count = in.read(into, offset, length);
-            if (count > 0) {
-                last = into[offset + count - 1];
+            // Zeros are passed over, since they fill up every ASCII character of UTF-16.
+            for (int at = offset + count - 1; at >= offset; at--) {
+                if (into[at] != 0) {
+                    last = into[at];
+                    break;
+                }
             }
             return count;
         }
 
-        /** Zero is the second half of a line break in UTF-16. */
         boolean isLineBreak() {
-            return last == '\n' || last == '\r' || last == 0;
+            return last == '\n' || last == '\r';
         }
     }
 }

@@ -30,10 +30,22 @@ final class NumberStyle {
     private char doubtedMark;
     private @Nullable CommandException doubt;
 
-    /** Semicolons part the columns where the decimal mark is a comma, and there points may group thousands. */
+    /** Only commas between the columns show that the decimal mark is a point. Elsewhere points may group thousands. */
     NumberStyle(char separator, Function<String, CommandException> fault) {
-        this.pointsMayGroup = separator == ';';
+        this.pointsMayGroup = separator != ',';
         this.fault = fault;
+    }
+
+    /** In any style, and also if it would be refused as doubtful. */
+    static boolean looksLikeNumber(String text) {
+        String digits = text.replaceFirst("^[+-]", "");
+        return digits.matches("[0-9.,]+")
+                || SPACED.matcher(digits).matches()
+                || EXPONENT.matcher(digits).matches();
+    }
+
+    static boolean isCommaGrouped(String text) {
+        return COMMA_GROUPED.matcher(text).matches();
     }
 
     void parse(String text, Amount into) {

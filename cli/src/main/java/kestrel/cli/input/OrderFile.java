@@ -174,6 +174,9 @@ public final class OrderFile {
     }
 
     private void parseNew(CsvInput row, long account, long id, int pair) {
+        if (row.has(TARGET)) {
+            throw row.badValue(TARGET, "does not apply to a new order; has a comma cut a number before it in two?");
+        }
         Side side = row.word(SIDE, SIDES);
         boolean market = row.word(TYPE, TYPES) == Type.MARKET;
         TimeInForce tif = market && !row.has(TIF) ? TimeInForce.IOC : row.word(TIF, TIFS);

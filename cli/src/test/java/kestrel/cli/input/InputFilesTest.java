@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ class InputFilesTest {
                 "\uFEFFAccount,ASSET, Amount \r\n1,usd, 1234.50 \r\n2,BTC,1.125\r\n",
                 "Monday's deposits\n\namount\taccount\tasset\n\t\t\n1234.5\t1\tUSD\n\n1.125\t2\tBTC\n\n",
                 "sep=;\naccount;asset;amount\n1;USD;1234,5\n2;BTC;1,125\n",
+                "account\tasset\tamount\n1\tUSD\t1.234,5\n2\tBTC\t1,125\n",
                 "account;asset;amount\n1;USD;1234.5\n2;BTC;1.125\n",
                 "account;asset;amount\n1;USD;1.234,50\n2;BTC;1,125\n",
                 "\"account\",\"asset\",\"amount\",note,\n1,USD,\"1,234.5\",\"a\nb\",\n2,BTC,1.125,,\n"
@@ -59,6 +61,30 @@ class InputFilesTest {
         assertThat(TransferFile.read(file, LISTING, false)).isEqualTo(TRANSFERS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void aShortLastRowNeedsItsLineEnding(Charset charset) throws IOException {
+        String text = "\uFEFFaccount\tasset\tamount\tnote\r\n1\tUSD\t125";
+        Path whole = Files.writeString(folder.resolve("whole.csv"), text + "\r\n", charset);
+        Path cut = Files.writeString(folder.resolve("cut.csv"), text, charset);
+
+        assertThat(TransferFile.read(whole, LISTING, false)).containsExactly(new Row(1, 1, 125_0000_0000L));
+        assertThatThrownBy(() -> TransferFile.read(cut, LISTING, false)).hasMessageContaining("cut off");
+    }
+
+    @Test
+    void aColumnOfCodesAfterTheAmountIsIgnored() throws IOException {
+        assertThat(transfers("account,asset,amount,branch\n1,USD,5,100\n2,USD,7,20\n"))
+                .containsExactly(new Row(1, 1, 5_0000_0000L), new Row(2, 1, 7_0000_0000L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"60,500,2,", "60,500,2"})
+    void aCommaInAPriceRefusesTheFile(String terms) {
+        assertThatThrownBy(() -> orders("0,1,new,1,BTC-USD,sell,limit,gtc," + terms + "\n"))
+                .hasMessageContaining("in two");
+    }
+
     static Stream<Arguments> badTransfers() {
         return Stream.of(
                 Arguments.of(TRANSFER_HEADER + "1,USD,\"1,234\"\n", "line 2, column 3 (amount): '1,234' could mean"),
@@ -68,6 +94,11 @@ class InputFilesTest {
                 Arguments.of(
                         TRANSFER_HEADER + "\n1,USD,5\n\n1,USD,1e3\n", "line 5, column 3 (amount): '1e3' has an exp"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,1.23E-05\n", "has an exponent"),
+                Arguments.of("account,asset,amount,note\n1,USD,1,250.50,\n", "line 2, column 5: has no heading"),
+                Arguments.of("account,asset,amount,note\n1,USD,1,250.50\n", "'1,250.50' could be one number"),
+                Arguments.of("account,asset,amount,note\n1,USD,7,a\n1,USD,7\n1,USD,1,250\n", "line 4, column 3"),
+                Arguments.of("account\tasset\tamount\n1\tUSD\t1.500\n", "'1.500' could mean 1500"),
+                Arguments.of("account|asset|amount\n1|USD|1.500\n", "'1.500' could mean 1500"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,-5\n", "is not positive"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,0.000000001\n", "8 decimals"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,90000000000\n2,USD,90000000000\n", "line 3, column 3"),
@@ -76,6 +107,8 @@ class InputFilesTest {
                 Arguments.of(TRANSFER_HEADER + "1,USD\n", "line 2, column 3 (amount): is empty"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,5\n1,\"USD,5\n", "line 3, column 2"),
                 Arguments.of("1,USD,5\n" + TRANSFER_HEADER, "expected the header account,asset,amount"),
+                Arguments.of("1;USD;1 250,00\naccount;asset;amount\n2;USD;5\n", "expected the header"),
+                Arguments.of("1,USD,1E-08\n" + TRANSFER_HEADER + "2,USD,5\n", "expected the header"),
                 Arguments.of("account,amount\n1,5\n", "line 1: the header has no column asset"),
                 Arguments.of("account,asset,amount,Amount\n", "column 4 (amount): appears twice"),
                 Arguments.of("", "expected the header"));

@@ -9,6 +9,6 @@ public interface LedgerSource {
     /** Of what is settled already. */
     Optional<Page> settledPage(Search search);
 
-    /** Waits for settlement, so that the page reflects all that funds had committed before the call. */
+    /** Waits for settlement, so that the page reflects all that any client had been told before the call. */
     Optional<Page> currentPage(Search search);
 }

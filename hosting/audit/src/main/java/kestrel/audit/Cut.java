@@ -13,16 +13,10 @@ import kestrel.pipeline.stream.StreamSpec;
  * @param survey taken no later than the stamp was chosen
  */
 record Cut(Evidence evidence, Survey survey, long stamp) {
-    /** At what funds has committed by now, which settlement may not have reached. */
+    /** After all that clients have been told by now, which settlement may not have reached. */
     static Cut now(Evidence evidence) {
-        Patience patience = new Patience(Patience.RECOVERY);
-        do {
-            Survey survey = evidence.survey();
-            if (survey.committedStamp() > 0) {
-                return new Cut(evidence, survey, survey.committedStamp());
-            }
-        } while (patience.waitMore(""));
-        throw new CommandException("funds has no leader; see kestrel status");
+        Survey survey = evidence.currentSurvey();
+        return new Cut(evidence, survey, survey.committedStamp());
     }
 
     /** As {@link #now}, after giving a service that is starting some time to answer. */
@@ -40,12 +34,19 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
         long target = now(evidence).stamp;
         Progress progress = new Progress("waiting for settlement", 0);
         Patience patience = new Patience(Patience.RECOVERY);
+        Patience forLinks = new Patience(RemoteCluster.CONNECT_TIME);
         while (true) {
             Cut cut = now(evidence);
             Optional<String> laggard = cut.survey.laggard(target);
             if (laggard.isEmpty()) {
-                return cut;
+                // A link that has only just been dialled, or has dropped for a moment, is no missing copy.
+                List<String> missing = cut.survey.missingCopies();
+                if (missing.isEmpty() || !forLinks.waitMore("")) {
+                    return cut;
+                }
+                continue;
             }
+            forLinks = new Patience(RemoteCluster.CONNECT_TIME);
             progress.update(laggard.get());
             if (!patience.waitMore(cut.survey.progressTowards(target))) {
                 throw new CommandException("the cluster does not settle: " + laggard.get());

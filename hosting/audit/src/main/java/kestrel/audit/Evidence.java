@@ -16,6 +16,9 @@ interface Evidence {
     /** Asks every process that can be reached. */
     Survey survey();
 
+    /** The first survey in which every funds partition has committed all that any client had been told before the call. */
+    Survey currentSurvey();
+
     /** Has a copy check its own files and its archive. */
     Damage verify(Survey.Copy copy);
 

@@ -2,9 +2,9 @@ package kestrel.audit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import kestrel.cluster.CommandException;
@@ -14,7 +14,6 @@ import kestrel.history.Search;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
-import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -25,11 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a running cluster's ledger, archive included, and its shards' logs. Calls block, may come from any thread,
- * and throw {@link CommandException}. A search reflects all that funds had committed when {@link #now} was called.
+ * and throw {@link CommandException}. A search reflects all that any client had been told when {@link #now} was called.
  */
 public final class History implements AutoCloseable {
     private static final long RETRY_NANOS = 2_000_000;
-    private static final long STATUS_MILLIS = 500;
 
     /** What a twin said: a page, or why it has none. */
     private record Said(@Nullable Page page, String problem, long watermark) {
@@ -55,23 +53,8 @@ public final class History implements AutoCloseable {
 
     /** Asks funds how far it has come. */
     public Moment now() {
-        Patience patience = new Patience(Patience.RECOVERY);
-        while (true) {
-            Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
-            long stamp = Long.MAX_VALUE;
-            for (int partition = 0;
-                    venue.isPresent() && partition < venue.get().listing().partitions();
-                    partition++) {
-                stamp = Math.min(stamp, committedStamp(spec.with(venue.get().placement()), partition));
-            }
-            if (stamp > 0 && venue.isPresent()) {
-                return new Moment(new Wiring(spec, venue.get()), stamp);
-            }
-            if (patience.isOver("")) {
-                throw new CommandException("funds has no leader; see kestrel status");
-            }
-            LockSupport.parkNanos(RETRY_NANOS);
-        }
+        long stamp = ToldStamp.await(loop, inspector);
+        return new Moment(new Wiring(spec, loop.call(() -> Objects.requireNonNull(inspector.venue()))), stamp);
     }
 
     /** A page of what the ledger holds already, with no wait for funds or for settlement to catch up. */
@@ -86,36 +69,31 @@ public final class History implements AutoCloseable {
         loop.close();
     }
 
-    /** Zero if no member says that it leads. It does not wait for the others. */
-    private long committedStamp(ClusterSpec known, int partition) {
-        List<String> members = known.members(partition);
-        CompletableFuture<Long> stamp = new CompletableFuture<>();
-        int[] unanswered = {members.size()};
-        loop.post(() -> members.forEach(member -> inspector.status(member, status -> {
-            if (status != null && status.leader()) {
-                status.service(ServiceNames.funds(partition)).ifPresent(funds -> stamp.complete(funds.watermark()));
-            }
-            if (--unanswered[0] == 0) {
-                stamp.complete(0L);
-            }
-        })));
-        return loop.await(stamp.completeOnTimeout(0L, STATUS_MILLIS, TimeUnit.MILLISECONDS));
-    }
-
     /** It waits for as long as the log keeps moving. */
     private Page page(Wiring wiring, int index, long throughStamp, Search search) {
         String service = wiring.service(index);
         Encoder question = Historian.question(service, throughStamp, search);
         Patience patience = new Patience(Patience.RECOVERY);
         for (long watermark = 0; ; LockSupport.parkNanos(RETRY_NANOS)) {
+            if (throughStamp > 0) {
+                loop.post(() -> inspector.demand(throughStamp));
+            }
             List<String> problems = new ArrayList<>();
+            Page furthest = null;
             for (String twin : wiring.twins(index)) {
                 Said said = ask(twin, question);
-                if (said.page != null) {
+                if (said.page == null) {
+                    problems.add(twin + " " + said.problem);
+                    watermark = Math.max(watermark, Math.min(throughStamp, said.watermark));
+                } else if (throughStamp > 0 || said.page.next() != Page.END) {
                     return said.page;
+                } else if (furthest == null || said.page.reached() > furthest.reached()) {
+                    // With no stamp to reach, this end may be that of a twin which has stalled.
+                    furthest = said.page;
                 }
-                problems.add(twin + " " + said.problem);
-                watermark = Math.max(watermark, Math.min(throughStamp, said.watermark));
+            }
+            if (furthest != null) {
+                return furthest;
             }
             if (patience.isOver(watermark)) {
                 throw new CommandException("cannot search the " + service + " log: " + String.join("; ", problems));

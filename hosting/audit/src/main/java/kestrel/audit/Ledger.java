@@ -11,7 +11,7 @@ import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.LedgerVisitor;
 
-/** A running cluster's ledger, archive included, up to what funds had committed when it was opened. */
+/** A running cluster's ledger, archive included, with all that any client had been told when it was opened. */
 public final class Ledger implements AutoCloseable {
     /** Takes trades, each of which is valid only during the call. */
     @FunctionalInterface

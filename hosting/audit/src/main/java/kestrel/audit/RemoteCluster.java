@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A running cluster, reached over the network through an {@link Inspector} on a thread of its own. */
 public final class RemoteCluster implements Evidence, AutoCloseable {
-    private static final Duration CONNECT_TIME = Duration.ofSeconds(3);
+    static final Duration CONNECT_TIME = Duration.ofSeconds(3);
     private static final long POLL_NANOS = 100_000_000;
 
     private final ClusterSpec spec;
@@ -81,13 +80,27 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         Map<String, ProcessStatus> statuses = new HashMap<>();
         answers.forEach((process, answer) -> loop.await(answer).ifPresent(status -> statuses.put(process, status)));
         if (statuses.isEmpty()) {
-            String refusal = loop.call(() -> Objects.requireNonNullElse(inspector.lastRefusal(), ""));
+            String refusal = loop.call(() -> refusal(inspector));
             throw new CommandException(
-                    refusal.isEmpty()
-                            ? "no process of the cluster answers; start it with kestrel up"
-                            : "cannot talk to " + refusal);
+                    refusal.isEmpty() ? "no process of the cluster answers; start it with kestrel up" : refusal);
         }
         return new Survey(new Wiring(spec, awaitVenue()), statuses);
+    }
+
+    @Override
+    public Survey currentSurvey() {
+        // Fails at once if nothing runs.
+        var _ = survey();
+        long told = ToldStamp.await(loop, inspector);
+        Patience patience = new Patience(Patience.RECOVERY);
+        do {
+            loop.post(() -> inspector.demand(told));
+            Survey survey = survey();
+            if (survey.committedStamp() >= told) {
+                return survey;
+            }
+        } while (patience.waitMore(""));
+        throw new CommandException("a funds partition has no leader, or does not commit; see kestrel status");
     }
 
     @Override
@@ -150,6 +163,11 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         if (!loop.await(fetched)) {
             throw new Overtaken("snapshot " + snapshot + " of " + copy.name() + " is no longer served");
         }
+    }
+
+    /** Why a process would not open a link, or an empty text. On the loop's thread. */
+    static String refusal(Inspector inspector) {
+        return inspector.lastRefusal() == null ? "" : "cannot talk to " + inspector.lastRefusal();
     }
 
     /** Those that hold logs, with any that the funds log has added. On the loop's thread. */

@@ -1,8 +1,10 @@
 package kestrel.audit;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -11,6 +13,7 @@ import java.util.function.Predicate;
 import kestrel.log.Cursor;
 import kestrel.log.Restored;
 import kestrel.pipeline.health.Damage;
+import kestrel.pipeline.health.ProcessStatus;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.Memory;
@@ -26,8 +29,18 @@ final class Doctored implements Evidence {
     private Consumer<List<Entry>> logFault = _ -> {};
     private BiConsumer<Survey.Copy, StateMachine> snapshotFault = (_, _) -> {};
 
+    private String unreached = "";
+    private int unreachedSurveys;
+
     Doctored(Evidence real) {
         this.real = real;
+    }
+
+    /** Leaves a process out of so many current surveys. */
+    Doctored unreached(String process, int surveys) {
+        unreached = process;
+        unreachedSurveys = surveys;
+        return this;
     }
 
     /** Edits what is read from the start of a log, when it is asked of copies that {@code reads} accepts. */
@@ -45,6 +58,16 @@ final class Doctored implements Evidence {
     @Override
     public Survey survey() {
         return real.survey();
+    }
+
+    @Override
+    public Survey currentSurvey() {
+        Survey survey = real.currentSurvey();
+        Map<String, ProcessStatus> answered = new HashMap<>(survey.processes());
+        if (unreachedSurveys-- > 0) {
+            answered.remove(unreached);
+        }
+        return new Survey(survey.wiring(), answered);
     }
 
     @Override

@@ -17,6 +17,8 @@ import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
+import kestrel.cluster.ailment.Ailing;
+import kestrel.cluster.ailment.Ailment;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
@@ -159,6 +161,20 @@ final class TestVenue implements AutoCloseable {
     void start(String name) {
         EventLoop.Options options = EventLoop.Options.defaults().withNotes(note -> notes.add(name + ": " + note));
         nodes.put(name, LoopThread.start(name, options, loop -> folder.newNode(name, loop, archiveDir(name))));
+    }
+
+    /** Starts a process again, on a machine that cannot reach these others. */
+    void cut(String name, List<String> from) {
+        stop(name);
+        Ailment.cut(from).inflict(folder, name);
+        nodes.put(name, LoopThread.start(name, EventLoop.Options.defaults().withNotes(_ -> {}), loop -> {
+            Ailing machine = new Ailing(folder, name, loop);
+            return machine.around(folder.newAilingNode(name, machine));
+        }));
+    }
+
+    void deposit(String batch, long account) {
+        client.transfer(new TransferBatch(batch, List.of(new Call.Transfers.Row(account, 0, 1))), _ -> {});
     }
 
     void stop(String process) {

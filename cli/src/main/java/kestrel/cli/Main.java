@@ -26,6 +26,7 @@ import kestrel.cli.operate.PairCommand;
 import kestrel.cli.operate.ReverseCommand;
 import kestrel.cli.operate.TransferCommand;
 import kestrel.cli.operate.VenueCommand;
+import kestrel.cli.output.StandardOutput;
 import kestrel.cli.read.AuditCommand;
 import kestrel.cli.read.BalancesCommand;
 import kestrel.cli.read.HistoryCommand;
@@ -148,7 +149,11 @@ public final class Main {
                 return failed(e);
             }
         }
-        return parseAndRun(args);
+        int code = parseAndRun(args);
+        // PrintStream hides a full disk or a closed pipe.
+        return code == 0 && System.out.checkError()
+                ? failed(new CommandException("cannot write " + StandardOutput.NAME + ": it is closed or full"))
+                : code;
     }
 
     private static int parseAndRun(String... args) {

@@ -16,7 +16,8 @@ public record Invocation(String line, int code, String out, String err) {
     }
 
     public static Invocation in(Path dir, String command, String... options) {
-        return of(Stream.concat(Stream.of(command, "--dir=" + dir), Stream.of(options))
+        return of(Stream.concat(
+                        Stream.concat(Stream.of(command.split(" ", -1)), Stream.of("--dir=" + dir)), Stream.of(options))
                 .toArray(String[]::new));
     }
 

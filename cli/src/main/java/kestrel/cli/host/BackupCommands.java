@@ -1,7 +1,6 @@
 package kestrel.cli.host;
 
-import java.io.IOException;
-import java.nio.file.Files;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,9 +9,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import kestrel.cli.options.PeriodOptions;
 import kestrel.cli.options.SiteOptions;
+import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
@@ -199,13 +198,21 @@ public final class BackupCommands {
                         + " ends, with what the archive adds to it; only clients know of that");
             }
             if (list != null) {
-                try {
-                    Files.write(
-                            list,
-                            Stream.concat(Stream.of(Losses.HEADER), losses.rows().stream())
-                                    .toList());
-                } catch (IOException e) {
-                    throw CommandException.cannot("write", list, e);
+                write(losses, list);
+            }
+        }
+
+        private static void write(Losses losses, Path file) {
+            try (CsvOutput out = CsvOutput.toFile(file, Losses.HEADER)) {
+                for (List<Object> row : losses.rows()) {
+                    for (Object cell : row) {
+                        var _ = switch (cell) {
+                            case BigDecimal amount -> out.decimal(amount);
+                            case String text when text.isEmpty() -> out.empty();
+                            default -> out.anyText(cell.toString());
+                        };
+                    }
+                    out.endRow();
                 }
             }
         }

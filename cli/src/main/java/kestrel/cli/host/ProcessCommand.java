@@ -88,12 +88,13 @@ public final class ProcessCommand {
 
         @Override
         public void run() {
-            ProcessSpec process = options.dir.open().member(name);
-            options.use(site -> new Growth(site).remove(name));
-            System.out.println("removed " + name
-                    + (ThisMachine.hosts(process)
-                            ? ""
-                            : "; now stop it on " + process.address().host()));
+            options.use(site -> {
+                ProcessSpec process = new Growth(site).remove(name);
+                System.out.println("removed " + name
+                        + (ThisMachine.hosts(process)
+                                ? ""
+                                : "; now stop it on " + process.address().host()));
+            });
         }
     }
 }

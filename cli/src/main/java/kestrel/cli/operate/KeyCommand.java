@@ -1,5 +1,6 @@
 package kestrel.cli.operate;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -15,6 +16,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.Remark;
 import kestrel.protocol.operate.RevokeKey;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +83,7 @@ public final class KeyCommand {
             if (client.venue().key(id) != null) {
                 throw new CommandException("a key named " + id + " has been issued before; choose another id");
             }
-            Path file = out != null ? out : dir.open().keyFile(id);
+            Path file = file();
             // The secret is saved first, so that no key can exist without it.
             String secret = Credential.create(id, file).secret();
             try {
@@ -102,6 +104,24 @@ public final class KeyCommand {
                 throw e;
             }
             System.out.println("its secret is in " + file);
+        }
+
+        @Override
+        void goOn(BlockingClient client, Operation earlier) {
+            Path file = file();
+            if (Files.notExists(file)
+                    || !((IssueKey) earlier)
+                            .key()
+                            .matches(Credential.readPrivate(file).secret())) {
+                throw new CommandException(
+                        "an earlier run had begun to issue " + id + ", so its secret is not in " + file
+                                + " but in the file that that run named. If that is lost, revoke the key and choose another id");
+            }
+            System.out.println("its secret is in " + file);
+        }
+
+        private Path file() {
+            return out != null ? out : dir.open().keyFile(id);
         }
 
         private Key terms() {
@@ -174,6 +194,12 @@ public final class KeyCommand {
                 throw new CommandException("there is no key named " + id + ", and no open order of one");
             }
             operate(client, new Remark("cancel the " + count + " open orders of key " + id));
+        }
+
+        /** The key may have placed more since. */
+        @Override
+        void goOn(BlockingClient client, Operation earlier) {
+            run(client);
         }
     }
 }

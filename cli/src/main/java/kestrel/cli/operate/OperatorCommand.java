@@ -65,6 +65,9 @@ abstract class OperatorCommand implements Runnable {
 
     abstract void run(BlockingClient client);
 
+    /** For a command that does more than its action, once the action of an interrupted run has been finished. */
+    void goOn(BlockingClient client, Operation earlier) {}
+
     final void operate(BlockingClient client, Operation operation) {
         PendingAction action = new PendingAction(operation);
         saved = action.save(pendingFile);
@@ -79,6 +82,7 @@ abstract class OperatorCommand implements Runnable {
                     + "), and it has been changed since. Nothing was done now; run it again to do it anew");
         }
         System.out.println("done: " + action);
+        goOn(client, earlier.operation());
     }
 
     private Venue decide(BlockingClient client, PendingAction action) {

@@ -3,7 +3,11 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +20,8 @@ import kestrel.pipeline.spec.Endpoints;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
+import kestrel.protocol.Enrolment;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Words;
 import kestrel.runtime.FolderDisk;
 
@@ -64,11 +70,50 @@ public final class FolderEdits {
                                     .max()
                                     .orElseThrow();
         }
+        return laidOut(name, role, partition, new Address(host, port), zone);
+    }
+
+    /**
+     * The processes that a cluster has now, whichever host's folder this is. The funds log has only a process's first
+     * port, and its others follow from that as in {@link #draft}.
+     */
+    public static List<ProcessSpec> current(ClusterFolder folder, Placement placement) {
+        List<String> enrolled =
+                placement.enrolled().stream().map(Enrolment::name).toList();
+        List<ProcessSpec> all = folder.spec().with(placement).processes().stream()
+                .map(process -> folder.names().contains(process.name())
+                        ? process
+                        : laidOut(
+                                process.name(), process.role(), process.partition(), process.address(), process.zone()))
+                .toList();
+        // A port that two claim has been given anew, so it is the later one's.
+        List<ProcessSpec> kept = withoutClashes(all.stream()
+                .sorted(Comparator.comparingInt(process -> -enrolled.indexOf(process.name())))
+                .toList());
+        return all.stream().filter(kept::contains).toList();
+    }
+
+    /** Leaves out each process that wants a port of one before it. No funds member can be left out. */
+    private static List<ProcessSpec> withoutClashes(List<ProcessSpec> processes) {
+        Set<Address> taken = new HashSet<>();
+        List<ProcessSpec> kept = new ArrayList<>();
+        for (ProcessSpec process : processes) {
+            if (process.role() == Role.FUNDS || Collections.disjoint(taken, process.addresses())) {
+                taken.addAll(process.addresses());
+                kept.add(process);
+            }
+        }
+        return kept;
+    }
+
+    private static ProcessSpec laidOut(String name, Role role, int partition, Address first, String zone) {
+        String host = first.host();
+        int port = first.port();
         boolean gateway = role == Role.GATEWAY;
         return new ProcessSpec(
                 name,
                 role,
-                new Address(host, port),
+                first,
                 partition,
                 gateway ? new Address(host, port + 2) : null,
                 zone,
@@ -114,7 +159,18 @@ public final class FolderEdits {
 
     /** The cluster that a backup was taken of. Only its file and its keys can be used. */
     public static ClusterFolder saved(Path backup) {
-        return new ClusterFolder(backup, ClusterFile.read(backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE)));
+        ClusterFile file = ClusterFile.read(backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE));
+        // Up to release 0.4.0, a backup could list a process twice, under two names.
+        return new ClusterFolder(backup, file.withMembers(withoutClashes(file.members())));
+    }
+
+    /** Fails if a backup lacks a file that {@link #restore} needs, or if its processes cannot be. */
+    public static void requireRestorable(ClusterFolder saved) {
+        check(saved, saved.members());
+        var _ = saved.operator();
+        if (Files.exists(saved.credentialFile("trader"))) {
+            var _ = saved.trader();
+        }
     }
 
     /** Makes a folder for a backup's cluster. {@code fill} writes the data, and if it objects, the folder is left empty. */

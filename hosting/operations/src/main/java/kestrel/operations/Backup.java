@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import kestrel.audit.Entries;
 import kestrel.audit.Overtaken;
 import kestrel.audit.Survey;
@@ -78,23 +77,17 @@ public final class Backup {
      */
     public static Manifest take(Site site, Path path, @Nullable Path earlier) {
         site.await("funds leaders", () -> Site.unless(site.survey().committedStamp() > 0, "a partition has none"));
+        long told = site.remote.currentSurvey().committedStamp();
         Backup backup = new Backup(site, path);
         Manifest manifest = backup.orDelete(() -> {
+            backup.fetchSnapshots((_, _) -> true);
             if (earlier != null) {
                 backup.reuseLedger(earlier);
             }
-            backup.fetchSnapshots((_, _) -> true);
             // Every batch up to one stamp is a closed set: no result in it comes from a later batch of any partition.
-            Survey survey = site.survey();
-            long stamp = Math.max(
-                    backup.headers.values().stream()
-                            .mapToLong(SnapshotHeader::stamp)
-                            .max()
-                            .orElseThrow(),
-                    backup.members(survey)
-                            .mapToLong(copy -> copy.status().watermark())
-                            .max()
-                            .orElseThrow());
+            long stamp = backup.headers.values().stream()
+                    .mapToLong(SnapshotHeader::stamp)
+                    .reduce(told, Math::max);
             site.await("every partition to commit", () -> {
                 site.demand(stamp);
                 return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");
@@ -108,6 +101,7 @@ public final class Backup {
                                             .end(),
                                     List.of()))
                             .toList(),
+                    stamp,
                     stamp);
         });
         try {
@@ -160,8 +154,8 @@ public final class Backup {
         }
     }
 
-    /** Copies the logs. Nothing after {@code stamp} is taken. */
-    Manifest finish(List<Prefix> prefixes, long stamp) {
+    /** Copies the logs, and checks that the snapshots fit them. Nothing after {@code stamp} is taken; see {@link Manifest}. */
+    Manifest finish(List<Prefix> prefixes, long stamp, long wholeStamp) {
         int lanes = wiring.venue().listing().lanes();
         List<FeedbackCursors> feedback = new ArrayList<>();
         for (int partition = 0; partition < partitions; partition++) {
@@ -192,8 +186,10 @@ public final class Backup {
                         .filter(process -> process.role() != Role.FUNDS || process.partition() < partitions)
                         .toList(),
                 path);
+        FolderEdits.requireRestorable(FolderEdits.saved(path));
         DurableFiles.syncTree(path);
-        Manifest manifest = new Manifest(stamp, List.copyOf(parts));
+        Manifest manifest = new Manifest(stamp, wholeStamp, List.copyOf(parts));
+        BackupCheck.requireFit(root, manifest);
         manifest.write(root);
         return manifest;
     }
@@ -202,12 +198,6 @@ public final class Backup {
         if (now.partitions() != partitions) {
             throw new CommandException("a funds partition is taking over its accounts; try again once it has");
         }
-    }
-
-    private Stream<Survey.Copy> members(Survey survey) {
-        return IntStream.range(0, partitions)
-                .boxed()
-                .flatMap(partition -> survey.copies(ServiceNames.funds(partition)).stream());
     }
 
     private void fetchSnapshot(Survey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
@@ -311,14 +301,34 @@ public final class Backup {
         }
     }
 
-    /** Sealed segments never change, so two backups can share them. */
+    /**
+     * Sealed segments never change, so two backups can share them, as far as this one's snapshot. The chain at their end
+     * shows that they are of this history.
+     */
     private void reuseLedger(Path earlier) {
         Folder other = new Folder(new FolderDisk(earlier), "", root.clusterId());
         Manifest.read(earlier, other);
         Segments segments = new Segments(Manifest.in(other, Store.logPath(ServiceNames.SETTLEMENT)));
-        Cursor reached = segments.scan(Cursor.START, segments.starts().last(), new Block(1 << 20));
-        if (reached.position() != segments.starts().last()) {
+        Cursor snapshot = header(ServiceNames.SETTLEMENT).output();
+        long shared = Objects.requireNonNullElse(segments.starts().floor(snapshot.position()), 0L);
+        Cursor reached = segments.scan(Cursor.START, shared, new Block(1 << 20));
+        if (reached.position() != shared) {
             throw new CommandException("the ledger in " + earlier + " is damaged at position " + reached.position());
+        }
+        String stranger = "the ledger in " + earlier + " is of another history; leave out --reuse";
+        try {
+            // One entry is enough, since a copy serves only a reader whose chain is its own.
+            read(
+                    ServiceNames.SETTLEMENT,
+                    reached,
+                    Math.min(shared + 1, snapshot.position()),
+                    Long.MAX_VALUE,
+                    (_, _, _) -> {});
+        } catch (Violation e) {
+            throw new CommandException(stranger + " (" + e.getMessage() + ")", e);
+        }
+        if (shared == snapshot.position() && !reached.equals(snapshot)) {
+            throw new CommandException(stranger);
         }
         Log.beginAt(Manifest.in(root, Store.logPath(ServiceNames.SETTLEMENT)), reached);
         for (long start : segments.starts().headSet(reached.position(), false)) {

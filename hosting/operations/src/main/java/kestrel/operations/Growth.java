@@ -8,18 +8,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.audit.Survey;
+import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.ProcessState;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ThisMachine;
+import kestrel.log.RecordFile;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Address;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Placement;
 import kestrel.protocol.operate.Dismiss;
 import kestrel.protocol.operate.Enrol;
@@ -30,6 +35,9 @@ public final class Growth {
 
     /** Where a process is to run. With a base port of zero, one is chosen. */
     public record Place(String host, String zone, int basePort) {}
+
+    /** Describes a process until a run has reported it, so that a repeated command does not add another. */
+    private static final String UNFINISHED_FILE = "adding-process";
 
     private final Site site;
 
@@ -42,8 +50,31 @@ public final class Growth {
         if (role == Role.FUNDS) {
             throw new CommandException("funds processes come in threes; see kestrel partition add");
         }
-        return enrol(FolderEdits.draft(
-                site.folder, site.processes(), role, 0, place.host(), place.zone(), place.basePort()));
+        List<ProcessSpec> known = site.processes();
+        ProcessSpec process = unfinished(known)
+                .filter(begun -> begun.role() == role
+                        && begun.address().host().equals(place.host())
+                        && begun.zone().equals(place.zone())
+                        && (place.basePort() == 0 || begun.address().port() == place.basePort()))
+                .orElseGet(() ->
+                        FolderEdits.draft(site.folder, known, role, 0, place.host(), place.zone(), place.basePort()));
+        RecordFile.replace(site.notes(), UNFINISHED_FILE, new Encoder().text(process.name()));
+        enrol(process);
+        site.notes().disk().delete(UNFINISHED_FILE);
+        return process;
+    }
+
+    /** The process that an interrupted run has told the cluster of. */
+    private Optional<ProcessSpec> unfinished(List<ProcessSpec> known) {
+        return Optional.ofNullable(RecordFile.read(site.notes(), UNFINISHED_FILE))
+                .map(Decoder::text)
+                .flatMap(name -> known.stream()
+                        .filter(process -> process.name().equals(name))
+                        .findFirst());
+    }
+
+    private boolean isEnrolled(ProcessSpec process) {
+        return site.withClient(BlockingClient::venue).placement().enrolled().contains(process.enrolment());
     }
 
     /** Gives a process that has stopped another address. It then copies its data from its peers. */
@@ -58,8 +89,10 @@ public final class Growth {
     }
 
     /** Moves a process's twins away, stops it if it runs here, and takes it out of the cluster file. */
-    public void remove(String name) {
-        ProcessSpec process = site.folder.member(name);
+    public ProcessSpec remove(String name) {
+        ProcessSpec process = site.folder.names().contains(name)
+                ? site.folder.member(name)
+                : site.survey().wiring().spec().find(name).orElseGet(() -> site.folder.member(name));
         if (process.role() == Role.FUNDS) {
             throw new CommandException("a funds member can be replaced, but not removed");
         }
@@ -92,6 +125,7 @@ public final class Growth {
                 site.folder.members().stream()
                         .filter(member -> !member.equals(process))
                         .toList());
+        return process;
     }
 
     /** Returns once the new twin is whole and the old one has been dropped. */
@@ -134,10 +168,14 @@ public final class Growth {
     }
 
     private ProcessSpec enrol(ProcessSpec process) {
-        List<ProcessSpec> members = FolderEdits.with(site.folder, List.of(process));
-        if (LostMember.isAwaited(site, process)) {
+        boolean awaited = LostMember.isAwaited(site, process);
+        // This folder may lack processes that were added on another host, which only a live member can tell.
+        List<ProcessSpec> known = awaited ? List.of() : site.processes();
+        List<ProcessSpec> members = FolderEdits.with(
+                site.folder, Stream.concat(known.stream(), Stream.of(process)).toList());
+        if (awaited) {
             LostMember.relocate(site, process);
-        } else {
+        } else if (!isEnrolled(process)) {
             site.operate(new Enrol(process.enrolment()));
         }
         FolderEdits.setMembers(site.folder, members);

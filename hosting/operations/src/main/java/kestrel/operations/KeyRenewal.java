@@ -35,7 +35,11 @@ final class KeyRenewal {
         }
         if (Files.exists(folder.credentialFile("trader"))) {
             String trader = folder.trader().id();
-            if (isActive(venue, trader) && !kept.contains(trader)) {
+            // The archive may have carried the backup through an earlier restore, which gave the key a successor.
+            boolean wanted = isActive(venue, trader)
+                    || venue.keys().stream()
+                            .anyMatch(key -> !key.revoked() && key.id().matches("trader-[0-9]{15}"));
+            if (wanted && !kept.contains(trader)) {
                 keys.add(successor(venue, folder, "trader", Key.Access.TRADE, 1));
             }
         }

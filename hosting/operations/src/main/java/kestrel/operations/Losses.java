@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -7,7 +8,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import kestrel.client.Markets;
 import kestrel.protocol.Decoder;
@@ -15,13 +15,21 @@ import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Trade;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Words;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RetireBatch;
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.SetFrozen;
 
-/** The requests, trades and transfers that a forced recovery would undo, as rows of CSV. */
+/** The requests, trades and transfers that a forced recovery would undo, as rows of a table. */
 public final class Losses {
     private enum Column {
         KIND,
@@ -36,20 +44,25 @@ public final class Losses {
         MAKER_ORDER,
         ASSET,
         AMOUNT,
-        DETAIL
+        DETAIL,
+        REFERENCE,
+        MAKER_FEE,
+        TAKER_FEE
     }
 
-    public static final String HEADER = line(Words::of);
+    public static final String HEADER =
+            Arrays.stream(Column.values()).map(Words::of).collect(Collectors.joining(","));
 
     private final Markets markets;
-    private final List<String> rows = new ArrayList<>();
+    private final List<List<Object>> rows = new ArrayList<>();
     private final Map<String, Long> counts = new TreeMap<>();
 
     Losses(Listing listing) {
         markets = new Markets(listing);
     }
 
-    public List<String> rows() {
+    /** Each cell is a {@link BigDecimal}, or else stands for its text. */
+    public List<List<Object>> rows() {
         return Collections.unmodifiableList(rows);
     }
 
@@ -66,7 +79,7 @@ public final class Losses {
             if (kind == LaneRecord.REQUEST) {
                 addRequest(stamp, results.request);
             } else if (kind == LaneRecord.TRADE) {
-                addTrade(stamp, results.request, results.trade);
+                addTrade(stamp, asSettled(results.request, results.trade));
             }
         }
     }
@@ -80,15 +93,45 @@ public final class Losses {
                 addRequest(stamp, slice.request);
             } else if (kind == LaneRecord.TRANSFER) {
                 addTransfer(stamp, slice.transfer);
-            } else if (kind == LaneRecord.OPERATION && !(slice.operated().operation() instanceof RetireBatch)) {
-                String action = Words.of(slice.operated().operation().kind());
-                add(
-                        "operation",
-                        stamp,
-                        new EnumMap<>(Map.of(
-                                Column.DETAIL,
-                                action + " by " + slice.operated().keyId())));
+            } else if (kind == LaneRecord.OPERATION) {
+                addOperation(stamp, slice.operated());
             }
+        }
+    }
+
+    /** A record of the ledger. */
+    void addSettled(long stamp, LedgerRecord kind, LedgerReader record) {
+        switch (kind) {
+            case TRADE -> addTrade(stamp, record.trade);
+            case TRANSFER -> addTransfer(stamp, record.transfer);
+            case OPERATION -> addOperation(stamp, record.operated());
+            case PAIR -> {}
+        }
+    }
+
+    private void addOperation(long stamp, Operated done) {
+        Map<Column, Object> row = new EnumMap<>(Column.class);
+        switch (done.operation()) {
+            case RetireBatch _ -> {
+                return;
+            }
+            case SetFrozen freeze -> row.put(Column.ACCOUNT, freeze.account());
+            case ReverseTrade reversal -> {
+                row.put(Column.PAIR, pair(reversal.pair()));
+                row.put(Column.TRADE_SEQ, reversal.tradeSeq());
+            }
+            default -> {}
+        }
+        row.put(Column.DETAIL, describe(done.operation()) + " by " + done.keyId());
+        add("operation", stamp, row);
+    }
+
+    private String describe(Operation operation) {
+        try {
+            return operation.describe(markets.listing());
+        } catch (IndexOutOfBoundsException _) {
+            // It names a pair or an asset whose listing is itself lost.
+            return operation.toString();
         }
     }
 
@@ -101,15 +144,34 @@ public final class Losses {
         add("request", stamp, row);
     }
 
-    private void addTrade(long stamp, Request taker, Trade trade) {
+    /** Only what a row shows, since the pair's terms may be lost. */
+    private static LedgerTrade asSettled(Request taker, Trade trade) {
+        LedgerTrade settled = new LedgerTrade();
+        settled.pair = taker.pair;
+        settled.takerAccount = taker.account;
+        settled.takerOrder = taker.order();
+        settled.takerSide = taker.side;
+        settled.tradeSeq = trade.tradeSeq;
+        settled.price = trade.price;
+        settled.quantity = trade.quantity;
+        settled.makerAccount = trade.makerAccount;
+        settled.makerOrder = trade.makerOrder;
+        settled.makerFee = trade.makerFee;
+        settled.takerFee = trade.takerFee;
+        return settled;
+    }
+
+    private void addTrade(long stamp, LedgerTrade trade) {
         Map<Column, Object> row = new EnumMap<>(Column.class);
-        row.put(Column.ACCOUNT, taker.account);
-        row.put(Column.CLIENT_ORDER_ID, taker.order());
-        putTerms(row, taker.pair, trade.price, trade.quantity);
+        row.put(Column.ACCOUNT, trade.takerAccount);
+        row.put(Column.CLIENT_ORDER_ID, trade.takerOrder);
+        putTerms(row, trade.pair, trade.price, trade.quantity);
         row.put(Column.TRADE_SEQ, trade.tradeSeq);
         row.put(Column.MAKER_ACCOUNT, trade.makerAccount);
         row.put(Column.MAKER_ORDER, trade.makerOrder);
-        row.put(Column.DETAIL, Words.of(taker.side));
+        row.put(Column.DETAIL, Words.of(trade.takerSide));
+        row.put(Column.MAKER_FEE, fee(trade, trade.takerSide.opposite()));
+        row.put(Column.TAKER_FEE, fee(trade, trade.takerSide));
         add("trade", stamp, row);
     }
 
@@ -118,9 +180,21 @@ public final class Losses {
         Map<Column, Object> row = new EnumMap<>(Column.class);
         row.put(Column.ACCOUNT, transfer.account);
         row.put(Column.ASSET, listed ? markets.asset(transfer.asset).name() : "asset " + transfer.asset);
-        row.put(Column.AMOUNT, listed ? markets.asset(transfer.asset).text(transfer.units) : transfer.units);
+        row.put(Column.AMOUNT, listed ? amount(transfer.asset, transfer.units) : BigDecimal.valueOf(transfer.units));
         row.put(Column.DETAIL, transfer.units < 0 ? "withdrawal" : "deposit");
+        row.put(Column.REFERENCE, transfer.reference);
         add("transfer", stamp, row);
+    }
+
+    /** In the asset that the side receives. */
+    private BigDecimal fee(LedgerTrade trade, Side side) {
+        return isListed(trade.pair)
+                ? amount(markets.pair(trade.pair).receivedAsset(side), trade.fee(side))
+                : BigDecimal.valueOf(trade.fee(side));
+    }
+
+    private BigDecimal amount(int asset, long units) {
+        return new BigDecimal(markets.asset(asset).text(units));
     }
 
     private void putTerms(Map<Column, Object> row, int pair, long ticks, long lots) {
@@ -150,10 +224,8 @@ public final class Losses {
         counts.merge(kind, 1L, Long::sum);
         row.put(Column.KIND, kind);
         row.put(Column.TIME, Manifest.timeOf(stamp));
-        rows.add(line(column -> String.valueOf(row.getOrDefault(column, ""))));
-    }
-
-    private static String line(Function<Column, String> cell) {
-        return Arrays.stream(Column.values()).map(cell).collect(Collectors.joining(","));
+        rows.add(Arrays.stream(Column.values())
+                .map(column -> row.getOrDefault(column, ""))
+                .toList());
     }
 }

@@ -17,18 +17,20 @@ import kestrel.protocol.UnknownFormatException;
 /**
  * What a backup holds. It is written last, so a backup without one is unfinished.
  *
- * @param stamp every funds entry up to this is in the backup
+ * @param stamp no funds entry in the backup is later
+ * @param wholeStamp every funds entry up to this is in the backup. Only a forced recovery makes it the earlier of the two
  * @param parts the funds partitions in order, then the services of the placement
  */
-public record Manifest(long stamp, List<Part> parts) {
+public record Manifest(long stamp, long wholeStamp, List<Part> parts) {
     private static final String FILE = "manifest";
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     /** One service: a stretch of its log and, unless it starts from nothing, a snapshot. */
     record Part(String service, boolean hasSnapshot, Cursor start, Cursor end) {}
 
+    /** All that was acknowledged up to this is in the backup. */
     public Instant time() {
-        return timeOf(stamp);
+        return timeOf(wholeStamp);
     }
 
     /** Where each partition's log ends. */
@@ -58,15 +60,21 @@ public record Manifest(long stamp, List<Part> parts) {
             throw new CommandException(backup + " is not a finished backup: its manifest is missing or damaged");
         }
         long version = in.varint();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new UnknownFormatException("the backup", version, VERSION);
         }
+        long stamp = in.i64();
         return new Manifest(
-                in.i64(), in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))));
+                stamp,
+                version == 1 ? stamp : in.i64(),
+                in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))));
     }
 
     void write(Folder root) {
-        RecordFile.replace(root, FILE, new Encoder().varint(VERSION).i64(stamp).list(parts, (part, out) -> {
+        RecordFile.replace(
+                root,
+                FILE,
+                new Encoder().varint(VERSION).i64(stamp).i64(wholeStamp).list(parts, (part, out) -> {
                     part.start().write(out.text(part.service()).flag(part.hasSnapshot()));
                     part.end().write(out);
                 }));

@@ -13,7 +13,6 @@ import kestrel.cluster.FolderEdits;
 import kestrel.cluster.ProcessState;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ThisMachine;
-import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -24,7 +23,6 @@ import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.CallOffPartition;
-import kestrel.runtime.FolderDisk;
 
 /**
  * Adds a funds partition while the venue trades. This only starts the members and begins the {@link Split}, which the cluster
@@ -52,7 +50,7 @@ public final class Partitions {
     public int add(int from, List<Growth.Place> places) {
         Venue venue = venue();
         Split pending = venue.placement().pendingSplit();
-        Decoder unfinished = RecordFile.read(root(), UNFINISHED_FILE);
+        Decoder unfinished = RecordFile.read(site.notes(), UNFINISHED_FILE);
         int added = Math.min(
                 unfinished == null ? Integer.MAX_VALUE : unfinished.count(),
                 venue.listing().partitions());
@@ -61,7 +59,7 @@ public final class Partitions {
             startMembers(added);
             awaitEnd(added, action == null ? venue.version() : begin(action));
         }
-        root().disk().delete(UNFINISHED_FILE);
+        site.notes().disk().delete(UNFINISHED_FILE);
         return added;
     }
 
@@ -77,7 +75,7 @@ public final class Partitions {
         List<ProcessSpec> members = members(added);
         site.cluster.processes().stop(members.stream().map(ProcessSpec::name).toList());
         members.forEach(member -> DurableFiles.empty(site.folder.dataDir(member.name())));
-        root().disk().delete(UNFINISHED_FILE);
+        site.notes().disk().delete(UNFINISHED_FILE);
         FolderEdits.setMembers(
                 site.folder,
                 site.folder.members().stream()
@@ -107,7 +105,7 @@ public final class Partitions {
         }
         Site.requireFit(action, venue);
         List<ProcessSpec> checked = FolderEdits.with(site.folder, all);
-        RecordFile.replace(root(), UNFINISHED_FILE, new Encoder().varint(added));
+        RecordFile.replace(site.notes(), UNFINISHED_FILE, new Encoder().varint(added));
         FolderEdits.setMembers(site.folder, checked);
         return action;
     }
@@ -187,10 +185,5 @@ public final class Partitions {
 
     private Venue venue() {
         return site.withClient(BlockingClient::venue);
-    }
-
-    private Folder root() {
-        return new Folder(
-                new FolderDisk(site.folder.path()), "", site.folder.file().id());
     }
 }

@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -18,8 +18,6 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Placer;
-import kestrel.cluster.Progress;
-import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Restored;
@@ -39,7 +37,6 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
-import kestrel.protocol.MalformedException;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Split;
@@ -67,7 +64,7 @@ public final class Restore {
     private long history;
 
     /**
-     * Reads the whole backup, and fails if any of it is damaged. Then finds how far the archives carry it.
+     * Reads the whole backup, and fails if it could not be restored. Then finds how far the archives carry it.
      *
      * @param untilStamp nothing from this stamp on is taken from the archives
      */
@@ -76,16 +73,14 @@ public final class Restore {
         saved = FolderEdits.saved(backup);
         root = new Folder(new FolderDisk(backup), "", saved.file().id());
         manifest = Manifest.read(backup, root);
-        Progress progress = new Progress("checking the backup", manifest.parts().size());
-        for (Manifest.Part part : manifest.parts()) {
-            verify(part);
-            progress.update(manifest.parts().indexOf(part));
-        }
+        BackupCheck.requireWhole(root, manifest);
+        FolderEdits.requireRestorable(saved);
         archived = new ArchivedLogs(archives, root.clusterId());
         ArchivedLogs.Reach all = archived.reach(
                 manifest.fundsEnds(), manifest.stamp(), saved.file().shards());
         if (untilStamp <= manifest.stamp()) {
-            throw new CommandException("the backup itself reaches " + manifest.time() + "; use an earlier one");
+            throw new CommandException(
+                    "the backup itself reaches " + Manifest.timeOf(manifest.stamp()) + "; use an earlier one");
         }
         reach = untilStamp > all.stamp() ? all : new ArchivedLogs.Reach(untilStamp - 1, false);
     }
@@ -96,7 +91,7 @@ public final class Restore {
 
     /** How far the backup and the archives go together. */
     public Instant time() {
-        return Manifest.timeOf(reach.stamp());
+        return reach.stamp() > manifest.stamp() ? Manifest.timeOf(reach.stamp()) : manifest.time();
     }
 
     /** Whether the archives have later entries, behind a gap or the adding of a partition. */
@@ -141,22 +136,6 @@ public final class Restore {
                 })
                 .toList();
         return FolderEdits.restore(saved, members, path, folder -> fill(folder, keptKeys));
-    }
-
-    private void verify(Manifest.Part part) {
-        try {
-            if (part.hasSnapshot()) {
-                SnapshotFile.verify(root, Manifest.snapshotPath(root, part.service()));
-            }
-        } catch (MalformedException | UncheckedIOException e) {
-            throw new CommandException(
-                    "the backup's snapshot of " + part.service() + " cannot be used: " + e.getMessage(), e);
-        }
-        Cursor reached = segments(part.service()).scan(part.start(), Long.MAX_VALUE, new Block(1 << 20));
-        if (!reached.equals(part.end())) {
-            throw new CommandException(
-                    "the backup's " + part.service() + " log is damaged at position " + reached.position());
-        }
     }
 
     private void fill(ClusterFolder folder, Set<String> keptKeys) {
@@ -269,14 +248,17 @@ public final class Restore {
         return new Restored<>(Machines.funds(memory, partition), memory, SnapshotHeader.empty(0));
     }
 
-    /** Puts all of the ledger but its last segment in the archive, and returns where that one starts. */
+    /** Puts the ledger in the archive up to the segment in which the snapshot ends, and returns where that one starts. */
     private long archiveLedger(ClusterFolder folder) {
-        Segments ledger = segments(ServiceNames.SETTLEMENT);
-        for (long start : ledger.starts().headSet(ledger.starts().last(), false)) {
+        Manifest.Part part = manifest.parts().getLast();
+        Segments ledger = BackupCheck.segments(root, part);
+        long first = Objects.requireNonNull(
+                ledger.starts().floor(BackupCheck.header(root, part).output().position()));
+        for (long start : ledger.starts().headSet(first, false)) {
             Path file = backup.resolve(ledger.path(start));
             DurableFiles.copy(file, folder.archiveDir().resolve("ledger").resolve(file.getFileName()));
         }
-        return ledger.starts().last();
+        return first;
     }
 
     /** Copies a service's snapshot, and its log from a segment on. */
@@ -290,9 +272,5 @@ public final class Restore {
         if (new FolderDisk(from).exists(snapshot)) {
             DurableFiles.copy(from.resolve(snapshot), to.resolve(snapshot));
         }
-    }
-
-    private Segments segments(String service) {
-        return new Segments(Manifest.in(root, Store.logPath(service)));
     }
 }

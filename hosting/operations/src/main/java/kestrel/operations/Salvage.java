@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +38,9 @@ import kestrel.protocol.LaneRecord;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.ledger.LedgerReader;
 import kestrel.replication.BatchReader;
+import kestrel.replication.FeedbackCursors;
 import kestrel.replication.OfflineLog;
 
 /**
@@ -59,6 +60,7 @@ public final class Salvage {
     private final Site site;
     private final Survey survey;
     private final Wiring wiring;
+    private final DerivedLogs derived;
     private final List<Damaged> damaged = new ArrayList<>();
     private final List<Prefix> prefixes = new ArrayList<>();
     private final Losses losses;
@@ -79,8 +81,16 @@ public final class Salvage {
                 () -> Site.unless(
                         site.remote.inspect(inspector -> inspector.venue() != null),
                         "none has; start the one that survives"));
+        site.await("a copy of every service", () -> {
+            Survey now = site.survey();
+            return now.holders().keySet().stream()
+                    .filter(service -> now.copies(service).isEmpty())
+                    .findFirst()
+                    .map(service -> "no process that runs " + service + " answers");
+        });
         survey = site.survey();
         wiring = survey.wiring();
+        derived = new DerivedLogs(site, survey);
         losses = new Losses(survey.listing());
         try {
             for (int partition = 0; partition < survey.listing().partitions(); partition++) {
@@ -96,7 +106,10 @@ public final class Salvage {
                         "stop the gateways first, or the other partitions go on acknowledging what would be lost");
             }
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::compare);
+            compareLedger();
+            IntStream.range(0, prefixes.size()).forEach(this::compareFeedback);
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::listLane);
+            listLedger();
             IntStream.range(0, prefixes.size()).forEach(this::listFunds);
             survey.holders().keySet().forEach(this::requireStart);
             wiring.venue().placement().splits().forEach(this::requireFork);
@@ -128,16 +141,27 @@ public final class Salvage {
         Backup backup = new Backup(site, path);
         return backup.orDelete(() -> {
             backup.fetchSnapshots(this::isKept);
-            long last = IntStream.range(0, prefixes.size())
-                    .mapToLong(partition -> Backup.furthest(survey, ServiceNames.funds(partition))
-                            .status()
-                            .watermark())
-                    .max()
-                    .orElseThrow();
-            long latest = Math.max(
-                    last, damaged.stream().mapToLong(Damaged::lastStamp).max().orElseThrow());
-            return backup.finish(prefixes, Math.min(cut, latest));
+            long firstEnd = damaged.stream().mapToLong(Damaged::lastStamp).min().orElseThrow();
+            return backup.finish(prefixes, keptStamp(), Math.min(cut, firstEnd));
         });
+    }
+
+    /** Nothing that is kept is later. */
+    private long keptStamp() {
+        LongStream committed = IntStream.range(0, prefixes.size())
+                .mapToLong(partition -> Backup.furthest(survey, ServiceNames.funds(partition))
+                        .status()
+                        .watermark());
+        return Math.min(
+                cut,
+                LongStream.concat(committed, damaged.stream().mapToLong(Damaged::lastStamp))
+                        .max()
+                        .orElseThrow());
+    }
+
+    /** Up to this, every partition's log is known to have committed. */
+    private long commonStamp() {
+        return damaged.stream().mapToLong(Damaged::commitStamp).min().orElseThrow();
     }
 
     private Prefix examine(int partition) {
@@ -206,32 +230,75 @@ public final class Salvage {
     /** Moves the cut before the first batch on which a lane and a survivor disagree. */
     private void compare(int lane) {
         ServiceStatus status = Backup.furthest(survey, wiring.service(lane)).status();
-        long commonStamp =
-                damaged.stream().mapToLong(Damaged::commitStamp).min().orElseThrow();
+        long commonStamp = commonStamp();
         TreeSet<Long> seen = new TreeSet<>();
         long[] first = {status.start() == 0 ? 0 : Long.MAX_VALUE};
-        readLane(lane, (stamp, _, _) -> {
+        derived.readLane(lane, (stamp, _, _) -> {
             first[0] = Math.min(first[0], stamp);
             if (stamp > commonStamp) {
                 seen.add(stamp);
             }
         });
         long passed = Math.max(status.watermark(), seen.isEmpty() ? 0 : seen.last());
-        for (Damaged one : damaged) {
-            List<Prefix.Held> tail = prefixes.get(one.partition()).tail();
-            Set<Long> held = tail.stream().map(Prefix.Held::stamp).collect(Collectors.toSet());
-            LongStream missing = seen.tailSet(one.commitStamp(), false).stream()
-                    .filter(stamp -> Stamp.partition(stamp) == one.partition() && !held.contains(stamp))
-                    .mapToLong(Long::longValue);
-            // A leader that had been replaced may hold batches that never committed.
-            LongStream overruled = tail.stream()
-                    .filter(entry -> entry.stamp() > first[0]
-                            && entry.stamp() <= passed
-                            && !seen.contains(entry.stamp())
-                            && hasWork(entry, lane))
-                    .mapToLong(Prefix.Held::stamp);
-            LongStream.concat(missing, overruled).min().ifPresent(stamp -> cut = Math.min(cut, stamp - 1));
+        cutBeforeMissing(seen);
+        // A leader that had been replaced may hold batches that never committed.
+        damaged.stream()
+                .flatMap(one -> prefixes.get(one.partition()).tail().stream())
+                .filter(entry -> entry.stamp() > first[0]
+                        && entry.stamp() <= passed
+                        && !seen.contains(entry.stamp())
+                        && hasWork(entry, lane))
+                .forEach(entry -> cutBefore(entry.stamp()));
+    }
+
+    /** Settlement writes its log by itself, so after a crash it may hold what the lanes' logs have lost. */
+    private void compareLedger() {
+        TreeSet<Long> seen = new TreeSet<>();
+        long commonStamp = commonStamp();
+        derived.readLedger(commonStamp, (stamp, _, _) -> {
+            if (stamp > commonStamp) {
+                seen.add(stamp);
+            }
+        });
+        cutBeforeMissing(seen);
+    }
+
+    /** So may a sound partition have taken results that no shard holds any more, and that nothing could make again. */
+    private void compareFeedback(int partition) {
+        if (damaged.stream().anyMatch(one -> one.partition() == partition)) {
+            return;
         }
+        String service = ServiceNames.funds(partition);
+        long commonStamp = commonStamp();
+        long[] laneEnds =
+                IntStream.range(0, wiring.shards()).mapToLong(derived::laneEnd).toArray();
+        SnapshotHeader start = derived.snapshot(service, commonStamp);
+        FeedbackCursors taken = new FeedbackCursors(start.inputs());
+        BatchReader batch = new BatchReader();
+        Backup.read(site, service, start.output(), prefixes.get(partition).end(), cut, (stamp, payload, _) -> {
+            batch.read(payload, taken);
+            if (stamp > commonStamp
+                    && IntStream.range(0, laneEnds.length).anyMatch(shard -> taken.position(shard) > laneEnds[shard])) {
+                cutBefore(stamp);
+            }
+        });
+    }
+
+    /** Moves the cut before the first of these batches that its survivor lacks. */
+    private void cutBeforeMissing(TreeSet<Long> seen) {
+        for (Damaged one : damaged) {
+            Set<Long> held = prefixes.get(one.partition()).tail().stream()
+                    .map(Prefix.Held::stamp)
+                    .collect(Collectors.toSet());
+            seen.tailSet(one.commitStamp(), false).stream()
+                    .filter(stamp -> Stamp.partition(stamp) == one.partition() && !held.contains(stamp))
+                    .findFirst()
+                    .ifPresent(this::cutBefore);
+        }
+    }
+
+    private void cutBefore(long stamp) {
+        cut = Math.min(cut, stamp - 1);
     }
 
     private static boolean hasWork(Prefix.Held entry, int lane) {
@@ -252,7 +319,7 @@ public final class Salvage {
         if (cut == Long.MAX_VALUE) {
             return;
         }
-        readLane(lane, (stamp, entry, _) -> {
+        derived.readLane(lane, (stamp, entry, _) -> {
             if (stamp > cut) {
                 listed.computeIfAbsent(lane, _ -> new HashSet<>()).add(stamp);
                 if (lane < wiring.shards()) {
@@ -264,16 +331,24 @@ public final class Salvage {
         });
     }
 
+    private void listLedger() {
+        LedgerReader reader = new LedgerReader();
+        derived.readLedger(cut, (stamp, entry, _) -> {
+            Set<Long> known = listed.computeIfAbsent(reader.wrap(entry).lane(), _ -> new HashSet<>());
+            if (stamp > cut && !known.contains(stamp)) {
+                reader.visit(stamp, losses::addSettled);
+                // The ledger has all of a transfer lane's batch, but of a shard's only the trades.
+                if (reader.lane() == wiring.shards()) {
+                    known.add(stamp);
+                }
+            }
+        });
+    }
+
     /** Finds where the cut falls in a funds log, and lists what follows it and has reached no lane. */
     private void listFunds(int partition) {
         String service = ServiceNames.funds(partition);
-        Cursor start = survey.copies(service).stream()
-                .flatMap(copy -> copy.status().snapshots().stream())
-                .map(Snapshots.Kept::header)
-                .filter(header -> header.stamp() <= cut)
-                .map(SnapshotHeader::output)
-                .max(Comparator.comparingLong(Cursor::position))
-                .orElse(Cursor.START);
+        Cursor start = derived.snapshot(service, cut).output();
         keptEnds.add(start.position());
         Backup.Sink sink = (stamp, payload, after) -> {
             if (stamp <= cut) {
@@ -295,11 +370,18 @@ public final class Salvage {
 
     /** Whether a snapshot reflects nothing but the history that is kept. */
     private boolean isKept(String service, SnapshotHeader header) {
-        boolean readsFunds = !service.equals(ServiceNames.SETTLEMENT) && !service.startsWith("funds-");
-        return header.stamp() <= cut
-                && (!readsFunds
-                        || IntStream.range(0, prefixes.size())
-                                .allMatch(partition -> isKept(partition, wiring.inputCursor(0, header, partition))));
+        if (header.stamp() > keptStamp()) {
+            return false;
+        }
+        if (service.equals(ServiceNames.SETTLEMENT)) {
+            // Beyond what is known to have committed, only the lanes' logs have been compared with the survivors.
+            return header.stamp() <= commonStamp()
+                    || IntStream.rangeClosed(0, wiring.shards())
+                            .allMatch(lane -> header.input(lane).position() <= derived.laneEnd(lane));
+        }
+        return service.startsWith("funds-")
+                || IntStream.range(0, prefixes.size())
+                        .allMatch(partition -> isKept(partition, wiring.inputCursor(0, header, partition)));
     }
 
     private boolean isKept(int partition, Cursor cursor) {
@@ -327,27 +409,6 @@ public final class Salvage {
             throw new CommandException("the surviving funds log is older than every snapshot of " + service
                     + "; restore a backup instead");
         }
-    }
-
-    /** All that the furthest copy still holds. */
-    private void readLane(int lane, Backup.Sink sink) {
-        Survey.Copy copy = Backup.furthest(survey, wiring.service(lane));
-        Backup.read(site, wiring.service(lane), logStart(copy), copy.status().end(), Long.MAX_VALUE, sink);
-    }
-
-    private Cursor logStart(Survey.Copy copy) {
-        if (copy.status().start() == 0) {
-            return Cursor.START;
-        }
-        // A read before the start is answered with a code, and then the start.
-        return site.remote
-                .call(
-                        copy.process(),
-                        MessageType.READ_BLOCK,
-                        new Encoder().text(copy.status().service()).varint(0),
-                        answer -> answer.hasRemaining() && answer.u8() > 0 ? Cursor.read(answer) : null)
-                .orElseThrow(() -> new CommandException(
-                        "the start of the " + copy.status().service() + " log cannot be read on " + copy.process()));
     }
 
     private static Cursor ownStart(Survey.Copy copy) {

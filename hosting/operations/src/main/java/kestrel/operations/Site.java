@@ -12,13 +12,16 @@ import kestrel.client.BlockingClient;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Progress;
+import kestrel.log.Folder;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.Operation;
+import kestrel.runtime.FolderDisk;
 
 /** A running cluster as an operator has it: its folder, its processes, and the operator's key. Every call blocks. */
 public final class Site implements AutoCloseable {
@@ -92,7 +95,13 @@ public final class Site implements AutoCloseable {
 
     /** The cluster file's processes, as the funds log has changed them. */
     List<ProcessSpec> processes() {
-        return folder.spec().with(survey().wiring().venue().placement()).processes();
+        return FolderEdits.current(folder, survey().wiring().venue().placement());
+    }
+
+    /** Where a command notes what a rerun on this host must finish. It is the one part that is not copied to other hosts. */
+    Folder notes() {
+        return new Folder(
+                new FolderDisk(folder.path().resolve("data")), "", folder.file().id());
     }
 
     /** Waits until there is no obstacle, and fails with the last one if the time runs out. */

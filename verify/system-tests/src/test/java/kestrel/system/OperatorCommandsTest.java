@@ -30,6 +30,8 @@ import kestrel.cluster.Credential;
 import kestrel.cluster.Layout;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Key;
+import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.Remark;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
@@ -78,13 +80,7 @@ class OperatorCommandsTest {
 
     @Test
     void aCommandThatGotNoAnswerActsOnceWhenItIsRunAgain() throws Exception {
-        Path pending = Files.createDirectories(folder.path().resolve("pending"));
-        Path file;
-        try (WatchService watcher = pending.getFileSystem().newWatchService()) {
-            pending.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
-            succeed("account freeze 9001");
-            file = pending.resolve((Path) watcher.take().pollEvents().getFirst().context());
-        }
+        Path file = pendingFileOf("account freeze 9001");
         // As that command leaves things if it is killed once funds has decided.
         PendingAction unanswered = new PendingAction(new SetFrozen(9001, true));
         unanswered.save(file);
@@ -98,7 +94,41 @@ class OperatorCommandsTest {
                 folder,
                 folder.operator(),
                 client -> assertThat(client.venue().frozen()).doesNotContain(9001L));
-        assertThat(pending).isEmptyDirectory();
+        assertThat(file.getParent()).isEmptyDirectory();
+    }
+
+    @Test
+    void aRerunOfCancelOrdersCancelsWhatTheKeyHasPlacedSince() throws Exception {
+        succeed("key issue bot --access=trade --accounts=9003");
+        succeed("deposit --batch=bot --file=" + file("account,asset,amount\n9003,USD,100\n"));
+        new PendingAction(new Remark("cancel the 0 open orders of key bot"))
+                .save(pendingFileOf("key cancel-orders bot"));
+        succeed("send --key=" + folder.keyFile("bot") + " --file="
+                + file(OrderFile.COLUMNS + "\n0,9003,new,1,BTC-USD,buy,limit,gtc,1,1,\n"));
+
+        assertThat(succeed("key cancel-orders bot")).contains("cancel the 1 open orders of key bot");
+    }
+
+    @Test
+    void aRerunOfKeyIssueFailsIfTheSecretIsInAnotherFile() throws Exception {
+        String issue = "key issue acme --access=read --accounts=1 --out=";
+        Path first = scratch.resolve("first.toml");
+        Path file = pendingFileOf(issue + first);
+        // The file's name comes from the command, and the action in it may be any that is not decided yet.
+        Key key = new Key("acme2", Key.hash(Credential.readPrivate(first).secret()), Key.Access.READ, 1, 1);
+        new PendingAction(new IssueKey(key)).save(file);
+
+        assertThat(fail(issue + scratch.resolve("second.toml"))).contains("its secret is not in");
+    }
+
+    /** Runs a command, and returns the file in which it kept its action meanwhile. */
+    private Path pendingFileOf(String command) throws IOException, InterruptedException {
+        Path pending = Files.createDirectories(folder.path().resolve("pending"));
+        try (WatchService watcher = pending.getFileSystem().newWatchService()) {
+            pending.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+            succeed(command);
+            return pending.resolve((Path) watcher.take().pollEvents().getFirst().context());
+        }
     }
 
     @Test

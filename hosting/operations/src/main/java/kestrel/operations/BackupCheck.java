@@ -1,0 +1,76 @@
+package kestrel.operations;
+
+import java.io.UncheckedIOException;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Proof;
+import kestrel.log.Segments;
+import kestrel.log.SnapshotFile;
+import kestrel.log.SnapshotHeader;
+import kestrel.pipeline.Store;
+import kestrel.protocol.MalformedException;
+
+/** Whether a backup's files are intact, and belong together. Each call throws {@link CommandException} if not. */
+final class BackupCheck {
+    private static final int READ_BYTES = 1 << 20;
+
+    private BackupCheck() {}
+
+    /** Reads every byte. */
+    static void requireWhole(Folder root, Manifest manifest) {
+        Progress progress = new Progress("checking the backup", manifest.parts().size());
+        for (Manifest.Part part : manifest.parts()) {
+            requireIntact(root, part);
+            progress.update(manifest.parts().indexOf(part));
+        }
+        requireFit(root, manifest);
+    }
+
+    /** Each snapshot must end at an entry of its log, and reflect nothing that the funds logs lack. */
+    static void requireFit(Folder root, Manifest manifest) {
+        for (Manifest.Part part : manifest.parts()) {
+            SnapshotHeader header = header(root, part);
+            Cursor end = header.output();
+            if (part.hasSnapshot()
+                    && !end.equals(part.end())
+                    && segments(root, part).prove(end, Long.MAX_VALUE, READ_BYTES, new Block(READ_BYTES))
+                            != Proof.GENUINE) {
+                throw new CommandException("the backup's " + part.service()
+                        + " snapshot does not fit its log, which is of another history; use another backup");
+            }
+            if (header.stamp() > manifest.stamp()) {
+                throw new CommandException(
+                        "the backup's " + part.service() + " snapshot is ahead of its funds logs; use another backup");
+            }
+        }
+    }
+
+    static SnapshotHeader header(Folder root, Manifest.Part part) {
+        return part.hasSnapshot()
+                ? SnapshotFile.header(root, Manifest.snapshotPath(root, part.service()))
+                : SnapshotHeader.empty(0);
+    }
+
+    static Segments segments(Folder root, Manifest.Part part) {
+        return new Segments(Manifest.in(root, Store.logPath(part.service())));
+    }
+
+    private static void requireIntact(Folder root, Manifest.Part part) {
+        try {
+            if (part.hasSnapshot()) {
+                SnapshotFile.verify(root, Manifest.snapshotPath(root, part.service()));
+            }
+        } catch (MalformedException | UncheckedIOException e) {
+            throw new CommandException(
+                    "the backup's snapshot of " + part.service() + " cannot be used: " + e.getMessage(), e);
+        }
+        Cursor reached = segments(root, part).scan(part.start(), Long.MAX_VALUE, new Block(READ_BYTES));
+        if (!reached.equals(part.end())) {
+            throw new CommandException(
+                    "the backup's " + part.service() + " log is damaged at position " + reached.position());
+        }
+    }
+}

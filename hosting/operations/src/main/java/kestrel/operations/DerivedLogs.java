@@ -1,0 +1,62 @@
+package kestrel.operations;
+
+import java.util.Comparator;
+import kestrel.audit.Survey;
+import kestrel.cluster.CommandException;
+import kestrel.log.Cursor;
+import kestrel.log.SnapshotHeader;
+import kestrel.log.Snapshots;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Encoder;
+
+/** The lanes' logs and the ledger, as witnesses of what funds had committed. Each is read from its furthest copy. */
+record DerivedLogs(Site site, Survey survey) {
+    /** A service's newest snapshot up to a stamp, or else that of a new machine. */
+    SnapshotHeader snapshot(String service, long stamp) {
+        return survey.copies(service).stream()
+                .flatMap(copy -> copy.status().snapshots().stream())
+                .map(Snapshots.Kept::header)
+                .filter(header -> header.stamp() <= stamp)
+                .max(Comparator.comparingLong(header -> header.output().position()))
+                .orElse(SnapshotHeader.empty(0));
+    }
+
+    long laneEnd(int lane) {
+        return Backup.furthest(survey, survey.wiring().service(lane)).status().end();
+    }
+
+    /** At least all that is later than a stamp. */
+    void readLedger(long afterStamp, Backup.Sink sink) {
+        String service = ServiceNames.SETTLEMENT;
+        long end = Backup.furthest(survey, service).status().end();
+        Backup.read(site, service, snapshot(service, afterStamp).output(), end, Long.MAX_VALUE, sink);
+    }
+
+    /** All that the copy still holds. */
+    void readLane(int lane, Backup.Sink sink) {
+        Survey.Copy copy = Backup.furthest(survey, survey.wiring().service(lane));
+        Backup.read(
+                site,
+                survey.wiring().service(lane),
+                logStart(copy),
+                copy.status().end(),
+                Long.MAX_VALUE,
+                sink);
+    }
+
+    private Cursor logStart(Survey.Copy copy) {
+        if (copy.status().start() == 0) {
+            return Cursor.START;
+        }
+        // A read before the start is answered with a code, and then the start.
+        return site.remote
+                .call(
+                        copy.process(),
+                        MessageType.READ_BLOCK,
+                        new Encoder().text(copy.status().service()).varint(0),
+                        answer -> answer.hasRemaining() && answer.u8() > 0 ? Cursor.read(answer) : null)
+                .orElseThrow(() -> new CommandException(
+                        "the start of the " + copy.status().service() + " log cannot be read on " + copy.process()));
+    }
+}

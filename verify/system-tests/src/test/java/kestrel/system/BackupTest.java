@@ -1,0 +1,252 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.DurableFiles;
+import kestrel.cluster.FolderEdits;
+import kestrel.pipeline.spec.ProcessSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup that was written, or that passes its check, can be restored, and says truly what it holds. */
+@Timeout(600)
+class BackupTest {
+    private static final String[] SMALL = {"--set=segment_bytes=8192", "--set=snapshot_interval_ms=300"};
+
+    @TempDir
+    Path files = Path.of("");
+
+    @Test
+    void onlyTheLedgerOfThisHistoryAndUpToTheSnapshotIsReused() throws IOException {
+        long lateEnd;
+        try (TestCluster old = new TestCluster(files.resolve("old"), SMALL)) {
+            old.upAndFund();
+            tradeUntilSaved(old, 20_000);
+            old.succeed("backup", to("early"));
+            lateEnd =
+                    tradeUntilSaved(old, old.logOf("settlement-0", "settlement").end() + 50_000);
+            old.succeed("backup", to("late"), reuse("early"));
+        }
+        String trades;
+        try (TestCluster restored = restore("early", "restored")) {
+            trades = restored.succeed("trades");
+            Invocation shorter = restored.run("backup", to("shorter"), reuse("late"));
+            if (shorter.code() != 0) {
+                // A segment of the undone ledger happens to end within what the restore has added.
+                assertThat(shorter.err()).contains("is of another history");
+                restored.succeed("backup", to("shorter"));
+            }
+            restored.succeed("venue open");
+            tradeUntilSaved(restored, lateEnd + 20_000);
+
+            assertThat(restored.run("backup", to("longer"), reuse("late")).err())
+                    .contains("is of another history; leave out --reuse");
+            assertThat(files.resolve("longer")).doesNotExist();
+        }
+        try (TestCluster again = restore("shorter", "again")) {
+            assertThat(again.succeed("trades")).isEqualTo(trades);
+            again.succeed("audit");
+        }
+
+        Files.copy(ledgerSnapshot("late"), ledgerSnapshot("early"), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(check("early").err()).contains("settlement snapshot does not fit its log");
+        Files.delete(files.resolve("late/credentials/operator.toml"));
+        assertThat(check("late").err()).contains("operator.toml: no such file");
+    }
+
+    @Test
+    void aProcessIsAddedOnceAndIsInTheBackupOfAHostThatHasNotHeardOfIt() throws IOException {
+        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+            cluster.succeed("up");
+            Path file = cluster.folder.path().resolve("cluster.toml");
+            String before = Files.readString(file);
+            Path obstacle = Files.writeString(cluster.folder.path().resolve("jvm/gateway-1.options"), "-XX:Nonsense");
+            assertThat(cluster.run("process add", "gateway").err()).contains("gateway-1 stopped");
+            Files.delete(obstacle);
+            // As if it had been interrupted before it wrote the file.
+            Files.writeString(file, before);
+
+            assertThat(cluster.succeed("process add", "gateway")).startsWith("gateway-1 ");
+
+            List<ProcessSpec> members = cluster.folder.reload().members();
+            assertThat(cluster.succeed("operations").lines())
+                    .filteredOn(row -> row.contains("enrol"))
+                    .hasSize(1);
+            Files.writeString(file, before);
+            cluster.succeed("backup", to("saved"));
+            assertThat(FolderEdits.saved(files.resolve("saved")).members()).isEqualTo(members);
+        }
+
+        // Release 0.4.0 could list the process twice.
+        Path saved = files.resolve("saved/saved-cluster.toml");
+        String text = Files.readString(saved);
+        Files.writeString(
+                saved, text + text.substring(text.lastIndexOf("[[process]]")).replace("gateway-1", "gateway-2"));
+        try (TestCluster restored = restore("saved", "restored")) {
+            assertThat(restored.folder.names()).contains("gateway-1").doesNotContain("gateway-2");
+        }
+    }
+
+    @Test
+    void aForcedRecoveryListsWhatOnlyTheLedgerHoldsAndSavesNoneOfIt() throws IOException {
+        String kept;
+        List<String> all;
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=300")) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            kept = cluster.succeed("trades");
+            cluster.succeed("ready-to-stop", "funds-2");
+            cluster.handle.processes().stop(List.of("funds-2"));
+            cluster.trade(200);
+            cluster.succeed("withdraw", "--batch=wire,9", "--file=" + oneDollar());
+            cluster.succeed("account freeze", "7");
+            all = cluster.succeed("trades").lines().toList();
+            tradeUntilSaved(cluster, 0);
+            loseDisks(cluster, List.of("funds-0", "funds-1", "matching-0", "matching-1", "spare-0"));
+
+            List<String> lost = forceRecover(cluster);
+
+            assertThat(lost)
+                    .filteredOn(row -> row.startsWith("trade,"))
+                    .isNotEmpty()
+                    .hasSize(all.size() - (int) kept.lines().count());
+            assertThat(lost)
+                    .anyMatch(row -> row.matches("transfer,.*,USD,-1,withdrawal,\"wire,9\",,"))
+                    .anyMatch(row -> row.matches("operation,[^,]*,7,.*\"freeze account 7 by operator\".*"));
+        }
+        try (TestCluster restored = restore("saved", "restored")) {
+            assertThat(restored.succeed("trades")).isEqualTo(kept);
+            restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void aForcedRecoveryClaimsNoTimeAfterWhatAPartitionMayHaveLost() throws IOException {
+        Instant lastKept;
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), "--partitions=2")) {
+            cluster.upAndFund();
+            cluster.succeed("ready-to-stop", "funds-2");
+            cluster.handle.processes().stop(List.of("funds-2"));
+            // Partition 1 starts again later, and so goes on past this.
+            loseDisks(cluster, List.of("funds-0", "funds-1"));
+            Invocation asked = cluster.run("force-recover");
+            lastKept = Instant.parse(asked.out().replaceAll("(?s).*answered after (\\S+),.*", "$1"));
+            forceRecover(cluster);
+        }
+
+        String claimed = check("saved").output().strip().replaceAll(".* ", "");
+
+        assertThat(Instant.parse(claimed)).isBeforeOrEqualTo(lastKept);
+    }
+
+    @Test
+    void aSecondRestoreThroughTheFirstOnesArchiveLeavesAWorkingTraderKey() {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            first.succeed("backup", to("saved"));
+        }
+        try (TestCluster second = restore("saved", "second", "--no-archive")) {
+            second.succeed("down");
+        }
+        try (TestCluster third = restore("saved", "third", "--archive=" + files.resolve("second/archive"))) {
+            third.succeed("venue open");
+            third.trade(10);
+        }
+    }
+
+    @Test
+    void theNoteOfAnUnfinishedCommandIsInThePartThatIsNotCopiedToOtherHosts() throws IOException {
+        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+            cluster.succeed("up");
+            Files.writeString(cluster.folder.path().resolve("jvm/funds-3.options"), "-XX:Nonsense");
+
+            assertThat(cluster.run("partition add").err()).contains("funds-3 stopped");
+
+            assertThat(cluster.folder.reload().path().resolve("adding-partition"))
+                    .doesNotExist();
+            assertThat(cluster.folder.dataDir("adding-partition")).exists();
+        }
+    }
+
+    /** Stops everything, empties these disks, and starts all but the gateway. */
+    private static void loseDisks(TestCluster cluster, List<String> names) {
+        cluster.succeed("down");
+        names.forEach(name -> DurableFiles.empty(cluster.folder.dataDir(name)));
+        List<String> started = cluster.folder.names().stream()
+                .filter(name -> !name.startsWith("gateway"))
+                .toList();
+        cluster.handle.processes().start(started);
+        TestCluster.await(() -> cluster.run("force-recover").err().contains("--accept-loss"));
+    }
+
+    /** Returns the rows of the list. */
+    private List<String> forceRecover(TestCluster cluster) throws IOException {
+        Path list = files.resolve("lost.csv");
+        String code = cluster.run("force-recover").err().replaceAll("(?s).*--accept-loss (\\w+).*", "$1");
+        cluster.succeed("force-recover", "--list=" + list, "--accept-loss=" + code, to("saved"));
+        return Files.readAllLines(list);
+    }
+
+    /** Until both twins have a snapshot of the ledger's end, at or past a position. Returns that end. */
+    private static long tradeUntilSaved(TestCluster cluster, long position) {
+        while (cluster.logOf("settlement-0", "settlement").end() < position) {
+            cluster.trade(2000);
+        }
+        cluster.succeed("trades");
+        TestCluster.await(() -> Stream.of("settlement-0", "settlement-1")
+                .map(twin -> cluster.logOf(twin, "settlement"))
+                .allMatch(log -> log.snapshots().stream()
+                        .anyMatch(kept -> kept.header().output().position() == log.end())));
+        return cluster.logOf("settlement-0", "settlement").end();
+    }
+
+    private TestCluster restore(String backup, String name) {
+        return restore(backup, name, "--no-archive");
+    }
+
+    private TestCluster restore(String backup, String name, String archive) {
+        Path dir = files.resolve(name);
+        Invocation.in(dir, "restore", "--from=" + files.resolve(backup), archive)
+                .output();
+        TestCluster cluster = new TestCluster(ClusterFolder.open(dir));
+        try {
+            cluster.succeed("up");
+            return cluster;
+        } catch (AssertionError e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    private Invocation check(String backup) {
+        return Invocation.of("restore", "--from=" + files.resolve(backup), "--no-archive");
+    }
+
+    private Path ledgerSnapshot(String backup) throws IOException {
+        try (Stream<Path> snapshots = Files.list(files.resolve(backup).resolve("snapshots/settlement"))) {
+            return snapshots.findFirst().orElseThrow();
+        }
+    }
+
+    private Path oneDollar() throws IOException {
+        return Files.writeString(files.resolve("one.csv"), "account,asset,amount\n1,USD,1\n");
+    }
+
+    private String to(String backup) {
+        return "--to=" + files.resolve(backup);
+    }
+
+    private String reuse(String backup) {
+        return "--reuse=" + files.resolve(backup);
+    }
+}

@@ -12,6 +12,9 @@ import java.util.Optional;
 import java.util.UUID;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
+import kestrel.log.Archive;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
@@ -25,10 +28,14 @@ public final class ArchivePlace {
     private static final String NOTED_FOLDER = "archive-folder";
     private static final String PROBE = "probe";
 
+    private static final int READ_BYTES = 1 << 20;
+
+    private final long clusterId;
     private final Path folder;
     private final Path file;
 
     public ArchivePlace(ClusterFolder cluster) {
+        clusterId = cluster.file().id();
         folder = cluster.archiveDir();
         file = cluster.path().resolve(ClusterFolder.CREDENTIALS).resolve("archive.toml");
     }
@@ -103,26 +110,45 @@ public final class ArchivePlace {
         }
     }
 
-    /** Copies the folder's segments that the bucket lacks, and returns how many. The folder keeps them. */
+    /** Copies all that the folder has and the bucket lacks, and returns from how many segments. The folder keeps them. */
     public int upload(BucketSpec spec) {
         Disk local = new FolderDisk(folder);
         BucketDisk bucket = disk(spec);
         int copied = 0;
         for (String log : local.list("")) {
-            if (!log.equals("ledger") && !ServiceNames.isService(log)) {
-                continue;
-            }
-            Segments segments = new Segments(new Folder(local, log, 0));
-            for (long start : segments.starts()) {
-                String path = segments.path(start);
-                if (!bucket.exists(path)) {
-                    try (DiskFile segment = local.open(path)) {
-                        copied += bucket.putIfAbsent(path, segment) ? 1 : 0;
-                    }
+            if (log.equals("ledger") || ServiceNames.isService(log)) {
+                Segments from = new Segments(new Folder(local, log, clusterId));
+                Archive to = new Archive(new Folder(bucket, log, clusterId), "upload-" + UUID.randomUUID());
+                for (long start : from.starts()) {
+                    copied += upload(from, start, to, !log.equals("ledger")) ? 1 : 0;
                 }
             }
         }
         return copied;
+    }
+
+    /** Entries are compared, and not names, since the funds log's last file grows after it has been copied. */
+    private boolean upload(Segments from, long start, Archive to, boolean grows) {
+        Block scratch = new Block(READ_BYTES);
+        Long next = from.starts().higher(start);
+        long due = Math.min(from.fileEnd(start), next == null ? Long.MAX_VALUE : next);
+        Cursor first = from.startCursor(start);
+        long end = first == null ? start : from.scan(first, due, scratch).position();
+        if (first == null || (end < due && !(grows && next == null))) {
+            throw new CommandException(folder.resolve(from.path(start)) + " is damaged at position " + end
+                    + ", so keep the folder; mend or remove that file, and run this again");
+        }
+        long had = to.segments().scan(first, end, scratch).position();
+        // An object that a process has stored meanwhile hides the rest of one that began before it.
+        for (long reached = had; reached < end && !to.store(from, start, end, scratch); ) {
+            long before = reached;
+            reached = to.segments().scan(first, end, scratch).position();
+            if (reached <= before) {
+                throw new CommandException(
+                        "the bucket does not give back " + from.path(start) + ", so keep the folder");
+            }
+        }
+        return had < end;
     }
 
     /** Twins race to store a segment, and the loser must not replace what the winner has already relied on. */

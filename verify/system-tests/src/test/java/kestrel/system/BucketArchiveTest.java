@@ -176,6 +176,42 @@ class BucketArchiveTest {
         }
     }
 
+    @Test
+    void aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole() throws IOException {
+        Path backup = scratch.resolve("backup");
+        String trades;
+        try (TestCluster cluster = new TestCluster(scratch.resolve("grown"))) {
+            cluster.upAndFund();
+            cluster.succeed("backup", "--to=" + backup);
+            cluster.trade(100);
+            TestCluster.await(() -> !new FolderDisk(cluster.folder.archiveDir())
+                    .list("funds-0").stream()
+                            .filter(name -> name.endsWith(".segment"))
+                            .toList()
+                            .isEmpty());
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "grown").output();
+            cluster.trade(1000);
+            trades = cluster.succeed("trades");
+            cluster.succeed("down");
+
+            cluster.succeed("archive");
+
+            assertThat(cluster.succeed("archive")).contains("from the folder: 0");
+            cluster.deleteArchiveFolder();
+        }
+        Path found = scratch.resolve("found");
+        Invocation.in(
+                        found,
+                        "restore",
+                        "--from=" + backup,
+                        "--archive=" + scratch.resolve("grown/credentials/archive.toml"))
+                .output();
+        try (TestCluster cluster = new TestCluster(ClusterFolder.open(found))) {
+            cluster.succeed("up");
+            assertThat(cluster.succeed("trades")).isEqualTo(trades);
+        }
+    }
+
     private Invocation useBucket(TestCluster cluster, String bucket, String secret) throws IOException {
         return useBucket(cluster, bucket, secret, "venue");
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -285,7 +286,7 @@ public final class Salvage {
     }
 
     /** Moves the cut before the first of these batches that its survivor lacks. */
-    private void cutBeforeMissing(TreeSet<Long> seen) {
+    private void cutBeforeMissing(NavigableSet<Long> seen) {
         for (Damaged one : damaged) {
             Set<Long> held = prefixes.get(one.partition()).tail().stream()
                     .map(Prefix.Held::stamp)

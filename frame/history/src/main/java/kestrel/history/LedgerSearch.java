@@ -167,8 +167,9 @@ final class LedgerSearch {
     private boolean isWanted(LedgerRecord kind) {
         LedgerTrade trade = reader.trade;
         long owner = search.owner();
-        if (kind == LedgerRecord.OPERATION && reader.operated().operation() instanceof RetireBatch move) {
+        if (kind == LedgerRecord.OPERATION && reader.operated().operation().isHousekeeping()) {
             return search.topic() == Search.Topic.RETIRED_BATCH
+                    && reader.operated().operation() instanceof RetireBatch move
                     && !move.recalled()
                     && move.id().equals(new RetireBatch.Digest(owner, search.id()));
         }

@@ -20,7 +20,6 @@ import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.TradeId;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
-import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReversalVote;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RevokeKey;
@@ -54,7 +53,7 @@ final class OperationCheck {
 
     /** A pair's new terms come just before the operation that made them. */
     void onOperation(long stamp, Operated done, Function<Integer, @Nullable Pair> terms) {
-        if (done.operation() instanceof RetireBatch) {
+        if (done.operation().isHousekeeping()) {
             return;
         }
         if (done.operation() instanceof ReversalVote) {

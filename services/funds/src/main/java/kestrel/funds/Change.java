@@ -116,7 +116,9 @@ enum Change {
     /** The history that a restore began, and the time at which a leader first ran in it. */
     HISTORY_SERVED(2),
     /** Account, whose orders a freeze has all had removed. */
-    CLEARED(1);
+    CLEARED(1),
+    /** Asset, units of room for deposits that another partition has handed over. */
+    ROOM_RECEIVED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

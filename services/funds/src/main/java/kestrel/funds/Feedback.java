@@ -2,11 +2,13 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.funds.calls.DepositRoom;
 import kestrel.funds.calls.ReversalSteps;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.RoomStep;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 
@@ -16,6 +18,7 @@ final class Feedback {
     private final Recorder recorder;
     private final Barriers barriers;
     private final ReversalSteps reversals;
+    private final DepositRoom room;
     private final SessionRequests sessions;
     private final Prefetch prefetch;
     private final Effect effect = new Effect();
@@ -23,10 +26,16 @@ final class Feedback {
     private final int[] seated = new int[Effect.SEATS];
 
     Feedback(
-            FundsState state, Recorder recorder, ReversalSteps reversals, Barriers barriers, SessionRequests sessions) {
+            FundsState state,
+            Recorder recorder,
+            ReversalSteps reversals,
+            DepositRoom room,
+            Barriers barriers,
+            SessionRequests sessions) {
         this.state = state;
         this.recorder = recorder;
         this.reversals = reversals;
+        this.room = room;
         this.barriers = barriers;
         this.sessions = sessions;
         this.prefetch = new Prefetch(state);
@@ -90,7 +99,15 @@ final class Feedback {
             case RESUME -> recorder.resume(effect.lane());
             case POSTING -> recorder.post(effect.lane(), balance(), effect.units());
             case LEDGER_END -> endLedger(effect.lane(), effect.id(), (int) effect.units());
-            case OPERATION -> reversals.onLedger(Stamp.partition(effect.id()), Operated.read(effect.tail(tail)));
+            case OPERATION -> operation(Stamp.partition(effect.id()), Operated.read(effect.tail(tail)));
+        }
+    }
+
+    private void operation(int from, Operated operated) {
+        if (operated.operation() instanceof RoomStep step) {
+            room.onLedger(from, step);
+        } else {
+            reversals.onLedger(from, operated);
         }
     }
 

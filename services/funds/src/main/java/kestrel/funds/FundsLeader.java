@@ -4,6 +4,7 @@ import java.util.List;
 import kestrel.funds.calls.AccountCalls;
 import kestrel.funds.calls.BalanceReads;
 import kestrel.funds.calls.BookClearer;
+import kestrel.funds.calls.DepositRoom;
 import kestrel.funds.calls.DisconnectTimers;
 import kestrel.funds.calls.Freezer;
 import kestrel.funds.calls.KeyOrders;
@@ -89,7 +90,8 @@ final class FundsLeader implements Leadership {
         keyOrders = new KeyOrders(state, recorder, outbox, removals, waiters);
         sessions = new SessionRequests(state, recorder, outbox, admission, queues, keyOrders, capacity);
 
-        feedback = new Feedback(state, recorder, reversals, barriers, sessions);
+        DepositRoom room = new DepositRoom(state, context, recorder, waiters);
+        feedback = new Feedback(state, recorder, reversals, room, barriers, sessions);
         clearer = new BookClearer(state, recorder);
         earlyCancels = new EarlyCancels(sessions, state.restrictions);
         freezer = new Freezer(state, recorder, removals, waiters);
@@ -100,7 +102,7 @@ final class FundsLeader implements Leadership {
         timers = new DisconnectTimers(state, recorder, removals, queues, sessions, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
-        transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, ledger);
+        transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);
     }
 
     @Override

@@ -39,6 +39,7 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReversalVote;
 import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.RoomStep;
 import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
@@ -431,6 +432,8 @@ public final class FundsState {
             batches.recall(move);
         } else if (operation instanceof RetireBatch move) {
             batches.retire(move);
+        } else if (operation instanceof RoomStep step && step.isAnswer()) {
+            balances.addRoom(step.asset(), -step.units());
         }
         lanes.move(listing().transferLane(), 1);
     }

@@ -90,6 +90,11 @@ public final class Recorder {
         state.endReversal(carriedOut);
     }
 
+    public void receiveRoom(int asset, long units) {
+        body.code(Change.ROOM_RECEIVED).varint(asset).varint(units);
+        state.balances.addRoom(asset, units);
+    }
+
     public void endClearing(long account) {
         body.code(Change.CLEARED).varint(account);
         state.clearings.end(account);

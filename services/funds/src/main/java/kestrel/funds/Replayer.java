@@ -209,6 +209,7 @@ final class Replayer {
             case MASS_CANCEL_FORGOTTEN -> state.receipts.successors.forget(count());
             case HISTORY_SERVED -> state.receipts.serveHistory(number(), number());
             case CLEARED -> state.clearings.end(number());
+            case ROOM_RECEIVED -> state.balances.addRoom(count(), number());
             case REVERSAL_ENDED -> state.endReversal(number() != 0);
             case DECIDED -> state.decisions.remember(number(), number(), number());
 

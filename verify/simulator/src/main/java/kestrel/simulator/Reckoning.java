@@ -12,7 +12,6 @@ import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.PostingSink;
 import kestrel.protocol.operate.Operation;
-import kestrel.protocol.operate.RetireBatch;
 
 /** Adds up the whole ledger, and holds it against what funds lists and what the operator was told. */
 final class Reckoning {
@@ -37,7 +36,8 @@ final class Reckoning {
             LedgerRecord kind = reader.next();
             if (kind == LedgerRecord.TRADE) {
                 trades.accept(stamp, reader.trade);
-            } else if (kind == LedgerRecord.OPERATION && !(reader.operated().operation() instanceof RetireBatch)) {
+            } else if (kind == LedgerRecord.OPERATION
+                    && !reader.operated().operation().isHousekeeping()) {
                 operations.add(reader.operated().operation());
             }
             reader.postings(this::post);

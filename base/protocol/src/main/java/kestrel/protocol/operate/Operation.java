@@ -38,7 +38,8 @@ public interface Operation {
         REVERSAL_VOTE(ReversalVote::read),
         ADD_PARTITION(AddPartition::read),
         CALL_OFF_PARTITION(CallOffPartition::read),
-        SET_ISOLATED(SetIsolated::read);
+        SET_ISOLATED(SetIsolated::read),
+        ROOM_STEP(RoomStep::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;
@@ -65,6 +66,11 @@ public interface Operation {
     /** Asked only about an operator's key. */
     default boolean isAllowed(Key key) {
         return key.covers(0, Long.MAX_VALUE);
+    }
+
+    /** Whether a funds partition does it by itself, under no key, so that it is not listed among operators' actions. */
+    default boolean isHousekeeping() {
+        return false;
     }
 
     /** The form that the ledger keeps. */

@@ -71,6 +71,11 @@ public record RetireBatch(
     }
 
     @Override
+    public boolean isHousekeeping() {
+        return true;
+    }
+
+    @Override
     public String describe(Listing listing) {
         return (recalled ? "recall" : "retire") + " a batch of transfers in partition " + partition;
     }

@@ -45,6 +45,7 @@ public final class TransferRequests {
     private final Barriers barriers;
     private final Waiters waiters;
     private final Capacity capacity;
+    private final DepositRoom room;
     private final BatchKeeper keeper;
     private final RowDigests digests;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
@@ -59,7 +60,9 @@ public final class TransferRequests {
             Barriers barriers,
             Waiters waiters,
             Capacity capacity,
+            DepositRoom room,
             RetiredBatches ledger) {
+        this.room = room;
         this.state = state;
         this.context = context;
         this.recorder = recorder;
@@ -119,7 +122,7 @@ public final class TransferRequests {
         return context.pressure();
     }
 
-    private @Nullable Reason fault(Row row) {
+    private @Nullable Reason fault(Row row, long roomMark) {
         if (row.account() < 0 || !state.owns(row.account())) {
             return Reason.UNKNOWN_ACCOUNT;
         }
@@ -138,10 +141,9 @@ public final class TransferRequests {
         if (row.units() < 0) {
             return state.balances.findAccount(row.account()) == NONE ? Reason.UNKNOWN_ACCOUNT : null;
         }
-        // Each partition keeps within its share, so no sum of balances can overflow wherever trades move the money.
-        long share = Long.MAX_VALUE / state.dilution();
-        if (state.balances.netDeposits(row.asset()) > share - row.units()) {
-            return Reason.OVERFLOW;
+        Reason full = room.against(row.asset(), row.units(), roomMark);
+        if (full != null) {
+            return full;
         }
         return state.balances.hasRoomFor(row.account(), row.asset(), capacity.limits()) ? null : Reason.AT_CAPACITY;
     }
@@ -152,6 +154,7 @@ public final class TransferRequests {
         private final Call.Transfers call;
         private final BooleanSupplier isDisplaced;
         private final Barriers.Barrier barrier = barriers.current();
+        private final long roomMark = room.mark();
         private int batch = NONE;
         private int repeated;
         private long deadline;
@@ -275,7 +278,7 @@ public final class TransferRequests {
             if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
                 return Reason.SHARD_RECOVERING;
             }
-            Reason fault = state.lag.weigh(fault(row));
+            Reason fault = state.lag.weigh(fault(row, roomMark));
             if (fault != null || row.units() > 0) {
                 return fault;
             }
@@ -291,7 +294,7 @@ public final class TransferRequests {
         }
 
         private boolean awaitsDeadShard(Row row) {
-            if (check(row) != Reason.RESULTS_PENDING) {
+            if (row.units() > 0 || check(row) != Reason.RESULTS_PENDING) {
                 return false;
             }
             Barriers.Wait wait = barrier.waitFor(row.account());

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import kestrel.funds.Limits;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Balance;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
@@ -28,7 +29,11 @@ public final class Balances {
 
     private final RecordTable balances;
     private final RecordTable accounts;
+    /** Wraps, since money can enter by one partition and leave by another for ever. Their sum fits. */
     private final LongArray netDeposits;
+    /** The room for deposits that other partitions have handed over, less that handed to them. It wraps too. */
+    private final LongArray addedRoom;
+
     private final Carries carries;
 
     /** By asset, as far as they have been used. It is no part of the state. */
@@ -39,6 +44,7 @@ public final class Balances {
         accounts = memory.newTable(FIRST_BALANCE + 1);
         netDeposits = memory.newArray();
         carries = new Carries(memory);
+        addedRoom = memory.addedIn(Rulebook.V0_5).newArray();
     }
 
     public Lookahead lookahead() {
@@ -104,8 +110,20 @@ public final class Balances {
 
     /** One half of a partition that is split keeps the odd unit. */
     public void halveNetDeposits(int asset, boolean keepsOdd) {
-        long net = netDeposits.get(asset);
-        netDeposits.set(asset, keepsOdd ? net - net / 2 : net / 2);
+        long used = usedRoom(asset);
+        netDeposits.set(asset, half(netDeposits.get(asset), keepsOdd));
+        if (addedRoom.get(asset) != 0) {
+            addedRoom.set(asset, netDeposits.get(asset) - half(used, keepsOdd));
+        }
+    }
+
+    /** How much of its own share of the asset this partition has used. */
+    public long usedRoom(int asset) {
+        return netDeposits.get(asset) - addedRoom.get(asset);
+    }
+
+    public void addRoom(int asset, long units) {
+        addedRoom.set(asset, addedRoom.get(asset) + units);
     }
 
     public void lock(int slot, long units) {
@@ -138,7 +156,7 @@ public final class Balances {
 
     public void transfer(long account, int asset, long units) {
         receive(open(account, asset), units);
-        netDeposits.add(asset, units);
+        netDeposits.set(asset, netDeposits.get(asset) + units);
     }
 
     public int findAccount(long account) {
@@ -194,6 +212,10 @@ public final class Balances {
         long[] words = balances.edit(slot);
         int at = balances.offset(slot) + NEXT;
         words[at] = (long) stakes << Integer.SIZE | (int) words[at];
+    }
+
+    private static long half(long units, boolean keepsOdd) {
+        return keepsOdd ? units - units / 2 : units / 2;
     }
 
     private int insert(long account, int asset) {

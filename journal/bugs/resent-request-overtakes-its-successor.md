@@ -14,6 +14,7 @@ Funds may never have seen the first copy, so the proof is the client's: a later 
 **Not taken.** Remembering every refusal is exact only for those that reached funds, and costs memory and log just when both are short. Calling every copy after a mass cancel `too_old` would shut out a client that marks all its requests.
 
 **Cost.** A log record of about 15 bytes for each replace and mass cancel marked `once`, and 64 bytes of the receipts' room for each scope and replaced order.
-A copy whose id is a hash, as over FIX, is `too_old` if its first never came and was sent within 5 s after an undated mass cancel or replace.
+A copy whose id is a hash is `too_old` if its first never came, and was sent within 5 s after an undated mass cancel or replace. FIX dates its copies by the venue's own clock, so there it is 0.1 s.
+The first version of the fix lacked that, and turned down an order that the door had held behind a mass cancel, which `FixCopiesTest` caught.
 
 **Tests.** `ResentTest`, `InFlightTest`.

@@ -44,6 +44,10 @@ final class OrderEntry {
 
     /** Leaves a margin for the drift and the grain of the client's clock. */
     private static final long RESEND_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(Fate.MIN_WINDOW.toSeconds() - 10);
+    /** Funds allows for a client's clock being ahead, which that of {@link CopyClock} never is. */
+    private static final long UNNEEDED_SKEW_MICROS = Fate.SKEW_MICROS - 100_000;
+    /** Engines give times in whole milliseconds, or seconds. */
+    private static final long TIE_MICROS = 10_000;
 
     final CancelOnDisconnect cancelOnDisconnect;
     final WriteAhead writeAhead;
@@ -63,6 +67,8 @@ final class OrderEntry {
     private boolean arming;
     /** Whether an order has waited in vain for the mass cancels that are open, so that the next need not. */
     private boolean waitedInVain;
+
+    private long lastDateMicros;
 
     OrderEntry(
             VenueSession venue,
@@ -255,7 +261,7 @@ final class OrderEntry {
             store.names.removeAllOf(ticket.account, ticket.id);
         }
         if (!massCancels.threaten(ticket.account)) {
-            armAndOffer(ticket);
+            armAndOffer(ticket, ticket.possDup);
         } else if (waitedInVain) {
             turnDown(ticket, Reason.OVERLOADED);
         } else {
@@ -275,10 +281,10 @@ final class OrderEntry {
         undecided.add(ticket);
     }
 
-    private void armAndOffer(Ticket ticket) {
+    private void armAndOffer(Ticket ticket, boolean resent) {
         if (!cancelOnDisconnect.isMissing(ticket.account)) {
             parked = null;
-            offer(ticket, request, ticket.possDup);
+            offer(ticket, request, resent);
             return;
         }
         park(ticket);
@@ -287,7 +293,7 @@ final class OrderEntry {
             parked = null;
             arming = false;
             if (denial == null) {
-                offer(ticket, request, ticket.possDup);
+                offer(ticket, request, resent);
             } else {
                 turnDown(ticket, denial);
             }
@@ -319,13 +325,21 @@ final class OrderEntry {
     void offer(Ticket ticket, Request next, boolean resent) {
         undecided.add(ticket);
         next.resent = resent;
-        next.firstSentMicros = resent ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
+        next.firstSentMicros = resent ? dateOf(ticket) : 0;
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
             ticket.sent = store.sent.add(next);
             context.wake();
         }
         writeAhead.send(ticket, next);
+    }
+
+    /** Funds tells by these dates which of two requests came first, so no two are the same. */
+    private long dateOf(Ticket copy) {
+        long micros = Math.max(1, copy.rememberedUntil - RESEND_WINDOW_MICROS + UNNEEDED_SKEW_MICROS);
+        boolean tied = micros <= lastDateMicros && lastDateMicros - micros < TIE_MICROS;
+        lastDateMicros = tied ? lastDateMicros + 1 : micros;
+        return lastDateMicros;
     }
 
     private void send(Ticket ticket, Request next) {
@@ -342,7 +356,7 @@ final class OrderEntry {
     private void onDenied(Ticket ticket, long account, Reason reason) {
         if (ticket.possDup || (ticket.possResend && reason == Reason.REPEATED)) {
             venue.persist(
-                    () -> Answer.of(venue.client().fate(account, ticket.id)),
+                    () -> Answer.of(venue.client().fateOfRepeat(account, ticket.id)),
                     answer -> onResentDenied(
                             ticket, account, reason, answer.value() == null ? Fate.UNKNOWN : answer.value()));
         } else {
@@ -390,7 +404,8 @@ final class OrderEntry {
             massCancels.onAnswer(ticket, ticket.mass, account, denial);
             waitedInVain &= !massCancels.isEmpty();
             if (parked != null && !arming && !massCancels.threaten(parked.account)) {
-                armAndOffer(parked);
+                // An earlier copy waited for the same answer, and so never reached funds.
+                armAndOffer(parked, false);
             }
         } else if (denial != null) {
             deny(ticket, denial);

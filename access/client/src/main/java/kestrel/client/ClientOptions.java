@@ -61,7 +61,12 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Never uses TLS, so that the secret and all traffic cross the network in the clear. */
+    /**
+     * Never uses TLS, so that the secret and all traffic cross the network in the clear. It is off for that reason: use
+     * it only for a venue without TLS on a network that you trust. In single runs, a cluster with no TLS had a result
+     * p50 / p99 of 4.8 / 9.9 ms, against 4.9 / 11.7 and 5.6 / 14.6. The client's own part was not measured
+     * (journal/small-machines.md).
+     */
     public ClientOptions plaintext() {
         plaintext = true;
         return this;
@@ -81,8 +86,10 @@ public final class ClientOptions {
     }
 
     /**
-     * Has each funds partition decide the session's requests in the order sent, across accounts too, unless one is refused
-     * or short of money. The whole session then waits whenever one request does.
+     * Has each funds partition decide the session's requests in the order sent, across accounts too, unless one is
+     * refused or short of money. The whole session then waits whenever one request does. That is why it is off. Turn it
+     * on where the order across accounts must be repeatable, as when a file is replayed. What it costs was not
+     * measured; journal/funds.md says which requests wait.
      */
     public ClientOptions inOrder(boolean wanted) {
         inOrder = wanted;
@@ -128,7 +135,11 @@ public final class ClientOptions {
         return this;
     }
 
-    /** For the venue's own doors: the session carries unrelated senders, so no timer fences it and no call depends on it. */
+    /**
+     * For the venue's own doors: the session carries unrelated senders, so no timer fences it and no call depends on
+     * it. It is off since a firm's own session needs both guards. It has no measured gain, and no journal entry; the
+     * nearest is journal/http.md.
+     */
     public ClientOptions shared() {
         shared = true;
         return this;

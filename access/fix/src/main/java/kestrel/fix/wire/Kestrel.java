@@ -8,7 +8,12 @@ public final class Kestrel {
     /** The sender of a Logout that an engine must not count among its session's messages. */
     public static final String REFUSING_COMP_ID = "KESTREL-REFUSED";
 
-    /** On a Logon: the milliseconds of absence after which the session's accounts lose their orders. */
+    /**
+     * On a Logon: the milliseconds of absence after which the session's accounts lose their orders. Without the tag
+     * that is off, since many orders are meant to outlast a connection. A firm sends it if its quotes must not stand
+     * unwatched. Its gain was not measured; timers of 1.5 s fired after 2.05 and 2.9 s when a leader and a gateway died
+     * meanwhile (journal/controls.md).
+     */
     public static final int CANCEL_ON_DISCONNECT = 9001;
 
     /** On a Logon: the accounts that the session is for. */

@@ -38,6 +38,11 @@ public final class BackupCommands {
         @Option(names = "--to", required = true, paramLabel = "B", description = "A new or empty folder.")
         Path to = Path.of("");
 
+        /**
+         * Saves copying the old ledger again; by how much was not measured. It is off since only the operator knows
+         * where an earlier backup is. Use it for regular backups of a long ledger. No journal entry covers it; the
+         * nearest is journal/changing-a-cluster.md.
+         */
         @Option(
                 names = "--reuse",
                 paramLabel = "B",
@@ -87,6 +92,10 @@ public final class BackupCommands {
                         "An archive to replay after the backup: its folder, or a bucket's archive.toml. May be repeated. Default: where it was when the backup was taken.")
         List<Path> archives = new ArrayList<>();
 
+        /**
+         * Off, since it drops acknowledged requests. It is for an archive that is lost or must not be replayed. It has
+         * no gain to measure; journal/histories.md says what the archive adds to a backup.
+         */
         @Option(names = "--no-archive", description = "Restores the backup alone, and drops all that came after it.")
         boolean withoutArchive;
 

@@ -31,7 +31,7 @@ class FixHindranceTest extends FixScene {
     @Test
     void aReplaceThatWaitsForADeadShardDoesNotCountTheAnswersBehindIt() {
         ann.send(buy("a", 1, 10, 10)).send(onB(buy("b", 2, 1, 10))).expectOnly("150=0", "150=0");
-        cluster.holders("shard-0").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        cluster.holders("shard-0").forEach(twin -> twin.host.pause(Duration.ofHours(1)));
         ann.send(replace("r", "a", 1, "11"));
         for (int batch = 0; batch < 66; batch++) {
             for (int i = 0; i < 1000; i++) {

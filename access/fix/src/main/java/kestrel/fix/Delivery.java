@@ -27,6 +27,7 @@ final class Delivery {
 
     private long sentSeq;
     private long confirmedSeq;
+    private long lastMadeSeq;
     private long lastReportSeq;
     /** Set once the connection can send nothing more. */
     private long neverSentFrom = NONE;
@@ -61,6 +62,7 @@ final class Delivery {
         holes.clear();
         sentSeq = 0;
         confirmedSeq = 0;
+        lastMadeSeq = 0;
         lastReportSeq = 0;
         neverSentFrom = NONE;
     }
@@ -77,12 +79,14 @@ final class Delivery {
         unrecorded = true;
     }
 
-    void onReportMade(long seq) {
-        lastReportSeq = seq;
+    /** For a message that a resend would bring again. */
+    void onMade(long seq, boolean isReport) {
+        lastMadeSeq = seq;
+        lastReportSeq = isReport ? seq : lastReportSeq;
     }
 
     void onSent(long seq) {
-        unrecorded |= sentSeq < lastReportSeq;
+        unrecorded |= sentSeq < lastMadeSeq;
         sentSeq = seq;
     }
 

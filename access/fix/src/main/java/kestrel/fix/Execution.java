@@ -134,8 +134,9 @@ final class Execution {
         return side == Side.BUY ? '1' : '2';
     }
 
-    static void markPossResend(Encoder record) {
+    static Encoder markPossResend(Encoder record) {
         record.array()[record.size() - 1] |= POSS_RESEND;
+        return record;
     }
 
     void write(Encoder out, long madeMillis) {

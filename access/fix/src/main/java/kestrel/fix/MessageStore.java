@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -241,15 +242,15 @@ final class MessageStore {
 
     /**
      * Starts both sequences again, with the reply to the Logon. Orders and the cursor stay. What was not sent follows under new
-     * numbers, and so does a report that may not have been, marked as PossResend.
+     * numbers, and so does what may not have been, marked as PossResend.
      */
     void reset(Supplier<PlainMessage> reply) {
-        List<StoredMessages.Copy> owed = messages.copy(seq -> delivery.of(seq) != Delivery.Sent.YES);
-        owed.removeIf(message -> message.kind() == TapeRecord.SESSION_MESSAGE
-                || (message.kind() == TapeRecord.NOTICE && delivery.of(message.seq()) == Delivery.Sent.PERHAPS));
-        owed.stream()
-                .filter(message -> delivery.of(message.seq()) == Delivery.Sent.PERHAPS)
-                .forEach(report -> Execution.markPossResend(report.rest()));
+        List<StoredMessages.Copy> owed = messages.copy(seq -> delivery.of(seq) != Delivery.Sent.YES).stream()
+                .filter(message -> message.kind() != TapeRecord.SESSION_MESSAGE)
+                .flatMap(message -> delivery.of(message.seq()) == Delivery.Sent.NEVER
+                        ? Stream.of(message)
+                        : Stream.ofNullable(message.asPossResend()))
+                .toList();
         nextSeq = 1;
         decidedSeq = 0;
         upgradeSeq = 0;
@@ -392,8 +393,8 @@ final class MessageStore {
 
     private void onMessage(TapeRecord kind, long seq, long bytes) {
         messages.onMessage(bytes);
-        if (kind == TapeRecord.EXECUTION) {
-            delivery.onReportMade(seq);
+        if (kind != TapeRecord.SESSION_MESSAGE) {
+            delivery.onMade(seq, kind == TapeRecord.EXECUTION);
         }
     }
 

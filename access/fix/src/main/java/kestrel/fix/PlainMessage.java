@@ -1,5 +1,7 @@
 package kestrel.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -10,6 +12,7 @@ import java.util.Locale;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** An outgoing message other than an {@link Execution}. These are few, so the tape holds their fields as text. */
 final class PlainMessage {
@@ -65,6 +68,25 @@ final class PlainMessage {
 
     void write(Encoder out) {
         out.text(type).raw(fields);
+    }
+
+    /** Takes a record from its time on. Null for a reject that names only a MsgSeqNum. */
+    static @Nullable Encoder markPossResend(Encoder record) {
+        Decoder in = new Decoder().wrap(record);
+        long madeMillis = in.varint();
+        String type = in.text();
+        if (type.charAt(0) == FIX44MsgTypes.Reject) {
+            return null;
+        }
+        boolean isMarked = in.array()[in.offset()] == FIX44Tags.PossResend;
+        return isMarked
+                ? record
+                : new Encoder(0)
+                        .varint(madeMillis)
+                        .text(type)
+                        .varint(FIX44Tags.PossResend)
+                        .text("Y")
+                        .raw(in);
     }
 
     /** Takes what follows the type. */

@@ -316,6 +316,11 @@ final class Session implements SessionContext, Inbound.Listener {
             keepAlive(parts, nowNanos);
         } else if (stage == Stage.DRAINING && inStageNanos > DRAIN_NANOS) {
             logOut("");
+        } else if (stage == Stage.ENDING && inStageNanos > CALL_TIMEOUT.toNanos() && connection.socket.isOpen()) {
+            // The client does not read. A last block can still say what it was never sent.
+            clientLoggedOut = false;
+            connection.socket.close();
+            enter(Stage.ENDING);
         } else if (inStageNanos > CALL_TIMEOUT.toNanos()) {
             abort();
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a tape is restated and how much of it stays. Messages stay for resending until the client has shown that it
@@ -25,7 +26,15 @@ final class StoredMessages {
     private static final int SPARSE = 4;
 
     /** A message's record, from after its MsgSeqNum. */
-    record Copy(TapeRecord kind, long seq, Encoder rest) {}
+    record Copy(TapeRecord kind, long seq, Encoder rest) {
+        /** Null for one that means nothing under other numbers. */
+        @Nullable
+        Copy asPossResend() {
+            Encoder marked =
+                    kind == TapeRecord.EXECUTION ? Execution.markPossResend(rest) : PlainMessage.markPossResend(rest);
+            return marked == null ? null : new Copy(kind, seq, marked);
+        }
+    }
 
     /** Where a restatement starts, the first message after it, and the bytes of all the messages before it. */
     private record Mark(long position, long seq, long messageBytes) {}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -45,6 +46,23 @@ class FixResumeTest extends FixScene {
 
         ann.logOn(1, "|141=Y").expectOnly("34=2|150=F|97=Y");
         ann.send("35=2|7=2|16=2").expect("34=2|43=Y|97=Y");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResetBringsTheRejectionsThatAClientWhichDidNotReadWasNeverSent(boolean givenUpOn) {
+        world.network().window(4096);
+        ann.pauseReading(true);
+        for (int i = 0; i < 1000; i++) {
+            ann.send(buy("bad " + i, 1, 1, 0));
+        }
+        ann.send(givenUpOn ? "35=5" : "35=0");
+        run(givenUpOn ? 12_000 : 500);
+
+        List<Map<Integer, String>> told = ann.logOn(1, "|141=Y").sync();
+        assertThat(told).hasSizeBetween(100, 999);
+        assertThat(told.getLast()).containsEntry(11, "bad 999");
+        assertThat(told).allMatch(each -> each.containsKey(97) != givenUpOn);
     }
 
     @Test

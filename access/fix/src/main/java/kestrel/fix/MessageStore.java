@@ -47,6 +47,7 @@ final class MessageStore {
     final SentOrders sent;
     final PassingNames names;
     final MassScopes scopes;
+    final TargetNames targets;
     final EndedOrders ended = new EndedOrders();
     final Delivery delivery = new Delivery();
     private final SessionContext context;
@@ -89,6 +90,7 @@ final class MessageStore {
         sent = new SentOrders(tape);
         names = new PassingNames(tape, this::nextSeq);
         scopes = new MassScopes(tape);
+        targets = new TargetNames(tape);
         orders = new OrderTable(tape, sent, names, trades, salt);
         messages = new StoredMessages(tape);
         recorded = new ReportCursor(context.markets().listing().shards());
@@ -420,6 +422,7 @@ final class MessageStore {
         sent.restate();
         names.restate();
         scopes.restate();
+        targets.restate();
         delivery.restate(tape);
         for (int shard = 0; shard < reportsFrom.length; shard++) {
             if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
@@ -493,6 +496,7 @@ final class MessageStore {
         sent.load(kind, in);
         names.load(kind, in);
         scopes.load(kind, in);
+        targets.load(kind, in);
         orders.load(kind, in, loadedVersion);
     }
 

@@ -15,36 +15,38 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Words;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to requests that had no effect. Each one's Text starts with the venue's word for the reason. */
 final class Rejects {
     private static final String NO_ORDER = "NONE";
-    private static final int MAX_AMENDMENTS = 1 << 17;
 
     private final SessionContext context;
     private final MessageStore store;
-    private final Long2ObjectHashMap<Ticket> amendments = new Long2ObjectHashMap<>();
 
     Rejects(SessionContext context, MessageStore store) {
         this.context = context;
         this.store = store;
     }
 
-    /** The shard's log does not say how a client named a target. */
     void noteTarget(Ticket ticket) {
-        if (amendments.size() == MAX_AMENDMENTS) {
-            // Far fewer can be on their way, so these are nearly all of requests whose outcome never came.
-            amendments.clear();
+        int row = store.orders.find(ticket.account, ticket.target);
+        String name = row == NONE ? store.sent.labelOf(ticket.account, ticket.target) : store.orders.nameOf(row);
+        // A copy's outcome may have come already, and nothing would then end its record.
+        boolean isStored = !ticket.possDup
+                && RequestOptions.isLabel(ticket.origClOrdId)
+                && !ticket.origClOrdId.isEmpty()
+                && !ticket.origClOrdId.equals(name);
+        if (!ticket.possDup || store.targets.find(ticket.account, ticket.id) == null) {
+            store.targets.put(ticket.account, ticket.id, ticket.origClOrdId, isStored);
         }
-        amendments.put(ticket.id, ticket);
     }
 
     /** Call it once a cancel or replace has had its outcome. */
     void forgetTarget(long requestId) {
-        amendments.remove(requestId);
+        store.targets.remove(requestId);
     }
 
     void deny(Ticket ticket, Reason reason) {
@@ -193,9 +195,9 @@ final class Rejects {
     }
 
     private String origClOrdId(Request request, @Nullable OrderState order) {
-        Ticket sent = amendments.get(request.clientOrderId);
-        if (sent != null && sent.account == request.account) {
-            return sent.origClOrdId;
+        String sent = store.targets.find(request.account, request.clientOrderId);
+        if (sent != null) {
+            return sent;
         }
         EndedOrders.Ended ended = store.ended.find(request.account, request.target);
         return order != null ? order.label() : ended != null ? ended.state().label() : "";

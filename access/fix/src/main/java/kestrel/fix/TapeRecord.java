@@ -30,7 +30,9 @@ enum TapeRecord {
     /** A shard, and the position in its log after which a drop copy's reports start. */
     REPORTS_FROM,
     /** One account of one of the {@link MassScopes}. */
-    MASS_SCOPE;
+    MASS_SCOPE,
+    /** One of the {@link TargetNames}, or with no text its end. */
+    TARGET_NAME;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

@@ -93,11 +93,11 @@ class FixNamesTest extends FixScene {
         ann.expectOnly("150=F|39=2");
         ann.logOn(1, "").sync();
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(1800)));
-        ann.send(cancel("c", "a", 1));
+        ann.send(cancel("c", "a", 1)).send(cancel("d", "nothing", 1));
         run(10);
         ann.hangUp();
         run(1100);
-        ann.logOn(0, "").expectOnly("35=9|39=2|102=0|41=a");
+        ann.logOn(0, "").expectOnly("35=9|39=2|102=0|41=a", "35=9|39=8|102=1|41=nothing");
     }
 
     @Test

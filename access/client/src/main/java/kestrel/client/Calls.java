@@ -111,6 +111,12 @@ final class Calls {
 
     /** The partition is asked for at each sending, since an account can move to a new one. */
     <R extends Reply> CompletableFuture<R> make(IntSupplier partition, LongFunction<Call> call, Class<R> replyType) {
+        return make(partition, call, replyType, platform.nanos());
+    }
+
+    /** For a call that has waited its turn. Its time counts from when it was asked for. */
+    <R extends Reply> CompletableFuture<R> make(
+            IntSupplier partition, LongFunction<Call> call, Class<R> replyType, long askedNanos) {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
@@ -118,7 +124,7 @@ final class Calls {
             return CompletableFuture.failedFuture(new ClientException(Reason.OVERLOADED, "too many open calls"));
         }
         long id = ++lastId;
-        Open made = new Open(id, partition, call.apply(id), platform.nanos() + timeoutNanos);
+        Open made = new Open(id, partition, call.apply(id), askedNanos + timeoutNanos);
         open.put(id, made);
         unsent.put(made.place(), made);
         wake.run();
@@ -265,6 +271,10 @@ final class Calls {
             Open call = waiting.next();
             if (!call.isUrgent() && open.size() - unsent.size() >= mostInFlight) {
                 break;
+            }
+            if (call.deadlineNanos <= nowNanos) {
+                // It fails once the calls before it have ended, and must not act meanwhile.
+                continue;
             }
             if (call.retryNanos > nowNanos) {
                 due = Math.min(due, call.retryNanos);

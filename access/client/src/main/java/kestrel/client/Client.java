@@ -29,6 +29,7 @@ import kestrel.protocol.client.ClientMessage;
 import kestrel.protocol.client.Closure;
 import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Balance;
@@ -62,8 +63,7 @@ public final class Client implements Agent {
     private final ReportValve valve;
     private final Reporter reporter;
     private final GapSweep sweep;
-    private final Timers timers = new Timers(
-            (account, name, millis) -> query(queries -> queries.cancelAfter(account, name, millis, sessionOfCalls())));
+    private final Timers timers = new Timers(this::setTimer);
     private final Supplier<Checkpoint> checkpoints = this::checkpoint;
     private final long session;
     /** With no earlier run whose requests must be answered first, it need not wait for a partition that is away. */
@@ -235,12 +235,12 @@ public final class Client implements Agent {
      * timeout. Zero stops the timer. The result is whether it was running.
      */
     public CompletableFuture<Boolean> cancelAfter(long account, long timerName, Duration timeout) {
-        return timers.set(account, timerName, timeout, false);
+        return timers.set(account, timerName, timeout, false, platform.nanos());
     }
 
     /** As {@link #cancelAfter}, and the client renews the timer until it stops or the timer is set again. */
     public CompletableFuture<Boolean> cancelOnDisconnect(long account, long timerName, Duration grace) {
-        return timers.set(account, timerName, grace, true);
+        return timers.set(account, timerName, grace, true, platform.nanos());
     }
 
     /** All the key's balances, read a page at a time. Each partition lists its own part of the fee account. */
@@ -438,6 +438,15 @@ public final class Client implements Agent {
     void wake() {
         workDue = true;
         wake.run();
+    }
+
+    private CompletableFuture<Boolean> setTimer(
+            long account, long name, long millis, boolean isRenewal, long askedNanos) {
+        long token = isRenewal ? 0 : platform.random().nextLong();
+        return query(queries -> queries.cancelAfter(
+                account,
+                id -> new AccountCall.CancelAfter(id, account, name, millis, sessionOfCalls(), token),
+                askedNanos));
     }
 
     private long sessionOfCalls() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.protocol.Listing;
@@ -80,11 +81,8 @@ final class Queries {
         });
     }
 
-    CompletableFuture<Boolean> cancelAfter(long account, long name, long timeoutMillis, long session) {
-        return calls.make(
-                        ownerOf(account),
-                        id -> new AccountCall.CancelAfter(id, account, name, timeoutMillis, session),
-                        AccountReply.TimerSet.class)
+    CompletableFuture<Boolean> cancelAfter(long account, LongFunction<Call> call, long askedNanos) {
+        return calls.make(ownerOf(account), call, AccountReply.TimerSet.class, askedNanos)
                 .thenApply(AccountReply.TimerSet::wasRunning);
     }
 

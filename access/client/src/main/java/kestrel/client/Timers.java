@@ -16,7 +16,8 @@ final class Timers {
 
     @FunctionalInterface
     interface Setter {
-        CompletableFuture<Boolean> set(long account, long name, long timeoutMillis);
+        /** {@code isRenewal} if nobody waits for the answer. It is not sent once its caller's time, from {@code askedNanos}, is up. */
+        CompletableFuture<Boolean> set(long account, long name, long timeoutMillis, boolean isRenewal, long askedNanos);
     }
 
     private record Id(long account, long name) {}
@@ -40,7 +41,7 @@ final class Timers {
         this.setter = setter;
     }
 
-    CompletableFuture<Boolean> set(long account, long name, Duration timeout, boolean renewed) {
+    CompletableFuture<Boolean> set(long account, long name, Duration timeout, boolean renewed, long nowNanos) {
         // Rounding must not turn a short timeout into the zero that stops a timer.
         long millis = timeout.isZero()
                 ? 0
@@ -51,7 +52,7 @@ final class Timers {
         Timer timer = timers.computeIfAbsent(id, _ -> new Timer());
         timer.lastCall = timer.lastCall
                 .exceptionally(_ -> false)
-                .thenCompose(_ -> setter.set(account, name, millis))
+                .thenCompose(_ -> setter.set(account, name, millis, false, nowNanos))
                 .thenApply(wasRunning -> {
                     timer.renewedMillis = renewed ? millis : 0;
                     timer.dueNanos = 0;
@@ -99,7 +100,7 @@ final class Timers {
         }
         if (nowNanos >= timer.dueNanos) {
             timer.dueNanos = nowNanos + timer.renewedMillis * NANOS_PER_MILLI / RENEWALS_PER_TIMEOUT;
-            timer.lastCall = setter.set(id.account, id.name, timer.renewedMillis);
+            timer.lastCall = setter.set(id.account, id.name, timer.renewedMillis, true, nowNanos);
             watch(timer);
         } else {
             dueNanos = Math.min(dueNanos, timer.dueNanos);

@@ -2,6 +2,7 @@ package kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.client.ClientException;
@@ -67,6 +68,22 @@ class CallsInDoubtTest {
 
         assertThat(failure.reason()).isEqualTo(Reason.FORBIDDEN);
         assertThat(failure.inDoubt()).isFalse();
+    }
+
+    @Test
+    void aTimersCallIsNotSentOnceItsTimeIsUpEvenIfItWaitedBehindAnother() {
+        Rig.User user = rig.connect(Rig.optionsFor(1).callTimeout(Duration.ofSeconds(1)));
+        rig.backends[1].fundsCut = true;
+        var _ = user.client.cancelAfter(1, 0, Duration.ofSeconds(5));
+        CompletableFuture<Boolean> stop = user.client.cancelAfter(1, 0, Duration.ZERO);
+        user.host.post(() -> {});
+        rig.run(1100);
+        rig.backends[1].fundsCut = false;
+        rig.backends[1].changeLeader();
+        rig.run(100);
+
+        assertThat(failureOf(stop).timedOut()).isTrue();
+        assertThat(rig.venue.timerCalls).isEmpty();
     }
 
     private CompletableFuture<?> depositWithoutReply() {

@@ -1,5 +1,6 @@
 package kestrel.web;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ import kestrel.protocol.client.Accounts;
  */
 final class KeySession implements ReportListener {
     private record Asked(Request request, String pairName, Exchange exchange) {}
+
+    /** No call is sent again once its request has been answered 504, or it could undo the one that follows. */
+    private static final Duration CALL_TIMEOUT = Duration.ofNanos(Limits.ANSWER_NANOS);
 
     private final Shift shift;
     private final MemoryBudget.Holder holder;
@@ -51,7 +55,8 @@ final class KeySession implements ReportListener {
                         .doors()
                         .clientOptions(login)
                         .accounts(Accounts.none())
-                        .shared(),
+                        .shared()
+                        .callTimeout(CALL_TIMEOUT),
                 this);
         var _ = client.whenReady().thenRun(() -> {
             takeEarly().forEach(one -> send(one.request, one.pairName, one.exchange));

@@ -40,6 +40,11 @@ public interface LeaderContext {
     /** No later batch has an earlier stamp. It can be ahead of {@link #micros}. */
     long stampFloor();
 
+    /** Of the last batch that has committed, and whose replies have therefore left. */
+    default long committedStamp() {
+        return Long.MAX_VALUE;
+    }
+
     /** The place in each shard's log up to which the leader has been given results. */
     ReportCursor resultsCursor();
 

@@ -123,6 +123,11 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public long committedStamp() {
+        return round.committedStamp;
+    }
+
+    @Override
     public ReportCursor resultsCursor() {
         return results.copy();
     }

@@ -39,6 +39,7 @@ final class Round {
     long micros;
     long doubtMicros;
     long stampFloor;
+    long committedStamp;
     /** Whether long replies must leave this round to the requests. */
     boolean hurried;
 

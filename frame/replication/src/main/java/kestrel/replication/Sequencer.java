@@ -293,6 +293,7 @@ final class Sequencer {
         round.micros = clock.micros();
         round.doubtMicros = clock.doubtMicros();
         round.stampFloor = Math.max(floor, lastStamp);
+        round.committedStamp = log.commitStamp();
         round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
         census.copyLive(round.liveShards);

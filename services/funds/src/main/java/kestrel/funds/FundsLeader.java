@@ -99,7 +99,7 @@ final class FundsLeader implements Leadership {
         operators = new OperatorActions(state, context, recorder, outbox, reversals, this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
-        timers = new DisconnectTimers(state, recorder, removals, queues, sessions, waiters);
+        timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
         transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);

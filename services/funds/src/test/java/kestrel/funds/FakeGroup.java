@@ -52,6 +52,9 @@ final class FakeGroup implements LeaderContext {
     /** Until the gateway stops keeping up with long answers. */
     long partsLeft = Long.MAX_VALUE;
 
+    /** While set, the leader is told of no later commit. */
+    long commitsStopAt = Long.MAX_VALUE;
+
     long bodyBytes;
     long micros;
     long doubtMicros;
@@ -190,6 +193,11 @@ final class FakeGroup implements LeaderContext {
     @Override
     public long stampFloor() {
         return lastStamp;
+    }
+
+    @Override
+    public long committedStamp() {
+        return Math.min(lastStamp, commitsStopAt);
     }
 
     @Override

@@ -72,15 +72,21 @@ public sealed interface AccountCall extends Call {
      * @param name tells apart the timers that one key has for one account
      * @param timeoutMillis zero stops the timer
      * @param session whose orders in flight are refused if it fires, or zero. See {@link Reply.Fenced}
+     * @param token random, and the same in every copy of the call, which then gets the first one's answer. Or zero
      */
-    record CancelAfter(long callId, long account, long name, long timeoutMillis, long session) implements AccountCall {
+    record CancelAfter(long callId, long account, long name, long timeoutMillis, long session, long token)
+            implements AccountCall {
         public static final long MIN_MILLIS = 100;
         public static final long MAX_MILLIS = 3_600_000;
 
         static final int TYPE = 19;
 
         public CancelAfter(long callId, long account, long name, long timeoutMillis) {
-            this(callId, account, name, timeoutMillis, 0);
+            this(callId, account, name, timeoutMillis, 0, 0);
+        }
+
+        public CancelAfter(long callId, long account, long name, long timeoutMillis, long session) {
+            this(callId, account, name, timeoutMillis, session, 0);
         }
 
         @Override
@@ -90,7 +96,8 @@ public sealed interface AccountCall extends Call {
                     .varint(account)
                     .i64(name)
                     .varint(timeoutMillis)
-                    .i64(session);
+                    .i64(session)
+                    .i64(token);
         }
     }
 }

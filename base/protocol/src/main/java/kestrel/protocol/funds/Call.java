@@ -54,7 +54,12 @@ public sealed interface Call
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
             case AccountCall.CancelAfter.TYPE ->
                 new AccountCall.CancelAfter(
-                        in.varint(), in.varint(), in.i64(), in.varint(), in.hasRemaining() ? in.i64() : 0);
+                        in.varint(),
+                        in.varint(),
+                        in.i64(),
+                        in.varint(),
+                        in.hasRemaining() ? in.i64() : 0,
+                        in.hasRemaining() ? in.i64() : 0);
             case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64());
             case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());

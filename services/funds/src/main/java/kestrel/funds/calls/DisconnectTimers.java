@@ -2,6 +2,9 @@ package kestrel.funds.calls;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.IntConsumer;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Recorder;
@@ -18,9 +21,9 @@ import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.Deadlines;
+import kestrel.state.LeaderContext;
 import kestrel.state.Memory;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class DisconnectTimers {
     public static final int MAX_TIMERS_OF_KEY = 4096;
 
-    private static final int MAX_TIMERS = 1 << 18;
+    static final int MAX_TIMERS = 1 << 18;
+
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** For clients to find a new leader. */
@@ -40,7 +44,9 @@ public final class DisconnectTimers {
     private static final int WORK_PER_TURN = 1024;
 
     private final FundsState state;
+    private final LeaderContext context;
     private final CancelTimers timers;
+    private final TimerAnswers answers;
     private final Recorder recorder;
     private final Removals removals;
     private final RequestQueues queues;
@@ -52,11 +58,15 @@ public final class DisconnectTimers {
     /** Due, and set aside for one turn while their accounts' orders are searched for or wait to be sent. */
     private final IntArrayList searching = new IntArrayList();
 
-    /** Set since the clock last moved, which may have been a while before the call came. */
-    private final IntHashSet justSet = new IntHashSet();
+    /**
+     * Those whose last call has its reply in a batch that has yet to commit, with a stamp that only that batch and later ones
+     * exceed. A client renews only once it has the reply, so they do not run meanwhile.
+     */
+    private final SequencedMap<Integer, Long> unanswered = new LinkedHashMap<>();
 
     public DisconnectTimers(
             FundsState state,
+            LeaderContext context,
             Recorder recorder,
             Removals removals,
             RequestQueues queues,
@@ -69,8 +79,10 @@ public final class DisconnectTimers {
         this.removals = removals;
         this.queues = queues;
         this.clock = clock;
-        timers.forEach(timer -> {
-            countsByKey.put(timers.keyTag(timer), countsByKey.get(timers.keyTag(timer)) + 1);
+        this.context = context;
+        answers = new TimerAnswers(state, recorder, clock);
+        forEachTimer(timer -> {
+            count(countsByKey, timers.keyTag(timer), 1);
             schedule(timer, FAILOVER_NANOS);
         });
     }
@@ -87,7 +99,10 @@ public final class DisconnectTimers {
             return new Reply.Failed(call.callId(), Reason.BAD_TIME);
         }
         int timer = timers.find(keyTag, call.name(), call.account());
-        boolean wasRunning = timer != NONE;
+        if (timers.timeoutMillis(timer) == CancelTimers.FIRING) {
+            return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
+        }
+        boolean wasRunning = timer != NONE && !timers.isAnswer(timer);
         boolean changes = millis != timers.timeoutMillis(timer);
         if (changes && state.isPaused()) {
             return new Reply.Failed(call.callId(), Reason.SHARD_RECOVERING);
@@ -96,35 +111,38 @@ public final class DisconnectTimers {
         if (obstacle != null) {
             return new Reply.Failed(call.callId(), obstacle);
         }
-        if (changes && wasRunning) {
+        boolean answer = answers.wasRunning(keyTag, call, wasRunning);
+        if (changes && timer != NONE) {
             stop(timer);
         }
         if (changes && millis != 0) {
-            timer = recorder.startTimer(keyTag, call.name(), call.account(), millis);
-            countsByKey.put(keyTag, countsByKey.get(keyTag) + 1);
+            timer = start(keyTag, call.name(), call.account(), millis);
+        }
+        if (wasRunning != (millis != 0)) {
+            answers.keep(keyTag, call, answer);
         }
         if (millis != 0) {
             if (state.fences.setterOf(timer) != call.session() && !state.isPaused()) {
                 recorder.bindTimer(timer, call.session());
             }
-            schedule(timer, 0);
-            justSet.add(timer);
+            deadlines.remove(timer, 0);
+            unanswered.putLast(timer, context.stampFloor());
         }
-        return new AccountReply.TimerSet(call.callId(), wasRunning);
+        return new AccountReply.TimerSet(call.callId(), answer);
     }
 
     /** Gives each timer its whole time again, since renewals may have gone to another partition. */
     public void restartAll() {
-        justSet.clear();
-        timers.forEach(timer -> schedule(timer, FAILOVER_NANOS));
+        unanswered.clear();
+        forEachTimer(timer -> schedule(timer, FAILOVER_NANOS));
     }
 
     /** Fires what is due, and returns whether there is more to do at once. */
     public boolean work() {
-        if (!justSet.isEmpty()) {
-            justSet.forEachInt(timer -> schedule(timer, 0));
-            justSet.clear();
+        while (!unanswered.isEmpty() && unanswered.firstEntry().getValue() < context.committedStamp()) {
+            schedule(unanswered.pollFirstEntry().getKey(), 0);
         }
+        answers.dropExpired(WORK_PER_TURN);
         for (int left = WORK_PER_TURN; left > 0 && deadlines.isDue(clock.now()); left--) {
             int timer = (int) deadlines.firstKeyA();
             long account = timers.account(timer);
@@ -138,6 +156,8 @@ public final class DisconnectTimers {
                 if (sent < Removals.MAX_AT_ONCE) {
                     sessions.fence(timers.keyTag(timer), state.fences.setterOf(timer), account);
                     stop(timer);
+                } else if (timers.timeoutMillis(timer) != CancelTimers.FIRING) {
+                    markFiring(timer);
                 }
             } else {
                 deadlines.remove(timer, 0);
@@ -155,7 +175,8 @@ public final class DisconnectTimers {
         if (state.balances.findAccount(call.account()) == NONE) {
             return Reason.UNKNOWN_ACCOUNT;
         }
-        if (!running && (timers.size() >= MAX_TIMERS || countsByKey.get(keyTag) >= MAX_TIMERS_OF_KEY)) {
+        if (!running
+                && (timers.size() - answers.size() >= MAX_TIMERS || countsByKey.get(keyTag) >= MAX_TIMERS_OF_KEY)) {
             return Reason.AT_CAPACITY;
         }
         return throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
@@ -165,14 +186,46 @@ public final class DisconnectTimers {
         deadlines.set(timer, 0, clock.now() + timers.timeoutMillis(timer) * NANOS_PER_MILLI + extraNanos);
     }
 
-    private void stop(int timer) {
+    /** A firing that has begun is finished, by this leader or the next, before any call can touch the timer. */
+    private void markFiring(int timer) {
         long keyTag = timers.keyTag(timer);
-        long count = countsByKey.remove(keyTag) - 1;
-        if (count > 0) {
-            countsByKey.put(keyTag, count);
+        long name = timers.name(timer);
+        long account = timers.account(timer);
+        long setter = state.fences.setterOf(timer);
+        stop(timer);
+        int firing = start(keyTag, name, account, CancelTimers.FIRING);
+        recorder.bindTimer(firing, setter);
+        deadlines.set(firing, 0, clock.now());
+    }
+
+    private void forEachTimer(IntConsumer action) {
+        timers.forEach(row -> {
+            if (!timers.isAnswer(row)) {
+                action.accept(row);
+            }
+        });
+    }
+
+    private int start(long keyTag, long name, long account, long millis) {
+        count(countsByKey, keyTag, 1);
+        return recorder.startTimer(keyTag, name, account, millis);
+    }
+
+    private void stop(int row) {
+        if (timers.isAnswer(row)) {
+            answers.drop(row);
+            return;
         }
-        deadlines.remove(timer, 0);
-        justSet.remove(timer);
-        recorder.stopTimer(timer);
+        count(countsByKey, timers.keyTag(row), -1);
+        deadlines.remove(row, 0);
+        unanswered.remove(row);
+        recorder.stopTimer(row);
+    }
+
+    static void count(Long2LongHashMap counts, long keyTag, int change) {
+        long count = counts.remove(keyTag) + change;
+        if (count > 0) {
+            counts.put(keyTag, count);
+        }
     }
 }

@@ -6,6 +6,14 @@ import kestrel.state.RecordTable;
 
 /** The running timers that cancel an account's orders. When each is due is the leader's affair: see {@link DisconnectTimers}. */
 public final class CancelTimers {
+    /** In place of a timeout, none of which is so short: the timer has begun to cancel, and has more to do. */
+    public static final long FIRING = 1;
+
+    /** Likewise: the row is no timer, and keeps the answer to the call that last started one, or stopped one. */
+    public static final long STARTED = 2;
+
+    public static final long STOPPED = 3;
+
     private static final int KEY_TAG = 0;
     private static final int TIMEOUT_MILLIS = 1;
 
@@ -40,6 +48,14 @@ public final class CancelTimers {
 
     public long keyTag(int timer) {
         return timers.get(timer, KEY_TAG);
+    }
+
+    public long name(int timer) {
+        return timers.keyB(timer) ^ keyTag(timer);
+    }
+
+    public boolean isAnswer(int row) {
+        return timeoutMillis(row) == STARTED || timeoutMillis(row) == STOPPED;
     }
 
     public long timeoutMillis(int timer) {

@@ -1,0 +1,83 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import kestrel.protocol.Reason;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
+import org.junit.jupiter.api.Test;
+
+/** What a timer's call says of the timer, when it is resent, answered late, or meets a firing. */
+class TimerAnswerTest extends Story {
+    private static final Reply RUNNING = new AccountReply.TimerSet(1, true);
+    private static final Reply NOT_RUNNING = new AccountReply.TimerSet(1, false);
+
+    TimerAnswerTest() {
+        super(Limits.DEFAULT);
+    }
+
+    @Test
+    void aCopyOfACallGetsTheFirstOnesAnswerFromAnyLeader() {
+        assertThat(set(5000, 11)).isEqualTo(NOT_RUNNING);
+        failOver();
+        assertThat(set(5000, 11)).isEqualTo(NOT_RUNNING);
+        assertThat(set(5000, 12)).isEqualTo(RUNNING);
+        assertThat(set(0, 13)).isEqualTo(RUNNING);
+        failOver();
+        assertThat(set(0, 13)).isEqualTo(RUNNING);
+        assertThat(set(0, 14)).isEqualTo(NOT_RUNNING);
+    }
+
+    @Test
+    void aRememberedAnswerCancelsNothingAndIsForgottenInTime() {
+        answers(buy(1, BTC_USD, 1, 1));
+        set(5000, 11);
+        set(0, 12);
+        failOver();
+        passMillis(121_000);
+
+        assertThat(openIds()).containsExactly(1L);
+        assertThat(set(0, 12)).isEqualTo(NOT_RUNNING);
+    }
+
+    @Test
+    void aTimerDoesNotRunWhileItsRenewalCannotBeAnswered() {
+        answers(buy(1, BTC_USD, 1, 1));
+        set(200, 11);
+        group.commitsStopAt = group.stampFloor();
+        set(200, 12);
+        passMillis(1000);
+        group.commitsStopAt = Long.MAX_VALUE;
+        passMillis(200);
+
+        assertThat(openIds()).containsExactly(1L);
+        passMillis(100);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aFiringThatHasBegunIsFinishedWhateverTheCallsAndTheLeader() {
+        transfer("more", new Row(ANN, FakeVenue.USD, 1_000_000));
+        for (long id = 1; id <= Removals.MAX_AT_ONCE + 1; id++) {
+            client.send(buy(id, BTC_USD, 1, 1));
+        }
+        set(100, 11);
+        venue.advanceMillis(100);
+        for (long before = group.bodyBytes; group.bodyBytes == before; ) {
+            venue.turn(0);
+        }
+        failOver();
+
+        assertThat(set(60_000, 12)).isEqualTo(new Reply.Failed(1, Reason.RESULTS_PENDING));
+        passMillis(1000);
+        assertThat(set(60_000, 12)).isEqualTo(NOT_RUNNING);
+        assertThat(openIds()).isEmpty();
+    }
+
+    private Reply set(long millis, long token) {
+        return client.ask(new AccountCall.CancelAfter(1, ANN, 0, millis, 0, token));
+    }
+}

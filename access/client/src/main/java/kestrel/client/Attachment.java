@@ -208,10 +208,10 @@ final class Attachment {
         window.write(out);
     }
 
-    void restore(Decoder in) {
+    void restore(Decoder in, boolean hasLocks) {
         epoch = Math.max(epoch, in.varint() + RESTART_EPOCH_GAP);
         known = in.flag();
         shortSession = (int) in.signed();
-        window.restore(in);
+        window.restore(in, hasLocks);
     }
 }

@@ -12,8 +12,8 @@ import kestrel.protocol.client.ReportCursor;
 
 /** What a restarted client needs: the session id, the cursor and the open requests. It holds no secret. */
 public final class Checkpoint {
-    /** Version 1 had no stamps in its cursor, and no last flag. Version 2 had no history, transfer lane or unsent requests. */
-    private static final int VERSION = 3;
+    /** Version 1 had no stamps in its cursor, and no last flag. Version 2 had no history, transfer lane or unsent requests. Version 3 had no locks. */
+    private static final int VERSION = 4;
 
     record Contents(
             long session,
@@ -73,10 +73,10 @@ public final class Checkpoint {
         List<Attachment> attachments = new ArrayList<>();
         for (int partition = 0, count = in.count(); partition < count; partition++) {
             attachments.add(factory.create(partition, session));
-            attachments.getLast().restore(in);
+            attachments.getLast().restore(in, bytes[0] > 3);
         }
         boolean sweepIsDue = in.hasRemaining() && in.flag();
-        return new Contents(session, cursor, attachments, sweepIsDue, isCurrent() ? in.list(Unsent::read) : List.of());
+        return new Contents(session, cursor, attachments, sweepIsDue, hasHistory() ? in.list(Unsent::read) : List.of());
     }
 
     private ReportCursor readCursor(Decoder body) {
@@ -84,11 +84,11 @@ public final class Checkpoint {
         if (bytes[0] > 1) {
             cursor.withStampsFrom(body);
         }
-        return isCurrent() ? cursor.inHistory(body.signed()).withLaneFrom(body) : cursor.inHistory(History.FIRST);
+        return hasHistory() ? cursor.inHistory(body.signed()).withLaneFrom(body) : cursor.inHistory(History.FIRST);
     }
 
-    private boolean isCurrent() {
-        return bytes[0] == VERSION;
+    private boolean hasHistory() {
+        return bytes[0] > 2;
     }
 
     private Decoder body() {

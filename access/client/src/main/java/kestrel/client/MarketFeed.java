@@ -7,7 +7,9 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import kestrel.platform.Address;
 import kestrel.protocol.market.Depth;
@@ -35,7 +37,10 @@ public final class MarketFeed implements AutoCloseable {
     private @Nullable ClientException failure;
     private @Nullable Item first;
     private String problem = "no market data has come";
-    private boolean connected;
+    private final long pairCount;
+    /** Those whose depth has come from the present gateway. */
+    private final Set<Integer> started = new HashSet<>();
+
     private int gateway;
     private int failuresInARow;
     private long silenceNanos = LEAST_SILENCE_NANOS;
@@ -49,6 +54,7 @@ public final class MarketFeed implements AutoCloseable {
             throw new IllegalArgumentException("a feed needs an HTTP endpoint and a pair");
         }
         String path = "/v1/market?pairs=" + URLEncoder.encode(String.join(",", pairs), UTF_8);
+        pairCount = pairs.stream().distinct().count();
         this.endpoints = List.copyOf(endpoints);
         streams = endpoints.stream().map(url -> stream(url, path, options)).toList();
         authorization =
@@ -98,9 +104,9 @@ public final class MarketFeed implements AutoCloseable {
         return item;
     }
 
-    /** False from when a poll loses the gateway until one brings an item from the next. Books are stale meanwhile. */
+    /** False from when a poll loses the gateway until polls have brought every pair's depth from the next. Some books are stale meanwhile. */
     public boolean isConnected() {
-        return connected && !closed;
+        return started.size() == pairCount && !closed;
     }
 
     /** The one that the feed uses, or tries. */
@@ -129,7 +135,9 @@ public final class MarketFeed implements AutoCloseable {
         }
         switch (current.next(waitNanos)) {
             case MarketSocket.Arrived(Item item) -> {
-                connected = true;
+                if (item instanceof Depth depth) {
+                    started.add(depth.pair());
+                }
                 failuresInARow = 0;
                 silenceNanos = LEAST_SILENCE_NANOS;
                 expect(false);
@@ -170,7 +178,7 @@ public final class MarketFeed implements AutoCloseable {
     private void leave(MarketSocket current, String why) {
         current.close();
         socket = null;
-        connected = false;
+        started.clear();
         problem = endpoint() + ": " + why;
         gateway = (gateway + 1) % streams.size();
         dueNanos = System.nanoTime() + (++failuresInARow < streams.size() ? 0 : RETRY_NANOS);

@@ -104,6 +104,8 @@ final class Reporter {
         for (Window.Slot slot : window.openSlots()) {
             if (slot.state == Window.State.UNANSWERED || slot.state == Window.State.FORGOTTEN) {
                 deny(slot.request, slot.tag, null);
+            } else if (slot.state == Window.State.ACCEPTED_QUIETLY) {
+                acceptWithoutEvent(slot);
             }
         }
     }
@@ -204,12 +206,17 @@ final class Reporter {
                 Window.State state = slot.state;
                 window.close(slot);
                 if (state == Window.State.ACCEPTED_QUIETLY) {
-                    listener.onReport(answer(Event.ACCEPTED, slot.request, true, slot.tag));
+                    acceptWithoutEvent(slot);
                 } else if (state == Window.State.FORGOTTEN) {
                     deny(slot.request, slot.tag, null);
                 }
             }
         }
+    }
+
+    private void acceptWithoutEvent(Window.Slot slot) {
+        answer(Event.ACCEPTED, slot.request, true, slot.tag).locked = slot.locked;
+        listener.onReport(report);
     }
 
     /** The request stays unanswered meanwhile, so that a checkpoint still holds it. */
@@ -242,6 +249,7 @@ final class Reporter {
         } else if (slot.request.action == Action.REPLACE && answers.locked != 0 && !promptAnswers) {
             // Only the shard's event has the order's side, which says what asset was locked.
             slot.state = Window.State.ACCEPTED_QUIETLY;
+            slot.locked = answers.locked;
             return;
         } else {
             slot.state = Window.State.ACCEPTED;

@@ -41,6 +41,9 @@ final class Window {
         int removals;
 
         int removed;
+
+        /** Of a request that is accepted quietly. */
+        long locked;
     }
 
     /** A ring of this size stays in the processor's cache. */
@@ -174,10 +177,11 @@ final class Window {
                         to.code(slot.state)
                                 .signed(slot.tag)
                                 .varint(slot.removals)
-                                .varint(slot.removed)));
+                                .varint(slot.removed)
+                                .varint(slot.locked)));
     }
 
-    void restore(Decoder in) {
+    void restore(Decoder in, boolean hasLocks) {
         answeredUpTo = in.varint();
         long savedNext = in.varint();
         RequestCodec codec = RequestCodec.forSent();
@@ -187,12 +191,14 @@ final class Window {
             long tag = in.signed();
             int removals = in.count();
             int removed = in.count();
+            long locked = hasLocks ? in.varint() : 0;
             codec.read(in.u8(), in, request);
             if (!put(request, request.number, tag, state, RequestRun.WINDOW)) {
                 throw new MalformedException("the checkpoint's requests span more than a window");
             }
             ring[index(request.number)].removals = removals;
             ring[index(request.number)].removed = removed;
+            ring[index(request.number)].locked = locked;
         }
         next = savedNext;
     }
@@ -214,6 +220,7 @@ final class Window {
         slot.tag = tag;
         slot.removals = 0;
         slot.removed = 0;
+        slot.locked = 0;
         slot.state = state;
         next = number + 1;
         mostOpen = Math.max(mostOpen, ++open);

@@ -62,7 +62,7 @@ class WindowTest {
                 Encoder saved = new Encoder();
                 window.write(saved);
                 window = new Window(16);
-                window.restore(new Decoder().wrap(saved));
+                window.restore(new Decoder().wrap(saved), true);
             }
             assertThat(window.open()).isEqualTo(tags.size());
         }

@@ -12,11 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Markets;
 import kestrel.marketdata.MarketData;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Address;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Listing;
@@ -41,6 +43,7 @@ public final class Doors implements AutoCloseable {
     private final MemoryBudget memory;
     private final Consumer<Consumer<Boolean>> confirmVenue;
     private final BooleanSupplier holdsLease;
+    private final IntPredicate isCutFrom;
     private final Consumer<Throwable> onFailure;
     private final Consumer<EventLoop> onThread;
     private final List<Running> threads = new CopyOnWriteArrayList<>();
@@ -60,11 +63,13 @@ public final class Doors implements AutoCloseable {
             MemoryBudget memory,
             Consumer<Consumer<Boolean>> confirmVenue,
             BooleanSupplier holdsLease,
+            IntPredicate isCutFrom,
             Consumer<Throwable> onFailure,
             Consumer<EventLoop> onThread) {
         this.onThread = onThread;
         this.confirmVenue = confirmVenue;
         this.holdsLease = holdsLease;
+        this.isCutFrom = isCutFrom;
         this.site = site;
         this.memory = memory;
         this.onFailure = onFailure;
@@ -108,6 +113,18 @@ public final class Doors implements AutoCloseable {
         return holdsLease.getAsBoolean();
     }
 
+    /** Whether other gateways get the pair's events or its reversals, and this one does not. */
+    public boolean isCutFrom(int pair) {
+        Listing listing = directory().venue().listing();
+        return isCutFrom.test(listing.pairs().get(pair).shard()) || isCutFrom.test(listing.transferLane());
+    }
+
+    /** The cluster with its processes where they are now, which may be elsewhere than when the gateway started. */
+    public ClusterSpec spec() {
+        Venue latest = venue;
+        return latest == null ? site.spec() : site.spec().with(latest.placement());
+    }
+
     /** For a key that the directory turned down: whether that is final, or the gateway may only have been behind. */
     public CompletableFuture<Boolean> isSurelyBad(String keyId, String secret, DoorLoop on) {
         CompletableFuture<Boolean> bad = new CompletableFuture<>();
@@ -130,7 +147,7 @@ public final class Doors implements AutoCloseable {
     /** One for all the gateway's doors. */
     public synchronized MarketData marketData() {
         if (marketData == null) {
-            marketData = new MarketData(site.spec(), site.name(), onFailure);
+            marketData = new MarketData(this::spec, site.name(), onFailure);
         }
         return marketData;
     }

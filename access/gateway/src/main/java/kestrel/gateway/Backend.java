@@ -1,6 +1,9 @@
 package kestrel.gateway;
 
+import java.util.BitSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.platform.Agent;
@@ -61,6 +64,13 @@ interface Backend extends Agent {
     Venue venue();
 
     boolean reachesFunds(int partition);
+
+    boolean reachesLedger();
+
+    /** Asks a few which logs they reach, unless they have yet to answer the last question. See {@link Reach}. */
+    void askOtherGateways(BiConsumer<String, BitSet> onAnswer);
+
+    void answerOtherGateways(Supplier<BitSet> reached);
 
     /**
      * Asks each member of the first partition whether {@link #venue} is up to date, unless it has yet to answer the last

@@ -24,7 +24,7 @@ public final class Gateway implements Agent {
     private final Backend backend;
     private final BinaryDoor door;
     private final Lease lease;
-    private @Nullable Services services;
+    private volatile @Nullable Services services;
     private BooleanSupplier isSick = () -> false;
     private BooleanSupplier isStalled = () -> false;
     private long graceEndNanos;
@@ -82,12 +82,22 @@ public final class Gateway implements Agent {
         return lease.isHeldNow();
     }
 
+    /** Whether other gateways reach a shard's log, or after those the transfer lane's, and this one does not. Safe from any thread. */
+    public boolean isCutFrom(int lane) {
+        Services known = services;
+        return known != null && known.reach.isCutFrom(lane);
+    }
+
+    boolean isOutdone() {
+        return services != null && services.reach.isOutdone();
+    }
+
     public void report(Vitals out) {
         out.add(Vital.LIVE, live);
         // If all gateways gave up for one partition's outage, a load balancer would make it everyone's.
         boolean reachesFunds =
                 services != null && (services.forwarder.unreachablePartitions() == 0 || isStalled.getAsBoolean());
-        out.add(Vital.READY, live && !isSick.getAsBoolean() && reachesFunds);
+        out.add(Vital.READY, live && !isSick.getAsBoolean() && reachesFunds && !isOutdone());
         out.add(Vital.GATEWAY_CONNECTIONS, connections());
         if (services != null) {
             out.add(Vital.GATEWAY_UNREACHABLE_PARTITIONS, services.forwarder.unreachablePartitions());

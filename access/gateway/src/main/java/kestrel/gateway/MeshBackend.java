@@ -2,13 +2,16 @@ package kestrel.gateway;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.history.Historian;
 import kestrel.history.Page;
 import kestrel.history.Search;
@@ -17,6 +20,8 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.StreamSpec;
@@ -35,6 +40,8 @@ final class MeshBackend implements Backend {
     /** A stream that is behind its copies and brings nothing for this long is not getting its requests through. */
     private static final long STUCK_NANOS = 150_000_000;
 
+    private static final int GATEWAYS_ASKED = 3;
+
     private final Mesh mesh;
     private final Leaders leaders;
     private final Upstreams upstreams;
@@ -42,6 +49,8 @@ final class MeshBackend implements Backend {
     private long[] tenures = {};
     private final Map<Link, Pulse> pulses = new HashMap<>();
     private final Set<Link> askedToVouch = new HashSet<>();
+    private final Set<Link> askedOfReach = new HashSet<>();
+    private Supplier<BitSet> reached = BitSet::new;
     private final List<Stream> streams = new ArrayList<>();
     private @Nullable Listener listener;
     private List<List<String>> copies = List.of();
@@ -58,6 +67,11 @@ final class MeshBackend implements Backend {
         this.leaders = leaders;
         upstreams = new Upstreams(mesh);
         turn = mesh.spec().processes().indexOf(mesh.spec().process(mesh.self()));
+        mesh.onCall(MessageType.ASK_REACH, (_, answer) -> {
+            Encoder out = new Encoder();
+            out.list(reached.get().stream().boxed().toList(), (log, to) -> to.varint(log));
+            answer.accept(out);
+        });
     }
 
     @Override
@@ -83,6 +97,43 @@ final class MeshBackend implements Backend {
     public boolean reachesFunds(int partition) {
         Link leader = leaders.leader(partition);
         return leader != null && pulse(leader).isBeating();
+    }
+
+    @Override
+    public boolean reachesLedger() {
+        // Each link is asked for, so that both stay dialled.
+        return Objects.requireNonNull(leaders.venue()).placement().settlement().stream()
+                        .map(mesh::link)
+                        .filter(Link::isOpen)
+                        .count()
+                > 0;
+    }
+
+    @Override
+    public void askOtherGateways(BiConsumer<String, BitSet> onAnswer) {
+        List<String> gateways = mesh.spec().processes().stream()
+                .filter(process -> process.role() == Role.GATEWAY)
+                .map(ProcessSpec::name)
+                .toList();
+        int own = gateways.indexOf(mesh.self());
+        for (int step = 1; step < gateways.size() && step <= GATEWAYS_ASKED; step++) {
+            Link other = mesh.link(gateways.get((own + step) % gateways.size()));
+            if (other.isOpen() && askedOfReach.add(other)) {
+                other.call(MessageType.ASK_REACH, new Encoder(0), answer -> {
+                    askedOfReach.remove(other);
+                    if (answer != null) {
+                        BitSet theirs = new BitSet();
+                        answer.list(Decoder::count).forEach(theirs::set);
+                        onAnswer.accept(other.peer(), theirs);
+                    }
+                });
+            }
+        }
+    }
+
+    @Override
+    public void answerOtherGateways(Supplier<BitSet> reached) {
+        this.reached = reached;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package kestrel.gateway;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -62,6 +63,15 @@ final class Reports implements Agent {
 
     void onListing(Listing listing) {
         interest.onListing(listing);
+    }
+
+    /** The shards, and then the transfer lane. */
+    BitSet reachedLogs() {
+        BitSet reached = new BitSet();
+        for (int log = 0; log < shards.length; log++) {
+            reached.set(log, shards[log].isReachable());
+        }
+        return reached;
     }
 
     int unreachableShards() {

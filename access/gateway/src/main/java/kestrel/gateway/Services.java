@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ final class Services implements Agent {
     final Forwarder forwarder;
     final Reports reports;
     final Freshness freshness;
+    final Reach reach;
     final Lease lease;
     final Stopwatch stopwatch = new Stopwatch();
 
@@ -36,6 +38,9 @@ final class Services implements Agent {
         reports = new Reports(
                 backend, venue.listing().shards(), stopwatch, new Probe(backend, forwarder, this::anyPartition));
         freshness = new Freshness(backend, forwarder);
+        reach = new Reach(backend, ledger() + 1, this::reachedLogs);
+        backend.answerOtherGateways(
+                () -> lease.isHeld() && !sick && forwarder.unreachablePartitions() == 0 ? reachedLogs() : new BitSet());
         backend.start(forwarder);
         configure(venue);
     }
@@ -65,7 +70,19 @@ final class Services implements Agent {
     /** Zero while every funds leader and shard is reached, about as quickly as by other gateways. Clients move to a gateway with a lower number. */
     int impairment() {
         int partitions = Math.max(forwarder.unreachablePartitions(), lease.isHeld() ? 0 : 1);
-        return partitions * PARTITION_IMPAIRMENT + reports.unreachableShards() + (sick ? 1 : 0);
+        // No order waits for the last two logs, so clients are spared the search while every gateway lacks them.
+        int others = (reach.isCutFrom(ledger() - 1) ? 1 : 0) + (reach.isCutFrom(ledger()) ? 1 : 0);
+        return partitions * PARTITION_IMPAIRMENT + reports.unreachableShards() + others + (sick ? 1 : 0);
+    }
+
+    private int ledger() {
+        return venue.listing().lanes();
+    }
+
+    private BitSet reachedLogs() {
+        BitSet reached = reports.reachedLogs();
+        reached.set(ledger(), backend.reachesLedger());
+        return reached;
     }
 
     private int anyPartition() {
@@ -80,6 +97,7 @@ final class Services implements Agent {
         stopwatch.step(nowNanos);
         forwarder.fills.step(nowNanos);
         long due = Math.min(freshness.step(nowNanos), lease.step(nowNanos));
+        due = Math.min(due, reach.step(nowNanos));
         if (lease.isHeld()) {
             due = Math.min(due, reports.step(nowNanos));
         }

@@ -1,8 +1,12 @@
 package kestrel.gateway;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
@@ -21,7 +25,9 @@ final class FakeBackend implements Backend {
     /** The next message to funds throws. */
     boolean broken;
 
+    List<FakeBackend> others = List.of();
     boolean fundsCut;
+    boolean ledgerCut;
     boolean repliesHeld;
     boolean venueHeld;
     /** As when the shards' copies answer, but are not live yet. */
@@ -38,6 +44,7 @@ final class FakeBackend implements Backend {
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
 
     private final FakeVenue venue;
+    private Supplier<BitSet> reached = BitSet::new;
     private final ArrayDeque<Parcel> replies = new ArrayDeque<>();
     private Object origin = new Object();
     private boolean leaderChanged;
@@ -69,6 +76,21 @@ final class FakeBackend implements Backend {
     @Override
     public boolean reachesFunds(int partition) {
         return !fundsCut;
+    }
+
+    @Override
+    public boolean reachesLedger() {
+        return !ledgerCut;
+    }
+
+    @Override
+    public void askOtherGateways(BiConsumer<String, BitSet> onAnswer) {
+        others.forEach(other -> onAnswer.accept("other", other.reached.get()));
+    }
+
+    @Override
+    public void answerOtherGateways(Supplier<BitSet> logs) {
+        reached = logs;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static kestrel.gateway.Rig.buy;
 import static kestrel.gateway.Rig.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -165,6 +166,21 @@ class OwnBooksTest {
         second.finish();
         assertThat(second.story()).containsExactly("5 rejected bad_amount");
         assertThat(second.reports.getFirst().tag).isEqualTo(5);
+    }
+
+    @Test
+    void aReplaceThatWaitsForItsEventIsAnsweredWithItsLockWhenTheClientStops() {
+        Rig.User first = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].reportsHeld = true;
+        first.send(new Request().replace(1, 5, PAIR, 4, 100, 7));
+        rig.run(20);
+        Rig.User second = rig.connect(Rig.optionsFor(0).resume(first.client.checkpoint()));
+        first.client.close();
+        rig.venue.venue = FakeVenue.venue(2, List.of(FakeVenue.OPERATOR));
+
+        assertThat(second.failure()).isEqualTo("bad_key");
+        assertThat(second.story()).containsExactly("5 accepted");
+        assertThat(second.reports.getFirst().locked).isEqualTo(7);
     }
 
     /** Returns its stamp. */

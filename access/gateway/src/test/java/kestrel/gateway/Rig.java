@@ -79,6 +79,10 @@ final class Rig {
 
     void startGateway(int index) {
         backends[index] = new FakeBackend(venue);
+        if (backends[1 - index] != null) {
+            backends[0].others = List.of(backends[1]);
+            backends[1].others = List.of(backends[0]);
+        }
         gateways[index] = gatewayHost(index)
                 .start(platform -> new Gateway(
                         platform,

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Print;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * with a {@link MarketDataException}.
  */
 public final class MarketData implements AutoCloseable {
-    private final ClusterSpec spec;
+    private final Supplier<ClusterSpec> spec;
     private final String gateway;
     private final Consumer<Throwable> onFailure;
     private final Feed.Source source = new Feed.Source() {
@@ -37,13 +38,14 @@ public final class MarketData implements AutoCloseable {
 
     /** A failure of its thread stops the process. */
     public MarketData(ClusterSpec spec, String gateway) {
-        this(spec, gateway, failure -> {
+        this(() -> spec, gateway, failure -> {
             failure.printStackTrace();
             Runtime.getRuntime().halt(1);
         });
     }
 
-    public MarketData(ClusterSpec spec, String gateway, Consumer<Throwable> onFailure) {
+    /** {@code spec} is asked whenever the thread starts. */
+    public MarketData(Supplier<ClusterSpec> spec, String gateway, Consumer<Throwable> onFailure) {
         this.spec = spec;
         this.gateway = gateway;
         this.onFailure = onFailure;
@@ -105,7 +107,7 @@ public final class MarketData implements AutoCloseable {
 
         Run() {
             thread = LoopThread.start("market-data", EventLoop.Options.defaults(), loop -> {
-                publisher = new Publisher(loop, spec, gateway, queues, () -> stopIfIdle(loop));
+                publisher = new Publisher(loop, spec.get(), gateway, queues, () -> stopIfIdle(loop));
                 return publisher;
             });
             var _ = thread.ended().exceptionally(failure -> {

@@ -62,7 +62,9 @@ final class Mirror {
         return market;
     }
 
-    void merge(BookPage page) {
+    /** The page's stamp gives the time only if the log had no entry left to give it. */
+    void merge(BookPage page, long stamp) {
+        timeMicros = timeMicros == 0 ? Stamp.micros(stamp) : timeMicros;
         for (BookPage.Order order : page.orders()) {
             rest(order.account(), order.id(), order.pair(), order.side(), order.price(), order.open());
         }

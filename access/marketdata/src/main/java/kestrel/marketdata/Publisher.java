@@ -160,11 +160,8 @@ final class Publisher implements Agent {
             lane = lane == null ? new LaneFollower(mesh, upstreams, twins.getLast(), this::onNews) : lane;
             lane.useTwins(twins.getLast(), venue.placement().settlement());
         }
-        if (venue == null) {
-            expire(newQuestions, nowNanos, 0);
-        } else {
-            place();
-        }
+        place();
+        expire(newQuestions, nowNanos, 0);
         long due = lane == null ? IDLE : lane.step(nowNanos);
         for (Shard shard : shards.values()) {
             due = Math.min(due, serve(shard, requireNonNull(lane), nowNanos));
@@ -178,15 +175,14 @@ final class Publisher implements Agent {
     }
 
     private void place() {
-        for (Question<?> question; (question = newQuestions.poll()) != null; ) {
+        // This thread may have its venue from a member that is behind, so what names another pair waits.
+        newQuestions.removeIf(question -> {
             Shard shard = shardOf(question.pair);
-            if (shard == null) {
-                question.fail(Reason.UNKNOWN_PAIR, "there is no pair " + question.pair);
-            } else {
+            if (shard != null) {
                 enqueue(question, shard.questions);
             }
-        }
-        // A feed for a pair that has only just been listed waits until this thread too has heard of it.
+            return shard != null;
+        });
         newFeeds.removeIf(feed -> {
             Shard shard = shardOf(feed.pair);
             if (shard != null) {

@@ -32,6 +32,7 @@ final class ShardFollower implements Agent {
     private @Nullable Upstream log;
     private @Nullable BookPage page;
     private long pagePosition;
+    private long pageStamp;
     private int nextSlot = BookPage.FIRST_SLOT;
     private int twinInUse;
     private boolean asked;
@@ -82,7 +83,7 @@ final class ShardFollower implements Agent {
             return nowNanos;
         }
         if (page != null && log != null && log.position() == pagePosition) {
-            mirror.merge(page);
+            mirror.merge(page, pageStamp);
             nextSlot = page.nextSlot();
             page = null;
             askNanos = nowNanos;
@@ -142,6 +143,7 @@ final class ShardFollower implements Agent {
                     new StreamSpec(ServiceNames.shard(shard), StreamSpec.WHOLE, PACE_NANOS, StreamSpec.TIP_NANOS);
             log = upstreams.open(spec, twins, recent);
         }
+        pageStamp = answer.i64();
         page = BookPage.read(answer);
         pagePosition = position;
         asked = false;

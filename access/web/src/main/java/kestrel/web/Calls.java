@@ -52,6 +52,9 @@ final class Calls {
         if (UnlistedPair.isCode(pair)) {
             return shift.failUnlisted(fields.pairName(), listed);
         }
+        if (operation == Operation.DEPTH || operation == Operation.TRADES) {
+            shift.requireMarketData(pair);
+        }
         return switch (operation) {
             case STATUS -> {
                 long id = fields.count(Field.CLIENT_ORDER_ID);

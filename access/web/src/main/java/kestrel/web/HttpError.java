@@ -34,6 +34,10 @@ public final class HttpError extends RuntimeException {
         return new HttpError(503, "not_ready", "the gateway is out of touch with funds; try again, or try another");
     }
 
+    static HttpError cutOff() {
+        return new HttpError(503, "not_ready", "the gateway is cut off from the pair's market data; try another");
+    }
+
     static HttpError pairsInDoubt() {
         return new HttpError(503, "not_ready", "the gateway may not have had the latest pairs; send the same again");
     }

@@ -26,6 +26,7 @@ final class MarketStream implements WebSocket.Stream {
     private static final int FEED_BYTES = 512;
 
     private final WebSocket socket;
+    private final int[] pairs;
     private final boolean binary;
     private final List<Feed> feeds = new ArrayList<>();
     /** The indexes of feeds that have an item, served in rotation. A feed wakes once until it has run dry. */
@@ -35,6 +36,7 @@ final class MarketStream implements WebSocket.Stream {
 
     private MarketStream(WebSocket socket, int[] pairs, boolean binary) {
         this.socket = socket;
+        this.pairs = pairs;
         this.binary = binary;
         for (int pair : pairs) {
             int index = feeds.size();
@@ -65,6 +67,7 @@ final class MarketStream implements WebSocket.Stream {
         if (pairs.length > Limits.MARKET_PAIRS) {
             throw HttpError.malformed("a stream takes at most " + Limits.MARKET_PAIRS + " pairs");
         }
+        exchange.connection.shift.requireMarketData(pairs);
         boolean binary = exchange.request
                 .headers()
                 .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ItemCodec.SUBPROTOCOL, false);
@@ -78,6 +81,12 @@ final class MarketStream implements WebSocket.Stream {
     @Override
     public void onMessage(ByteBuf message) {
         throw HttpError.malformed("this stream takes no messages");
+    }
+
+    /** Silence would look like a quiet market. */
+    @Override
+    public void check() {
+        socket.shift.requireMarketData(pairs);
     }
 
     @Override

@@ -3,6 +3,7 @@ package kestrel.web;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -72,6 +73,13 @@ final class Shift {
         return loop.doors().hasWholeListing(markets, loop).thenApply(sure -> {
             throw sure ? HttpError.of(Reason.UNKNOWN_PAIR, "unknown_pair: " + name) : HttpError.pairsInDoubt();
         });
+    }
+
+    /** Throws a 503 if another gateway would serve any of the pairs better. */
+    void requireMarketData(int... pairs) {
+        if (Arrays.stream(pairs).anyMatch(loop.doors()::isCutFrom)) {
+            throw HttpError.cutOff();
+        }
     }
 
     /** An empty writer, which is the caller's until it next gives up the thread or calls this. */

@@ -50,6 +50,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         /** The peer has taken enough of what was sent for more to follow. */
         default void onWritable() {}
 
+        /** Called a few times a second. What it throws closes the socket. */
+        default void check() {}
+
         /** Called once. Nothing is sent afterwards. */
         void onClose();
     }
@@ -260,6 +263,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     @Override
     public void check(long nowNanos) {
         footprint.count();
+        if (!closed && stream != null) {
+            attempt(stream::check);
+        }
         if (closed) {
             if (nowNanos - heardNanos > (channel.isWritable() ? Limits.LINGER_NANOS : Limits.SILENCE_NANOS)) {
                 Doors.shut(channel);

@@ -26,6 +26,7 @@ public final class GatewayDoors {
                 node.clientMemory(),
                 answer -> gateway.post(() -> node.confirmVenue(answer)),
                 node::holdsLease,
+                node::isCutFrom,
                 failure -> gateway.post(() -> {
                     throw new IllegalStateException("a door has failed: " + failure, failure);
                 }),
@@ -35,7 +36,7 @@ public final class GatewayDoors {
                 "http",
                 endpoints.http(),
                 Doors.THREADS,
-                () -> new WebDoor(doors, new GatewayLedger(folder.spec()), WebConsole.routes(doors)));
+                () -> new WebDoor(doors, new GatewayLedger(doors::spec), WebConsole.routes(doors)));
         doors.listen("fix", endpoints.fix(), Doors.THREADS, () -> new FixDoor());
         node.onVenue(doors::onVenue);
         return doors;

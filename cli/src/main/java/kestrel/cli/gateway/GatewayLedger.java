@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The ledger for the HTTP door. Its thread and links are made for the first search. */
 final class GatewayLedger implements LedgerSource {
-    private final ClusterSpec cluster;
+    private final Supplier<ClusterSpec> cluster;
     private @Nullable History history;
 
-    GatewayLedger(ClusterSpec cluster) {
+    GatewayLedger(Supplier<ClusterSpec> cluster) {
         this.cluster = cluster;
     }
 
@@ -39,7 +39,7 @@ final class GatewayLedger implements LedgerSource {
 
     private synchronized History history() {
         if (history == null) {
-            history = new History(cluster);
+            history = new History(cluster.get());
         }
         return history;
     }

@@ -53,17 +53,15 @@ public final class OrderHistory {
         this.pair = pair;
     }
 
-    /** Without a pair, it looks in the shards on which the order traded, or in all if it never did. */
+    /** Without a pair, it looks in every shard, since the id may have been used again on any. */
     public static OrderHistory find(History.Moment now, long account, long order, @Nullable Pair pair) {
         OrderHistory history = new OrderHistory(account, order, pair);
         Search search = Search.of(Search.Topic.ORDER, account, order);
         now.readLedger(search, history::addTrades);
         Set<Integer> shards = new TreeSet<>();
-        history.trades.forEach(
-                trade -> shards.add(now.listing().pairs().get(trade.pair()).shard()));
         if (pair != null) {
             shards.add(pair.shard());
-        } else if (shards.isEmpty()) {
+        } else {
             now.listing().pairs().forEach(any -> shards.add(any.shard()));
         }
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

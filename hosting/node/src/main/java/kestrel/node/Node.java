@@ -149,6 +149,11 @@ public final class Node implements Agent {
         return role instanceof Gateway gateway && gateway.holdsLease();
     }
 
+    /** See {@link Gateway#isCutFrom}. */
+    public boolean isCutFrom(int lane) {
+        return role instanceof Gateway gateway && gateway.isCutFrom(lane);
+    }
+
     /**
      * Stops working, and says when every log is synced. A funds leader first hands over. Without the sync, a funds log that
      * later lost its end would leave no trace of the trades that clients were told of.

@@ -55,8 +55,8 @@ final class Twins implements Agent {
         host.mesh()
                 .onCall(
                         MessageType.READ_BOOK,
-                        (question, answer) ->
-                                answer.accept(BookServer.answer(byIndex.get(question.count()), question.count())));
+                        (question, answer) -> answer.accept(
+                                BookServer.answer(byIndex.get(question.count()), question.count(), host.readWorker)));
         host.mesh().onCall(MessageType.ASK_HALT, (question, answer) -> {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));

@@ -88,7 +88,7 @@ class MarketDataTest {
                 .with(Setting.FAILURE_TIMEOUT_MS, 1_000);
         folder = ClusterFolder.create(path, plan, LISTING);
         folder.names().forEach(this::start);
-        names(Role.GATEWAY).forEach(name -> gateways.add(new MarketData(folder.spec(), name, failures::add)));
+        names(Role.GATEWAY).forEach(name -> gateways.add(new MarketData(folder::spec, name, failures::add)));
         client = BlockingClient.connect(folder.clientOptions(folder.operator(), 0), Duration.ofMinutes(1), this::hear);
         List<Call.Transfers.Row> deposits = new ArrayList<>();
         for (int account = 1; account <= ACCOUNTS; account++) {
@@ -105,6 +105,23 @@ class MarketDataTest {
         client.close();
         nodes.values().forEach(LoopThread::close);
         assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void recentTradesAndTheBooksTimeOutlastARestartOfBothTwins() throws Exception {
+        trade(2_000);
+        client.drain();
+        for (String twin : names(Role.MATCHING)) {
+            Objects.requireNonNull(nodes.remove(twin)).close();
+            start(twin);
+        }
+        client.sync();
+
+        assertThat(gateways.getFirst().trades(0).get())
+                .last()
+                .extracting(Print::tradeSeq)
+                .isEqualTo(takerFills.lastKey());
+        assertThat(gateways.getFirst().depth(0, 1).get().timeMicros()).isPositive();
     }
 
     @Test
@@ -152,7 +169,7 @@ class MarketDataTest {
     }
 
     @Test
-    void aFirstQuestionFindsEarlierTradesAndAnUnknownPairIsAnError() throws Exception {
+    void aFirstQuestionFindsEarlierTradesAndAPairNotHeardOfIsRefusedRetryably() throws Exception {
         trade(200);
         client.drain();
         assertThat(Thread.getAllStackTraces().keySet())
@@ -164,7 +181,7 @@ class MarketDataTest {
         assertThatThrownBy(gateways.get(0).depth(2, 1)::get)
                 .cause()
                 .isInstanceOfSatisfying(
-                        MarketDataException.class, e -> assertThat(e.reason()).isEqualTo(Reason.UNKNOWN_PAIR));
+                        MarketDataException.class, e -> assertThat(e.reason()).isEqualTo(Reason.SHARD_RECOVERING));
     }
 
     private Map<Side, NavigableMap<Long, Level>> listedBook() {

@@ -75,6 +75,15 @@ class ControlsTest {
                     .as("a rejected row sets its timer too")
                     .contains("10,accepted,,BTC-USD,");
             TestCluster.await(() -> !cluster.succeed("orders").contains("BTC-USD"));
+
+            send(cluster, """
+                    0,1,new,20,BTC-USD,sell,limit,gtc,100,1,,,,,,,
+                    0,2,new,20,BTC-USD,buy,limit,gtc,100,1,,,,,,,
+                    """);
+            send(cluster, "0,2,new,20,ETH-USD,buy,limit,gtc,80,1,,,,,,,\n");
+            assertThat(cluster.succeed("history", "--account=2", "--order=20"))
+                    .as("an id that is used again on another shard")
+                    .contains("BTC-USD", "ETH-USD");
             cluster.succeed("audit");
         }
     }

@@ -90,5 +90,7 @@ public enum MessageType {
     /** Between all funds members, while a partition is being added: how far the sender has got. */
     SPLIT_REPORT,
     /** Asks a funds member for the stamp of its last entry, committed or not. Zero unless it has recovered. */
-    ASK_LAST_STAMP
+    ASK_LAST_STAMP,
+    /** Asks a gateway which logs it reaches. One that lacks funds names none. */
+    ASK_REACH
 }

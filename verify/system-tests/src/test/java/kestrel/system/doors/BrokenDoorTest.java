@@ -14,6 +14,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
 import kestrel.doors.Doors;
+import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Asset;
@@ -47,6 +48,7 @@ class BrokenDoorTest {
                 new MemoryBudget(1 << 30, false),
                 _ -> {},
                 () -> true,
+                _ -> false,
                 failure::complete,
                 _ -> {});
         doors.listen("http", address, 1, () -> {
@@ -57,5 +59,26 @@ class BrokenDoorTest {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
         assertThat(failure.get()).hasRootCause(broken);
+    }
+
+    @Test
+    void theDoorsFindFundsWhereTheVenueHasMovedIt(@TempDir Path dir) {
+        ClusterFolder folder = ClusterFolder.create(dir.resolve("cluster"), new ClusterPlan(Layout.SMALL), LISTING);
+        Address elsewhere = new Address("127.0.0.2", 7000);
+        ProcessSpec member = folder.member("funds-0");
+        Placement moved = new Placement(List.of())
+                .withEnrolled(List.of(member.movedTo(elsewhere, member.zone()).enrolment()));
+        try (Doors doors = new Doors(
+                new GatewaySite(folder, "gateway-0"),
+                new MemoryBudget(1 << 30, false),
+                _ -> {},
+                () -> true,
+                _ -> false,
+                _ -> {},
+                _ -> {})) {
+            doors.onVenue(new Venue(2, LISTING, List.of(), moved));
+
+            assertThat(doors.spec().process("funds-0").address()).isEqualTo(elsewhere);
+        }
     }
 }

@@ -159,6 +159,7 @@ class DoorMemoryTest {
                 new MemoryBudget(heapBytes, false),
                 answer -> answer.accept(true),
                 () -> true,
+                _ -> false,
                 failures::add,
                 _ -> {});
         opened.add(doors);

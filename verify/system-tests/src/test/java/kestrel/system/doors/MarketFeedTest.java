@@ -107,6 +107,20 @@ class MarketFeedTest {
     }
 
     @Test
+    void aFeedIsConnectedOnlyOnceEveryPairHasItsDepth() throws Exception {
+        try (MarketFeed feed = open(
+                options(venue.folder().operator()),
+                venue.newPair().name(),
+                venue.newPair().name())) {
+            assertThat(feed.poll(PATIENCE)).isInstanceOf(Depth.class);
+            assertThat(feed.isConnected()).isFalse();
+            while (!feed.isConnected()) {
+                assertThat(feed.poll(PATIENCE)).isInstanceOf(Depth.class);
+            }
+        }
+    }
+
+    @Test
     void aRevokedKeysFeedEnds() throws Exception {
         Credential key = venue.issue(Key.Access.READ, venue.newAccount());
         try (MarketFeed feed = open(options(key), "BTC-USD")) {
@@ -122,11 +136,11 @@ class MarketFeedTest {
         return venue.folder().clientOptions(key, 0);
     }
 
-    private MarketFeed open(ClientOptions options, String pair) throws InterruptedException {
+    private MarketFeed open(ClientOptions options, String... pairs) throws InterruptedException {
         List<URI> endpoints = Stream.of(0, 1)
                 .map(gateway -> URI.create(venue.folder().url(venue.httpAddress(gateway))))
                 .toList();
-        return MarketFeed.open(options, endpoints, List.of(pair), PATIENCE);
+        return MarketFeed.open(options, endpoints, List.of(pairs), PATIENCE);
     }
 
     private Request order(long account, Pair pair, Side side, long price) {

@@ -12,6 +12,11 @@ public interface Door {
         return MAX_CONNECTIONS;
     }
 
+    /** Whether it can turn requests down itself while the gateway has yet to reach funds. If not, connections are closed. */
+    default boolean answersWithoutVenue() {
+        return false;
+    }
+
     /** Adds the protocol's handlers to a new connection, on its loop's thread. TLS is in place, where it is used. */
     void accept(Channel channel, DoorLoop loop);
 }

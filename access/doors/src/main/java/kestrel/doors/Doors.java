@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The doors of one gateway. Their ports are bound at once, so that a connection made while the gateway starts waits
  * and is not refused. All else, a door's classes and threads included, is left to its first connection after the
- * gateway is live. Safe from any thread.
+ * gateway is live, or has taken too long. Safe from any thread.
  */
 public final class Doors implements AutoCloseable {
     /** Threads for a door whose connections are independent of each other. */
@@ -94,7 +94,7 @@ public final class Doors implements AutoCloseable {
         }
     }
 
-    /** The latest keys and listing. There are some from a door's first connection on. */
+    /** The latest keys and listing. There are some once {@link #holdsLease} has been true, and for any connection of most doors. */
     public Directory directory() {
         Venue latest = Objects.requireNonNull(venue);
         Directory known = directory;
@@ -110,7 +110,11 @@ public final class Doors implements AutoCloseable {
      * word alone. What goes through a client is checked by the gateway that the client uses.
      */
     public boolean holdsLease() {
-        return holdsLease.getAsBoolean();
+        return hasVenue() && holdsLease.getAsBoolean();
+    }
+
+    boolean hasVenue() {
+        return venue != null;
     }
 
     /** Whether other gateways get the pair's events or its reversals, and this one does not. */

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Port extends ChannelInboundHandlerAdapter {
     private static final int BACKLOG = 4096;
     private static final long ACCEPT_RETRY_MILLIS = 250;
+    /** So long a connection waits for a gateway that is starting. One that takes longer lacks funds, and should say so. */
+    private static final long START_MILLIS = 8000;
+
     private static final int LEAST_READ_BYTES = 512;
     /** One such read a turn, so that a flood from one connection leaves the others their share. */
     private static final int MOST_READ_BYTES = 64 * 1024;
@@ -65,6 +68,7 @@ final class Port extends ChannelInboundHandlerAdapter {
         var _ = server.bind(new InetSocketAddress(address.host(), address.port()))
                 .addListener(result -> {
                     if (result.isSuccess()) {
+                        var _ = server.eventLoop().schedule(this::open, START_MILLIS, TimeUnit.MILLISECONDS);
                         bound.complete(true);
                     } else {
                         bound.completeExceptionally(new UncheckedIOException(
@@ -114,6 +118,10 @@ final class Port extends ChannelInboundHandlerAdapter {
             door = maker.get();
         }
         Door protocol = door;
+        if (!doors.hasVenue() && !protocol.answersWithoutVenue()) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
         SslContext tls = doors.tls();
         if (next == loops.size()) {
             loops.add(doors.startThread(name + "-" + next).loop());

@@ -33,6 +33,11 @@ public final class WebDoor implements Door {
     }
 
     @Override
+    public boolean answersWithoutVenue() {
+        return true;
+    }
+
+    @Override
     public void accept(Channel channel, DoorLoop loop) {
         Shift shift = shifts.computeIfAbsent(loop, _ -> new Shift(loop, routes, prices, ledger, channel.eventLoop()));
         new HttpConnection(shift, shares, channel).start();

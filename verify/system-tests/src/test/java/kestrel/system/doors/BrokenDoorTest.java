@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import kestrel.cli.gateway.GatewayDoors;
 import kestrel.cli.gateway.GatewaySite;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
 import kestrel.doors.Doors;
+import kestrel.node.Node;
+import kestrel.pipeline.spec.Endpoints;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
 import kestrel.platform.MemoryBudget;
@@ -22,6 +27,8 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
+import kestrel.runtime.EventLoop;
+import kestrel.runtime.LoopThread;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +66,28 @@ class BrokenDoorTest {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
         assertThat(failure.get()).hasRootCause(broken);
+    }
+
+    @Test
+    void aGatewayThatNeverReachesFundsSaysSoOverHttpAndClosesFixConnections(@TempDir Path dir) throws IOException {
+        ClusterFolder folder = ClusterFolder.create(dir.resolve("cluster"), new ClusterPlan(Layout.SMALL), LISTING);
+        Endpoints endpoints = folder.member("gateway-0").endpoints();
+        Address fix = Objects.requireNonNull(endpoints.fix());
+        List<Doors> doors = new CopyOnWriteArrayList<>();
+        try (LoopThread _ =
+                        LoopThread.start("gateway", EventLoop.Options.defaults().withNotes(_ -> {}), loop -> {
+                            Node node = folder.newNode("gateway-0", loop);
+                            doors.add(GatewayDoors.open(folder, "gateway-0", loop, node, _ -> {}));
+                            return node;
+                        });
+                WebClient web = new WebClient(
+                        URI.create(folder.url(Objects.requireNonNull(endpoints.http()))), "Bearer a:b", null);
+                Socket engine = new Socket(fix.host(), fix.port())) {
+            web.get("/v1/listing").is(503, "{'error':'not_ready'}");
+            assertThat(engine.getInputStream().read()).isEqualTo(-1);
+        } finally {
+            doors.forEach(Doors::close);
+        }
     }
 
     @Test

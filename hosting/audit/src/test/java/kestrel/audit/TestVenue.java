@@ -11,7 +11,6 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import kestrel.client.BlockingClient;
 import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
@@ -19,13 +18,9 @@ import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
 import kestrel.cluster.ailment.Ailing;
 import kestrel.cluster.ailment.Ailment;
-import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
-import kestrel.pipeline.stream.QuorumView;
 import kestrel.protocol.Asset;
-import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Placement;
@@ -43,7 +38,7 @@ final class TestVenue implements AutoCloseable {
     static final Listing LISTING = new Listing(
             2,
             2,
-            List.of(new Asset(0, "USD", 2), new Asset(1, "AAA", 2), new Asset(2, "BBB", 2)),
+            List.of(new Asset(0, "USD", 2), new Asset(1, "AAA", Asset.DEFAULT_DECIMALS), new Asset(2, "BBB", 2)),
             List.of(
                     new Pair(0, "AAA-USD", 1, 0, 100, 7, 10, 25, 1000, 0),
                     new Pair(1, "BBB-USD", 2, 0, 10, 1, 0, 0, 1000, 1)));
@@ -84,18 +79,7 @@ final class TestVenue implements AutoCloseable {
         client.transfer(new TransferBatch("opening", deposits), _ -> {});
         try (RemoteCluster cluster = new RemoteCluster(folder.spec())) {
             Cut.settled(cluster);
-            await(() ->
-                    folder.members(Role.FUNDS).stream().allMatch(member -> hearsEveryShard(cluster, member.name())));
         }
-    }
-
-    /** Until then it refuses a shard's orders, which {@link #send} does not try again. */
-    private static boolean hearsEveryShard(RemoteCluster cluster, String member) {
-        List<Integer> live = cluster.call(member, MessageType.QUORUM_VIEW, new Encoder(), QuorumView::read).stream()
-                .flatMap(view -> view.processes().values().stream())
-                .flatMap(health -> health.liveServices().stream())
-                .toList();
-        return IntStream.range(0, LISTING.shards()).allMatch(live::contains);
     }
 
     static void await(BooleanSupplier condition) {

@@ -60,7 +60,7 @@ class MarketDataTest {
     private static final Listing LISTING = new Listing(
             1,
             1,
-            List.of(new Asset(0, "USD", 2), new Asset(1, "AAA", 2), new Asset(2, "BBB", 2)),
+            List.of(new Asset(0, "USD", 2), new Asset(1, "AAA", Asset.DEFAULT_DECIMALS), new Asset(2, "BBB", 2)),
             List.of(
                     new Pair(0, "AAA-USD", 1, 0, 100, 7, 10, 25, 1000, 0),
                     new Pair(1, "BBB-USD", 2, 0, 10, 1, 0, 0, 1000, 0)));

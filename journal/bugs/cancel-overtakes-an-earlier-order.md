@@ -9,6 +9,6 @@
 **Fix.** A cancel joins its account's line if its session has a request there. If the head of that line waits for a dead shard, it is refused at once as `results_pending`, so the cancel still goes.
 Another session's cancel passes as before.
 
-**Cost.** Such a cancel waits for the barrier: a round trip to the shards, or until a paused shard is known to be down, and at most 2 s.
+**Cost.** Such a cancel waits for the barrier: a round trip to the shards, for each order ahead of it that is short, or until a paused shard is known to be down.
 
 **Tests.** `OrderTest.anOrderIsNotPaidWithWhatItsSessionsLaterCancelFrees` and `whatWaitsForADeadShardIsRefusedAtOnceIfACancelIsBehindIt`. The test that had required the overtaking now sends its cancels on another session.

@@ -1,6 +1,7 @@
 package kestrel.funds;
 
 import java.util.List;
+import java.util.Objects;
 import kestrel.funds.calls.AccountCalls;
 import kestrel.funds.calls.BalanceReads;
 import kestrel.funds.calls.BookClearer;
@@ -128,7 +129,12 @@ final class FundsLeader implements Leadership {
                         sessions.interrupt(caller, envelope.keyTag(), need.session(), need.epoch());
                     }
                 }
-                case Call.CancelKeyOrders call -> keyOrders.cancel(caller, envelope, call, sessions::detachKey);
+                case Call.CancelKeyOrders call ->
+                    limited(
+                            caller,
+                            envelope,
+                            call.callId(),
+                            () -> keyOrders.cancel(caller, envelope, call, sessions::detachKey));
                 case Call.Hangup _ -> readQueues.onHangup(caller);
                 case Call.ReadBalances read ->
                     limited(caller, envelope, read.callId(), () -> reads.readBalances(caller, read));
@@ -150,8 +156,10 @@ final class FundsLeader implements Leadership {
                             () -> outbox.reply(
                                     caller, new Reply.Places(callId, context.stampFloor(), barriers.places())));
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
-                case Call.Operate call -> operators.operate(caller, envelope, call);
-                case Call.ReadVenue call -> operators.readVenue(caller, envelope, call);
+                case Call.Operate call ->
+                    limitedByVenue(caller, envelope, call.callId(), () -> operators.operate(caller, envelope, call));
+                case Call.ReadVenue call ->
+                    limitedByVenue(caller, envelope, call.callId(), () -> operators.readVenue(caller, envelope, call));
                 case TapeCall call -> outbox.reply(caller, tapes.answer(envelope.keyTag(), call));
                 case Call.Transfers chunk ->
                     limited(
@@ -283,6 +291,18 @@ final class FundsLeader implements Leadership {
         } else {
             outbox.fail(caller, callId, Reason.RATE_LIMITED);
         }
+    }
+
+    /** For a call that may write the whole venue, whose rows count as those of a read do. */
+    private void limitedByVenue(Caller caller, Envelope sender, long callId, Runnable call) {
+        limited(caller, sender, callId, () -> {
+            Venue venue = Objects.requireNonNull(state.venue());
+            int rows = venue.listing().pairs().size()
+                    + venue.keys().size()
+                    + venue.frozen().size();
+            throttles.of(sender).chargeRows(Throttle.Kind.CALL, rows);
+            call.run();
+        });
     }
 
     /** Open orders and logged amounts depend on these, so a later listing may only add to them. */

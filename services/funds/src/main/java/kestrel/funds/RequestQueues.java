@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Nothing here is logged. A waiting request has had no effect, and its client resends it to the next leader.
  */
 public final class RequestQueues {
+    /** Its release from a hold, its decision, and the turn of a line that may have nothing else. */
+    private static final int WORK_PER_REQUEST = 3;
+
     private final Admission admission;
     private final Barriers barriers;
     private final Waiters waiters;
@@ -76,6 +79,7 @@ public final class RequestQueues {
 
     /** Takes a valid request that has no answer yet. It is copied if it must wait. */
     void submit(Attachment from, Request request) {
+        int before = waitingCount;
         Hold hold = from.hold;
         if (hold == null || !hold.isOn()) {
             admit(from, request);
@@ -84,6 +88,9 @@ public final class RequestQueues {
                 waiters.add(() -> release(hold, this::admit));
             }
             hold.held.add(copy(from, request));
+        }
+        if (waitingCount > before) {
+            waiters.expect(WORK_PER_REQUEST);
         }
     }
 
@@ -211,6 +218,8 @@ public final class RequestQueues {
         private Barriers.@Nullable Barrier barrier;
 
         private Barriers.@Nullable Wait headWait;
+        /** Runs from the last wait for results that ended in time, so that nothing is refused for the line's length. */
+        private long deadline;
 
         AccountQueue(long account) {
             this.account = account;
@@ -256,11 +265,16 @@ public final class RequestQueues {
 
         private boolean tryDecide(Waiting head) {
             Verdict verdict = admission.decide(head.from, head.request, false);
+            if (verdict == Verdict.ACCEPTED && headWait != null) {
+                deadline = waiters.deadline();
+            }
             if (verdict.waits() && verdict != Verdict.WAIT_FOR_TURN) {
                 Barriers.Wait wait = waitOf(head);
                 if (wait.isOver()) {
+                    deadline = waiters.deadline();
                     verdict = admission.decide(head.from, head.request, true);
-                } else if (waiters.hasPassed(head.deadline) || (wait.isOnDeadShard() && hasCancelBehind(head))) {
+                } else if (waiters.hasPassed(Math.max(head.deadline, deadline))
+                        || (wait.isOnDeadShard() && hasCancelBehind(head))) {
                     verdict = admission.deny(head.from, head.request, Reason.RESULTS_PENDING);
                 } else if (wait.isOnDeadShard()) {
                     endHold(head);

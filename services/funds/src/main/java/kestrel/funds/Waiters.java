@@ -26,6 +26,7 @@ public final class Waiters {
     private boolean woken;
     private int turnsOwed;
     private int budget;
+    private int addedWork;
 
     Waiters(long waitNanos) {
         this.waitNanos = waitNanos;
@@ -34,6 +35,11 @@ public final class Waiters {
     public void add(Waiter waiter) {
         waiting.add(waiter);
         wake();
+    }
+
+    /** Adds to the next turn's budget, so that what waits is worked off faster than it comes. */
+    void expect(int work) {
+        addedWork += work;
     }
 
     public void wake() {
@@ -73,7 +79,9 @@ public final class Waiters {
             nextCheckNanos = runningNanos + TIMEOUT_CHECK_NANOS;
             turnsOwed = waiting.size();
         }
-        for (budget = BUDGET; turnsOwed > 0 && budget > 0; budget--) {
+        budget = BUDGET + addedWork;
+        addedWork = 0;
+        for (; turnsOwed > 0 && budget > 0; budget--) {
             turnsOwed--;
             Waiter waiter = waiting.remove();
             if (!waiter.advance()) {

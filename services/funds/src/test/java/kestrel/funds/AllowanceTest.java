@@ -4,6 +4,7 @@ import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Stream;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Key;
@@ -15,6 +16,7 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.SetFrozen;
 import org.junit.jupiter.api.Test;
 
 class AllowanceTest extends Story {
@@ -54,6 +56,19 @@ class AllowanceTest extends Story {
         assertThat(limited.ask(new Call.ReadBalances(1, ANN))).isInstanceOf(Reply.Balances.class);
         assertThat(limited.ask(new AccountCall.ReadFate(1, ANN, 1)))
                 .isEqualTo(new Reply.Failed(1, Reason.RATE_LIMITED));
+    }
+
+    @Test
+    void anOperatorsCallsCountToo() {
+        Key desk = new Key("desk", "", Key.Access.OPERATE, ANN, BOB, new Allowance(2, 0), false);
+        FakeClient limited = FakeClient.attached(venue, 0, desk, 1);
+        assertThat(limited.ask(new Call.ReadVenue(1, 0))).isInstanceOf(Reply.Configured.class);
+        for (Call call : List.of(
+                new Call.ReadVenue(1, 0),
+                new Call.Operate(1, 1, new SetFrozen(ANN, true)),
+                new Call.CancelKeyOrders(1, "other"))) {
+            assertThat(limited.ask(call)).isEqualTo(new Reply.Failed(1, Reason.RATE_LIMITED));
+        }
     }
 
     @Test

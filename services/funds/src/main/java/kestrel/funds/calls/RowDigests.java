@@ -2,27 +2,20 @@ package kestrel.funds.calls;
 
 import static kestrel.funds.tables.DecidedRows.BLOCK_ROWS;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.util.List;
 import kestrel.funds.Recorder;
 import kestrel.funds.tables.TransferBatches;
-import kestrel.protocol.Key;
 import kestrel.protocol.funds.Call;
-import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.RowChain;
 import kestrel.protocol.operate.RetireBatch.Digest;
 
 /**
  * Holds a repeat of a batch of transfers to the rows that were decided. A sender's own digest proves nothing, since any key
- * can send any rows under it. A block's digest is a chain over its rows, so it does not depend on where chunks ended.
+ * can send any rows under it.
  */
 final class RowDigests {
-    private static final Digest EMPTY = new Digest(0, 0);
-
     private final TransferBatches batches;
     private final Recorder recorder;
-    private final MessageDigest sha256 = Key.newDigest();
-    private final ByteBuffer link = ByteBuffer.allocate(5 * Long.BYTES);
+    private final RowChain chain = new RowChain();
 
     RowDigests(TransferBatches batches, Recorder recorder) {
         this.batches = batches;
@@ -32,7 +25,7 @@ final class RowDigests {
     /** Takes in the chunk's rows that have been decided, from this row of the batch on. */
     void record(int batch, long keyTag, Call.Transfers chunk, long firstRow) {
         for (long row = firstRow; row < batches.nextRow(batch); row = endOfBlock(batch, row)) {
-            Digest before = row % BLOCK_ROWS == 0 ? EMPTY : batches.rows.digest(batch, row / BLOCK_ROWS);
+            Digest before = row % BLOCK_ROWS == 0 ? RowChain.EMPTY : batches.rows.digest(batch, row / BLOCK_ROWS);
             if (before != null) {
                 recorder.digestRows(batch, row / BLOCK_ROWS, chain(before, chunk, row, endOfBlock(batch, row)), keyTag);
             }
@@ -50,7 +43,7 @@ final class RowDigests {
             }
             boolean whole = row % BLOCK_ROWS == 0 && endOfBlock(batch, row) <= end;
             boolean same = whole
-                    ? chain(EMPTY, chunk, row, endOfBlock(batch, row)).equals(decided)
+                    ? chain(RowChain.EMPTY, chunk, row, endOfBlock(batch, row)).equals(decided)
                     : batches.rows.isAllFrom(batch, row / BLOCK_ROWS, keyTag);
             if (!same) {
                 return false;
@@ -65,14 +58,7 @@ final class RowDigests {
     }
 
     private Digest chain(Digest before, Call.Transfers chunk, long firstRow, long endRow) {
-        List<Row> rows = chunk.rows().subList((int) (firstRow - chunk.firstRow()), (int) (endRow - chunk.firstRow()));
-        Digest digest = before;
-        for (Row row : rows) {
-            link.clear().putLong(digest.high()).putLong(digest.low());
-            link.putLong(row.account()).putLong(row.asset()).putLong(row.units());
-            ByteBuffer hash = ByteBuffer.wrap(sha256.digest(link.array()));
-            digest = new Digest(hash.getLong(), hash.getLong());
-        }
-        return digest;
+        return chain.extend(
+                before, chunk.rows().subList((int) (firstRow - chunk.firstRow()), (int) (endRow - chunk.firstRow())));
     }
 }

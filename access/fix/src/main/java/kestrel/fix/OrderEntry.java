@@ -404,8 +404,9 @@ final class OrderEntry {
             massCancels.onAnswer(ticket, ticket.mass, account, denial);
             waitedInVain &= !massCancels.isEmpty();
             if (parked != null && !arming && !massCancels.threaten(parked.account)) {
-                // An earlier copy waited for the same answer, and so never reached funds.
-                armAndOffer(parked, false);
+                // Behind a mass cancel of one account, an earlier copy waited for the same answer and never reached
+                // funds.
+                armAndOffer(parked, parked.possDup && ticket.account == 0);
             }
         } else if (denial != null) {
             deny(ticket, denial);

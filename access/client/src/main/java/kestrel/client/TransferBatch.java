@@ -3,6 +3,7 @@ package kestrel.client;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.funds.Call;
@@ -23,6 +24,7 @@ public final class TransferBatch {
     final String id;
     final List<Call.Transfers.Row> rows;
     final String contentHash;
+    final LongSummaryStatistics accounts;
 
     /** Reads all the rows to hash them, so make a large batch off the client's thread. The list is not copied. */
     public TransferBatch(String id, List<Call.Transfers.Row> rows) {
@@ -32,6 +34,7 @@ public final class TransferBatch {
         this.id = id;
         this.rows = rows;
         contentHash = hash(rows);
+        accounts = rows.stream().mapToLong(Call.Transfers.Row::account).summaryStatistics();
     }
 
     private static String hash(List<Call.Transfers.Row> rows) {

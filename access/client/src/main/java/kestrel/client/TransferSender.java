@@ -45,11 +45,26 @@ final class TransferSender {
     }
 
     CompletableFuture<TransferBatch.Result> start() {
+        return requireAllAccounts().thenCompose(_ -> send());
+    }
+
+    /** Funds checks the key for each chunk, so a batch of several could be forbidden halfway. A key covers one range. */
+    private CompletableFuture<?> requireAllAccounts() {
+        if (batch.rows.size() <= (listing.partitions() == 1 ? Call.Transfers.MAX_ROWS : 1)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        Queries queries = new Queries(calls, listings);
+        // No request has the id zero, so these wait for nothing.
+        return CompletableFuture.allOf(
+                queries.fate(batch.accounts.getMin(), 0, false), queries.fate(batch.accounts.getMax(), 0, false));
+    }
+
+    private CompletableFuture<TransferBatch.Result> send() {
         sendChunk();
         // Rows may have gone to a partition that no longer had their accounts, so the batch is sent again.
         return result.thenCompose(all -> listings.get().partitions() == listing.partitions()
                 ? CompletableFuture.completedFuture(all)
-                : Calls.afterEffect(new TransferSender(calls, listings, batch, session, progress).start()));
+                : Calls.afterEffect(new TransferSender(calls, listings, batch, session, progress).send()));
     }
 
     private void sendChunk() {

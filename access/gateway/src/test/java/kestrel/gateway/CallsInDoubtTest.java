@@ -52,6 +52,17 @@ class CallsInDoubtTest {
     }
 
     @Test
+    void aBatchWithAnAccountBeyondItsKeyMovesNothing() {
+        rig.venue.lastAllowedAccount = 2;
+        List<Call.Transfers.Row> rows = List.of(new Call.Transfers.Row(2, 0, 1), new Call.Transfers.Row(3, 0, 1));
+
+        assertThat(failureOf(bank.client.transfer(new TransferBatch("file", rows), _ -> {}))
+                        .reason())
+                .isEqualTo(Reason.FORBIDDEN);
+        assertThat(rig.venue.moved).isEmpty();
+    }
+
+    @Test
     void aLaterPartitionWithNoneOfTheRowsCannotFailADepositThatHasMoved() {
         rig.venue.chunksAllowed = 1;
         CompletableFuture<?> deposit = bank.client.transfer(DEPOSIT, _ -> {});

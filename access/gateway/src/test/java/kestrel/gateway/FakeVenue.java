@@ -35,6 +35,7 @@ import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,8 @@ final class FakeVenue {
     int callsToRefuse;
     /** So many chunks of transfers are taken, and later ones are forbidden. */
     int chunksAllowed = Integer.MAX_VALUE;
+
+    long lastAllowedAccount = Long.MAX_VALUE;
 
     final List<AccountCall.CancelAfter> timerCalls = new ArrayList<>();
 
@@ -175,6 +178,10 @@ final class FakeVenue {
             case Call.ListOrders(long id, int _) -> new Reply.Failed(id, Reason.FORBIDDEN);
             case Call.Transfers chunk -> transfer(partition, chunk);
             case Call.SessionTransfers(long _, Call.Transfers chunk) -> transfer(partition, chunk);
+            case AccountCall.ReadFate read ->
+                read.account() > lastAllowedAccount
+                        ? new Reply.Failed(read.callId(), Reason.FORBIDDEN)
+                        : new AccountReply.FateOf(read.callId(), Fate.UNKNOWN);
             case AccountCall.CancelAfter timer -> {
                 timerCalls.add(timer);
                 yield new AccountReply.TimerSet(timer.callId(), true);

@@ -122,21 +122,33 @@ public final class Cluster implements AutoCloseable {
         processes.stop(folder.names());
     }
 
+    /** Fails if the processes run and will not talk, as those of another release. */
     public List<ProcessState> status() {
-        return status(folder.names(), STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
+        StatusProbe.Answers answers =
+                ask(folder.names(), STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
+        if (answers.refusal() != null) {
+            throw new CommandException("cannot talk to " + answers.refusal());
+        }
+        return states(folder.names(), answers);
     }
 
     /** Returns as soon as all have answered, and at the latest after {@code patience}. */
     public List<ProcessState> status(Collection<String> names, Duration patience) {
+        return states(names, ask(names, patience));
+    }
+
+    private List<ProcessState> states(Collection<String> names, StatusProbe.Answers answers) {
+        return names.stream().map(name -> state(folder.member(name), answers)).toList();
+    }
+
+    private StatusProbe.Answers ask(Collection<String> names, Duration patience) {
         List<ProcessSpec> members = names.stream().map(folder::member).toList();
         // A process of this machine that holds no lock is down, and is not worth waiting for.
         List<String> asked = members.stream()
                 .filter(member -> processes.pid(member.name()).isPresent() || !ThisMachine.hosts(member))
                 .map(ProcessSpec::name)
                 .toList();
-        StatusProbe.Answers answers =
-                loop.await(loop.call(() -> probe.ask(folder.members(), asked, patience.toNanos())));
-        return members.stream().map(member -> state(member, answers)).toList();
+        return loop.await(loop.call(() -> probe.ask(folder.members(), asked, patience.toNanos())));
     }
 
     @Override

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class StatusProbe implements Agent {
     private static final long RETRY_NANOS = 10_000_000;
 
+    /** @param refusal why a process would not open a link, if none has answered */
     record Answers(
-            Map<String, ProcessStatus> statuses, @Nullable Venue venue) {}
+            Map<String, ProcessStatus> statuses, @Nullable Venue venue, @Nullable String refusal) {}
 
     private static final class Round {
         final Set<String> unasked;
@@ -74,7 +75,10 @@ final class StatusProbe implements Agent {
         if (round.statuses.size() < round.wanted && nowNanos < round.deadlineNanos) {
             return false;
         }
-        round.done.complete(new Answers(Map.copyOf(round.statuses), inspector.venue()));
+        round.done.complete(new Answers(
+                Map.copyOf(round.statuses),
+                inspector.venue(),
+                round.wanted > 0 && round.statuses.isEmpty() ? inspector.lastRefusal() : null));
         return true;
     }
 }

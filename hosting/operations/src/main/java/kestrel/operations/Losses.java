@@ -25,7 +25,6 @@ import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
-import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetFrozen;
 
@@ -110,11 +109,11 @@ public final class Losses {
     }
 
     private void addOperation(long stamp, Operated done) {
+        if (done.operation().isHousekeeping()) {
+            return;
+        }
         Map<Column, Object> row = new EnumMap<>(Column.class);
         switch (done.operation()) {
-            case RetireBatch _ -> {
-                return;
-            }
             case SetFrozen freeze -> row.put(Column.ACCOUNT, freeze.account());
             case ReverseTrade reversal -> {
                 row.put(Column.PAIR, pair(reversal.pair()));

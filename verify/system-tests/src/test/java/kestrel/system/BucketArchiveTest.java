@@ -178,7 +178,7 @@ class BucketArchiveTest {
 
     @Test
     void aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole() throws IOException {
-        Path backup = scratch.resolve("backup");
+        Path backup = scratch.resolve("grown-backup");
         String trades;
         try (TestCluster cluster = new TestCluster(scratch.resolve("grown"))) {
             cluster.upAndFund();
@@ -199,7 +199,7 @@ class BucketArchiveTest {
             assertThat(cluster.succeed("archive")).contains("from the folder: 0");
             cluster.deleteArchiveFolder();
         }
-        Path found = scratch.resolve("found");
+        Path found = scratch.resolve("grown-found");
         Invocation.in(
                         found,
                         "restore",

@@ -9,8 +9,8 @@ With two partitions, `restore` named a time after a withdrawal that it undid. Th
 The backup had one stamp, which stood both for its last entry and for how far it is whole.
 
 **Fix.** The ledger and the sound partitions' feedback move the cut as the lanes do, and the ledger's records are listed where no lane has them. A snapshot of settlement is kept only if it is
-within what is known to have committed, or within the lanes' logs that were compared. The manifest has a second stamp, the earliest possible loss, which `restore` prints. The list has the operation in full, the reference and the fees.
+within the part of each lane's log that is kept. The first try went by its stamp, which says nothing of the later entries without trades that it has passed. The manifest has a second stamp, the earliest possible loss, which `restore` prints. The list has the operation in full, the reference and the fees.
 
-**Tests.** `BackupTest.aForcedRecoveryListsWhatOnlyTheLedgerHoldsAndSavesNoneOfIt` and `aForcedRecoveryClaimsNoTimeAfterWhatAPartitionMayHaveLost`. The cut by feedback was found by reading, and has no test of its own.
+**Tests.** `BackupTest.aForcedRecoveryListsWhatOnlyTheLedgerHoldsAndSavesNoneOfIt`, `aForcedRecoveryKeepsNoSnapshotOfSettlementThatHasPassedALostOrder` and `aForcedRecoveryClaimsNoTimeAfterWhatAPartitionMayHaveLost`. The cut by feedback was found by reading, and has no test of its own.
 
 **Cost.** The manifest has version 2. The list has three more columns, at its end.

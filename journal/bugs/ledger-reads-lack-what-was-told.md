@@ -8,8 +8,11 @@ The post-trade WebSocket said `"more":false` for as long as settlement's first t
 **Cause.** Each reader ended at the least of the leaders' commits. But a follower may learn of a commit, and feed the shards, before its leader does, and an idle partition stays behind until another asks it to go on.
 The feed took the first twin's answer.
 
-**Fix.** `ToldStamp` asks each partition's members for their last entry, committed or not, and takes the latest from any two that have recovered. Every reader, the audit and `backup` demand that stamp of every partition and wait for it.
+**Fix.** `ToldStamp` asks each partition's members for their last entry with work for a lane, committed or not, and takes the latest from any two that have recovered. Every reader, the audit and `backup` demand that stamp of every partition and wait for it.
 Asking the leader for its last entry would not do, since it may have been deposed. When a twin says that the ledger ends, the feed asks the other too.
+
+Two first tries were wrong. With the stamp of the very last entry, each read made an idle partition log an empty entry, which the next read then demanded of the others, so a venue at rest never stopped
+taking snapshots; only entries with work for a lane count now. And `backup` asked for the stamp before it fetched the snapshots. Settlement's had then passed later entries, and `RunbookTest` restored a venue that stopped with `broken invariant`.
 
 **Tests.** `CurrentReadsTest`. The tester's script found no fill missing in 1,491 reads.
 

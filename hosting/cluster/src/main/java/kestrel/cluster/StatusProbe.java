@@ -22,7 +22,9 @@ final class StatusProbe implements Agent {
 
     /** @param refusal why a process would not open a link, if none has answered */
     record Answers(
-            Map<String, ProcessStatus> statuses, @Nullable Venue venue, @Nullable String refusal) {}
+            Map<String, ProcessStatus> statuses,
+            @Nullable Venue venue,
+            @Nullable String refusal) {}
 
     private static final class Round {
         final Set<String> unasked;

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.audit.Entries;
 import kestrel.audit.Overtaken;
 import kestrel.audit.Survey;
@@ -77,7 +78,6 @@ public final class Backup {
      */
     public static Manifest take(Site site, Path path, @Nullable Path earlier) {
         site.await("funds leaders", () -> Site.unless(site.survey().committedStamp() > 0, "a partition has none"));
-        long told = site.remote.currentSurvey().committedStamp();
         Backup backup = new Backup(site, path);
         Manifest manifest = backup.orDelete(() -> {
             backup.fetchSnapshots((_, _) -> true);
@@ -85,9 +85,17 @@ public final class Backup {
                 backup.reuseLedger(earlier);
             }
             // Every batch up to one stamp is a closed set: no result in it comes from a later batch of any partition.
-            long stamp = backup.headers.values().stream()
-                    .mapToLong(SnapshotHeader::stamp)
-                    .reduce(told, Math::max);
+            // It is asked for after the snapshots, since settlement's has passed entries that are later than its own
+            // stamp.
+            Survey survey = site.remote.currentSurvey();
+            long stamp = LongStream.concat(
+                            backup.headers.values().stream().mapToLong(SnapshotHeader::stamp),
+                            IntStream.range(0, backup.partitions)
+                                    .boxed()
+                                    .flatMap(partition -> survey.copies(ServiceNames.funds(partition)).stream())
+                                    .mapToLong(copy -> copy.status().watermark()))
+                    .max()
+                    .orElseThrow();
             site.await("every partition to commit", () -> {
                 site.demand(stamp);
                 return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");

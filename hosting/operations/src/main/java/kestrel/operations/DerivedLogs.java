@@ -22,6 +22,10 @@ record DerivedLogs(Site site, Survey survey) {
                 .orElse(SnapshotHeader.empty(0));
     }
 
+    long laneStart(int lane) {
+        return Backup.furthest(survey, survey.wiring().service(lane)).status().start();
+    }
+
     long laneEnd(int lane) {
         return Backup.furthest(survey, survey.wiring().service(lane)).status().end();
     }

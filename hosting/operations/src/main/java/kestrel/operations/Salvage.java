@@ -67,6 +67,9 @@ public final class Salvage {
     private final Losses losses;
     /** For each funds partition, where the part that is kept ends. */
     private final List<Long> keptEnds = new ArrayList<>();
+    /** For each lane, where the part of its log that is kept ends. */
+    private final Map<Integer, Long> keptLaneEnds = new HashMap<>();
+
     /** For each lane, the batches whose loss its own log has shown. */
     private final Map<Integer, Set<Long>> listed = new HashMap<>();
     /** Everything later than this is dropped. */
@@ -318,10 +321,14 @@ public final class Salvage {
 
     private void listLane(int lane) {
         if (cut == Long.MAX_VALUE) {
+            keptLaneEnds.put(lane, derived.laneEnd(lane));
             return;
         }
-        derived.readLane(lane, (stamp, entry, _) -> {
-            if (stamp > cut) {
+        keptLaneEnds.put(lane, derived.laneStart(lane));
+        derived.readLane(lane, (stamp, entry, after) -> {
+            if (stamp <= cut) {
+                keptLaneEnds.put(lane, after.position());
+            } else {
                 listed.computeIfAbsent(lane, _ -> new HashSet<>()).add(stamp);
                 if (lane < wiring.shards()) {
                     losses.addResults(stamp, entry);
@@ -375,10 +382,9 @@ public final class Salvage {
             return false;
         }
         if (service.equals(ServiceNames.SETTLEMENT)) {
-            // Beyond what is known to have committed, only the lanes' logs have been compared with the survivors.
-            return header.stamp() <= commonStamp()
-                    || IntStream.rangeClosed(0, wiring.shards())
-                            .allMatch(lane -> header.input(lane).position() <= derived.laneEnd(lane));
+            // Its stamp does not tell, since it has also passed later entries that had no trades.
+            return IntStream.rangeClosed(0, wiring.shards())
+                    .allMatch(lane -> header.input(lane).position() <= keptLaneEnds.getOrDefault(lane, 0L));
         }
         return service.startsWith("funds-")
                 || IntStream.range(0, prefixes.size())

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
+import kestrel.cli.input.OrderFile;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
@@ -126,6 +128,39 @@ class BackupTest {
         }
         try (TestCluster restored = restore("saved", "restored")) {
             assertThat(restored.succeed("trades")).isEqualTo(kept);
+            restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void aForcedRecoveryKeepsNoSnapshotOfSettlementThatHasPassedALostOrder() throws IOException {
+        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            cluster.succeed("ready-to-stop", "funds-2");
+            cluster.handle.processes().stop(List.of("funds-2"));
+            Path resting = Files.writeString(
+                    files.resolve("resting.csv"), OrderFile.COLUMNS + "\n0,1,new,999999,BTC-USD,buy,limit,gtc,1,1,\n");
+            cluster.succeed("send", "--file=" + resting);
+            long shardsEnd = Stream.of("shard-0", "shard-1")
+                    .mapToLong(shard -> cluster.logOf("matching-0", shard).end())
+                    .sum();
+            // Settlement saves its state only now, with no trade since the last that survives.
+            Path file = cluster.folder.path().resolve("cluster.toml");
+            Files.writeString(file, Files.readString(file).replace("[tuning]", "[tuning]\nsnapshot_interval_ms = 300"));
+            cluster.handle.processes().stop(List.of("settlement-0"));
+            cluster.handle.start(List.of("settlement-0"), Duration.ofMinutes(3));
+            TestCluster.await(() -> cluster.logOf("settlement-0", "settlement").snapshots().stream()
+                    .anyMatch(kept -> kept.header().input(0).position()
+                                    + kept.header().input(1).position()
+                            >= shardsEnd));
+            loseDisks(cluster, List.of("funds-0", "funds-1"));
+
+            assertThat(forceRecover(cluster)).anyMatch(row -> row.contains(",999999,"));
+        }
+        try (TestCluster restored = restore("saved", "restored")) {
+            restored.succeed("venue open");
+            restored.trade(200);
             restored.succeed("audit");
         }
     }

@@ -18,7 +18,8 @@ class StrangerTest {
             Files.writeString(secret, Files.readString(secret).replace("secret = \"", "secret = \"0"));
 
             // On a busy host no handshake may fit into one run's patience.
-            TestCluster.await(() -> cluster.run("status").err().matches("(?s).*cannot talk to .*the cluster's secret.*"));
+            TestCluster.await(
+                    () -> cluster.run("status").err().matches("(?s).*cannot talk to .*the cluster's secret.*"));
         }
     }
 }

@@ -16,12 +16,13 @@ import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Address;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 import kestrel.web.Json;
 
-/** One round, as the page's JSON. Counts are totals, from which the page makes rates. */
+/** One round, as the page's JSON for one key. Counts are totals, from which the page makes rates. */
 final class Picture {
     private static final Vitals NOTHING = new Vitals();
 
@@ -35,13 +36,15 @@ final class Picture {
 
     private final Round round;
     private final Venue venue;
+    private final Key key;
     private final Function<Address, String> urls;
     /** By funds partition: the latest time that any of its members has committed. */
     private final Map<String, Long> committedMicros = new HashMap<>();
 
     private final long frontierMicros;
 
-    Picture(Round round, Venue venue, Function<Address, String> urls) {
+    Picture(Round round, Venue venue, Key key, Function<Address, String> urls) {
+        this.key = key;
         this.round = round;
         this.venue = venue;
         this.urls = urls;
@@ -68,7 +71,12 @@ final class Picture {
         out.endArray().name("settlement").object();
         writeService(ServiceNames.SETTLEMENT, venue.placement().settlement(), out)
                 .endObject();
-        writeAssets(out);
+        // The totals are of all accounts, and include the fee account's balances.
+        boolean seesAssets = key.covers(0, Long.MAX_VALUE);
+        out.flag("sees_assets", seesAssets);
+        if (seesAssets) {
+            writeAssets(out);
+        }
         writeRestrictions(out);
     }
 
@@ -80,7 +88,9 @@ final class Picture {
             out.number("shard", pair.shard()).endObject();
         }
         out.endArray().name("frozen").array();
-        venue.frozen().forEach(account -> out.text(account.toString()));
+        venue.frozen().stream()
+                .filter(account -> key.covers(account, account))
+                .forEach(account -> out.text(account.toString()));
         out.endArray();
     }
 

@@ -48,7 +48,7 @@ public final class WebConsole {
         exchange.require(Key.Access.OPERATE);
         exchange.ask(0, watcher::look, round -> {
             Json out = new Json().object().text("gateway", doors.name());
-            new Picture(round, doors.directory().venue(), doors.site()::url).write(out);
+            new Picture(round, doors.directory().venue(), exchange.login().key(), doors.site()::url).write(out);
             exchange.answer(200, out.endObject());
         });
     }

@@ -24,7 +24,7 @@ let accountAsked = 0;
 function showAssets(state) {
   if (!state.assets) {
     show(byId('assets-note'));
-    show(byId('assets'), hint('This gateway reaches no live settlement twin.'));
+    show(byId('assets'), hint(state.sees_assets ? 'This gateway reaches no live settlement twin.' : 'Only a key for all accounts sees the totals.'));
     return;
   }
   const isOff = asset => asset.held !== asset.net_deposits;

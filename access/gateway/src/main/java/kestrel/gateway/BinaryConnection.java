@@ -49,7 +49,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private int toldImpairment;
     private long heardSweep;
-    private long sliceBytes;
+    private Accounts followed = Accounts.none();
 
     BinaryConnection(BinaryDoor door) {
         this.door = door;
@@ -336,21 +336,30 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         switch (message) {
             case ClientMessage.Ping _ -> sendStatus();
             case ClientMessage.Subscribe(Accounts accounts, ReportCursor cursor, boolean withNotices)
-            when subscription == null -> {
-                sliceBytes = (long) SLICE_BYTES * accounts.slices().size();
-                subscription = user.services.reports.subscribe(user.key, accounts, cursor, withNotices, this);
-                if (connection == null) {
-                    user.services.reports.close(subscription);
-                } else if (!subscription.accounts.isEmpty()) {
-                    user.services.reports.horizon.check(
-                            subscription, caller -> user.services.forwarder.open(user.key, caller));
-                }
-                sendStatus();
-            }
+            when subscription == null ->
+                subscribe(user, accounts.within(user.key.firstAccount(), user.key.lastAccount()), cursor, withNotices);
             case ClientMessage.Sync(long id, List<Long> stamps)
             when subscription != null -> user.services.reports.sync(subscription, id, stamps);
             default -> throw new MalformedException("log on once, then subscribe once, and only then sync");
         }
+    }
+
+    private void subscribe(LoggedOn user, Accounts accounts, ReportCursor cursor, boolean withNotices) {
+        if (!SliceShares.canFit(accounts)) {
+            throw new MalformedException(SliceShares.RULE);
+        }
+        if (!door.slices.tryTake(user.key.id(), accounts)) {
+            close(Closure.TOO_MANY_CONNECTIONS, SliceShares.RULE);
+            return;
+        }
+        followed = accounts;
+        subscription = user.services.reports.subscribe(user.key, accounts, cursor, withNotices, this);
+        if (connection == null) {
+            user.services.reports.close(subscription);
+        } else if (!subscription.accounts.isEmpty()) {
+            user.services.reports.horizon.check(subscription, caller -> user.services.forwarder.open(user.key, caller));
+        }
+        sendStatus();
     }
 
     private void send(GatewayMessage message) {
@@ -375,7 +384,10 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     /** Returns false if the budget has evicted this connection. Buffers are about twice what they hold. */
     private boolean count(long unsentBytes) {
-        return meter == null || meter.set(2 * unsentBytes + notices.heldBytes() + sliceBytes);
+        return meter == null
+                || meter.set(2 * unsentBytes
+                        + notices.heldBytes()
+                        + (long) SLICE_BYTES * followed.slices().size());
     }
 
     private void close(Closure closure, String detail) {
@@ -390,6 +402,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private void release() {
         if (connection != null && loggedOn != null) {
             door.shares.release(loggedOn.key.id());
+            if (!followed.isEmpty()) {
+                door.slices.release(loggedOn.key.id(), followed);
+            }
         }
         connection = null;
         door.holding.remove(this);

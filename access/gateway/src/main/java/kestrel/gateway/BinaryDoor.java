@@ -30,6 +30,7 @@ final class BinaryDoor implements Agent {
     final Platform platform;
     final Limits limits;
     final ConnectionShares shares;
+    final SliceShares slices = new SliceShares();
     final MemoryBudget memory;
     final BugNotes bugs;
     /** Any thread adds to it. */

@@ -12,14 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the subscriptions of an account, in time that grows with their number and the logarithm of all the rest. Slices
- * are grouped by modulus and residue, and each group is an interval tree laid out in a sorted array.
+ * are grouped by modulus and residue, and each group is an interval tree laid out in a sorted array. So a lookup meets no
+ * slice that lacks the account. It does visit every modulus, and {@link SliceShares} bounds those.
  */
 final class SubscriptionIndex {
-    /** A lookup visits every modulus, so slices with rarer ones are filed, and then filtered, as plain ranges. */
-    private static final int MAX_MODULI = 8;
-
     /** So few slices are quicker to compare all at once, without the branches of a search. */
     private static final int FEW_SLICES = 16;
+
+    private static final Comparator<Accounts.Slice> BY_GROUP_THEN_FIRST = Comparator.comparingInt(
+                    Accounts.Slice::modulus)
+            .thenComparingInt(Accounts.Slice::residue)
+            .thenComparingLong(Accounts.Slice::first);
 
     private record Item(Accounts.Slice slice, Subscription subscription) {}
 
@@ -29,6 +32,8 @@ final class SubscriptionIndex {
     static final class Matches {
         Subscription[] found = new Subscription[4];
         int count;
+        /** The slices that it looked at, as a measure of its work. */
+        int considered;
 
         private void add(Subscription subscription) {
             if (count == found.length) {
@@ -49,9 +54,9 @@ final class SubscriptionIndex {
     }
 
     void add(Subscription subscription) {
-        for (Accounts.Slice slice : subscription.accounts.slices()) {
+        for (Accounts.Slice slice : joined(subscription.accounts)) {
             Modulus modulus = modulusFor(slice.modulus());
-            Group group = modulus.residues.computeIfAbsent(slice.residue() % modulus.value, _ -> new Group());
+            Group group = modulus.residues.computeIfAbsent(slice.residue(), _ -> new Group());
             group.items.add(new Item(slice, subscription));
             group.built = false;
         }
@@ -78,6 +83,7 @@ final class SubscriptionIndex {
     /** Each subscription once, and only those that the feed serves. */
     void find(long account, Feed feed, Matches matches) {
         matches.count = 0;
+        matches.considered = 0;
         lookups++;
         if (onlyGroup != null) {
             onlyGroup.find(account, feed, matches);
@@ -92,6 +98,27 @@ final class SubscriptionIndex {
         }
     }
 
+    /** The same accounts, with no two slices of one group overlapping, so that a group finds a subscription once. */
+    private static List<Accounts.Slice> joined(Accounts accounts) {
+        List<Accounts.Slice> joined = new ArrayList<>();
+        for (Accounts.Slice next :
+                accounts.slices().stream().sorted(BY_GROUP_THEN_FIRST).toList()) {
+            Accounts.Slice last = joined.isEmpty() ? null : joined.getLast();
+            if (last != null
+                    && last.modulus() == next.modulus()
+                    && last.residue() == next.residue()
+                    && last.last() >= next.first()) {
+                joined.set(
+                        joined.size() - 1,
+                        new Accounts.Slice(
+                                last.first(), Math.max(last.last(), next.last()), last.modulus(), last.residue()));
+            } else {
+                joined.add(next);
+            }
+        }
+        return joined;
+    }
+
     private void noteOnlyGroup() {
         onlyGroup = moduli.size() == 1 && moduli.getFirst().value == 1
                 ? moduli.getFirst().residues.get(0)
@@ -103,9 +130,6 @@ final class SubscriptionIndex {
             if (modulus.value == value) {
                 return modulus;
             }
-        }
-        if (value != 1 && moduli.size() >= MAX_MODULI) {
-            return modulusFor(1);
         }
         moduli.add(new Modulus(value, new Int2ObjectHashMap<>()));
         return moduli.getLast();
@@ -167,6 +191,7 @@ final class SubscriptionIndex {
 
         private void consider(Item item, long account, Feed feed, Matches matches) {
             Subscription subscription = item.subscription;
+            matches.considered++;
             if (item.slice.contains(account)
                     && subscription.feeds[feed.shard] == feed
                     && subscription.lastLookup != lookups) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
@@ -14,6 +16,7 @@ import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
+import kestrel.protocol.client.Accounts;
 import org.junit.jupiter.api.Test;
 
 /** What one client does costs only that client. */
@@ -40,6 +43,44 @@ class ContainmentTest {
             user.finish();
             assertThat(user.of(Event.RESTING)).hasSize(count);
         }
+    }
+
+    @Test
+    void aKeyHasItsShareOfModuliAndAnotherKeyHasItsOwn() {
+        Rig rig = new Rig();
+        List<Rig.User> held = IntStream.range(0, SliceShares.MAX_MODULI)
+                .mapToObj(i -> rig.connect(Rig.optionsFor(0).accounts(Accounts.modulo(2 + i, 0))))
+                .toList();
+        Rig.User surplus = rig.new User(Rig.optionsFor(0).accounts(Accounts.modulo(100, 0)));
+        rig.await(() -> surplus.client.describe().contains(SliceShares.RULE));
+        assertThat(surplus.client.isReady()).isFalse();
+        ClientOptions other = new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret");
+        assertThat(rig.connect(other.accounts(Accounts.modulo(100, 0))).client.isReady())
+                .isTrue();
+
+        held.getFirst().host.kill();
+        rig.await(surplus.client::isReady);
+
+        Accounts tooMany = IntStream.rangeClosed(0, SliceShares.MAX_MODULI)
+                .mapToObj(i -> Accounts.modulo(2 + i, 0))
+                .reduce(Accounts.none(), Accounts::plus);
+        assertThat(rig.connect(Rig.optionsFor(1).accounts(tooMany)).failure()).isEqualTo("malformed");
+    }
+
+    @Test
+    void aKeysSlicesAndFurtherModuliAreBounded() {
+        SliceShares shares = new SliceShares();
+        Accounts many = new Accounts(Collections.nCopies(Accounts.MAX_SLICES, new Accounts.Slice(0, 9, 1, 0)));
+        Accounts mixed = Accounts.modulo(2, 0).plus(Accounts.modulo(3, 0));
+
+        assertThat(IntStream.range(0, 1000)
+                        .filter(_ -> shares.tryTake("many", many))
+                        .count())
+                .isEqualTo(SliceShares.MAX_SLICES / Accounts.MAX_SLICES);
+        assertThat(IntStream.range(0, 1000)
+                        .filter(_ -> shares.tryTake("mixed", mixed))
+                        .count())
+                .isEqualTo(SliceShares.MAX_FURTHER_MODULI);
     }
 
     @Test

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,27 @@ class SubscriptionIndexTest {
                                         .toList());
                     });
         }
+    }
+
+    @Test
+    void aLookupMeetsNoSliceThatLacksTheAccountAndNoneTwice() {
+        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        SubscriptionIndex index = new SubscriptionIndex();
+        Accounts overlapping = LongStream.range(0, Accounts.MAX_SLICES)
+                .mapToObj(last -> Accounts.range(0, 7 + last))
+                .reduce(Accounts.none(), Accounts::plus);
+        Stream.concat(IntStream.range(11, 26).mapToObj(modulus -> Accounts.modulo(modulus, 0)), Stream.of(overlapping))
+                .forEach(accounts -> {
+                    Subscription added = new Subscription(accounts, new ReportCursor(1), true, UNUSED, new FanOut());
+                    added.feeds[0] = feed;
+                    index.add(added);
+                });
+
+        SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
+        index.find(7, feed, matches);
+
+        assertThat(matches.count).isOne();
+        assertThat(matches.considered).isOne();
     }
 
     private static Accounts slice(Random random) {

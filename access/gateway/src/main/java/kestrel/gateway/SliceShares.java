@@ -1,0 +1,65 @@
+package kestrel.gateway;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import kestrel.protocol.client.Accounts;
+
+/** Bounds what each key's subscriptions add to the work of the {@link SubscriptionIndex}, which every event pays for. */
+final class SliceShares {
+    /** A lookup visits each. */
+    static final int MAX_MODULI = 16;
+
+    /** Those of a subscription beyond its first, for each of which a lookup may find it once more. */
+    static final int MAX_FURTHER_MODULI = 256;
+
+    /** A change sorts them again. */
+    static final int MAX_SLICES = 1 << 16;
+
+    static final String RULE = "a key's subscriptions on a gateway may have " + MAX_SLICES + " slices, " + MAX_MODULI
+            + " different moduli, and " + MAX_FURTHER_MODULI + " moduli beyond the first of each";
+
+    private static final class Share {
+        final Map<Integer, Integer> moduli = new HashMap<>();
+        int furtherModuli;
+        int slices;
+
+        void add(Accounts accounts, int sign) {
+            List<Integer> used = moduliOf(accounts);
+            used.forEach(modulus -> moduli.merge(modulus, sign, (had, more) -> had + more == 0 ? null : had + more));
+            furtherModuli += sign * Math.max(0, used.size() - 1);
+            slices += sign * accounts.slices().size();
+        }
+    }
+
+    private final Map<String, Share> shares = new HashMap<>();
+
+    /** Whether it could be served if the key had no other. */
+    static boolean canFit(Accounts accounts) {
+        return moduliOf(accounts).size() <= MAX_MODULI;
+    }
+
+    boolean tryTake(String keyId, Accounts accounts) {
+        Share share = shares.computeIfAbsent(keyId, _ -> new Share());
+        share.add(accounts, 1);
+        boolean fits = share.moduli.size() <= MAX_MODULI
+                && share.furtherModuli <= MAX_FURTHER_MODULI
+                && share.slices <= MAX_SLICES;
+        if (!fits) {
+            share.add(accounts, -1);
+        }
+        return fits;
+    }
+
+    void release(String keyId, Accounts accounts) {
+        Objects.requireNonNull(shares.get(keyId)).add(accounts, -1);
+    }
+
+    private static List<Integer> moduliOf(Accounts accounts) {
+        return accounts.slices().stream()
+                .map(Accounts.Slice::modulus)
+                .distinct()
+                .toList();
+    }
+}

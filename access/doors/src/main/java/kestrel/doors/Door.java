@@ -5,12 +5,8 @@ import io.netty.channel.Channel;
 /** A protocol that a gateway serves on a port of its own. */
 @FunctionalInterface
 public interface Door {
+    /** Of those that have shown a key. A door bounds the others with {@link Doors#memory}. */
     int MAX_CONNECTIONS = 10_000;
-
-    /** Further connections are closed at once. A door that bounds those without a key by itself has room for them on top. */
-    default int maxSockets() {
-        return MAX_CONNECTIONS;
-    }
 
     /** Whether it can turn requests down itself while the gateway has yet to reach funds. If not, connections are closed. */
     default boolean answersWithoutVenue() {

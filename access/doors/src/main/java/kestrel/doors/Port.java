@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
+import kestrel.platform.MemoryBudget;
 import kestrel.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class Port extends ChannelInboundHandlerAdapter {
 
     /** More wait in the kernel, or a busy thread would take on so many at once that it evicts some before it has read them. */
     private static final int MAX_UNREGISTERED = 128;
+
+    /** The doors' own limits come first. Strangers that they have evicted take a moment to go. */
+    private static final int MAX_SOCKETS = Door.MAX_CONNECTIONS + 2 * MemoryBudget.MAX_STRANGERS;
 
     private final Doors doors;
     private final String name;
@@ -86,7 +90,7 @@ final class Port extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        if (door != null && connections.get() >= door.maxSockets()) {
+        if (connections.get() >= MAX_SOCKETS) {
             channel.unsafe().closeForcibly();
             return;
         }

@@ -14,6 +14,9 @@ public interface ClientSocket {
 
     void write(ByteBuf bytes);
 
+    /** The peer has a seat, and is no longer one of the strangers that make room for each other. */
+    default void onSeated() {}
+
     void pauseReading(boolean paused);
 
     /** Closes once what has been written has left. */

@@ -206,6 +206,7 @@ public final class Connection {
             if (seat == null) {
                 throw new Logon.Refused("too_many_connections: this key has its share of the gateway's sessions");
             }
+            socket.onSeated();
             session = new Session(this, logon, seat);
         } catch (InvalidField | Logon.Refused e) {
             refuseLogon(venue, firm, seq, String.valueOf(e.getMessage()));

@@ -1,8 +1,6 @@
 package kestrel.fix;
 
 import io.netty.channel.Channel;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +26,12 @@ public final class FixDoor implements Door {
     public void accept(Channel channel, DoorLoop loop) {
         DoorThread thread = new LoopThread(loop, channel.eventLoop());
         Wire wire = wires.computeIfAbsent(loop, _ -> new Wire());
-        channel.pipeline().addLast(new NettySocket(channel, socket -> new Connection(socket, thread, wire, seats)));
+        channel.pipeline()
+                .addLast(new NettySocket(
+                        channel,
+                        loop.doors().memory(),
+                        loop::post,
+                        socket -> new Connection(socket, thread, wire, seats)));
     }
 
     private record LoopThread(DoorLoop loop, ScheduledExecutorService timers) implements DoorThread {
@@ -70,9 +73,7 @@ public final class FixDoor implements Door {
 
         @Override
         public void onBug(RuntimeException bug) {
-            StringWriter trace = new StringWriter();
-            bug.printStackTrace(new PrintWriter(trace));
-            platform().note("a FIX connection was ended by a fault in the gateway: " + trace);
+            loop.noteBug(bug);
         }
     }
 }

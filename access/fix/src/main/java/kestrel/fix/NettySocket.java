@@ -5,9 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import kestrel.doors.Doors;
+import kestrel.platform.MemoryBudget;
+import org.jspecify.annotations.Nullable;
 
 /** A real socket, and its events. */
 final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSocket {
@@ -17,16 +20,28 @@ final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSo
     private final Channel channel;
     private final Connection connection;
 
-    NettySocket(Channel channel, Function<ClientSocket, Connection> connection) {
+    private final MemoryBudget.Holder stranger;
+    private MemoryBudget.@Nullable Meter beforeLogon;
+    private long bytesBeforeLogon;
+
+    NettySocket(Channel channel, MemoryBudget memory, Executor loop, Function<ClientSocket, Connection> connection) {
         this.channel = channel;
+        stranger = memory.open(() -> loop.execute(this::close));
+        beforeLogon = stranger.newMeter();
+        var _ = channel.closeFuture().addListener(_ -> stranger.close());
         this.connection = connection.apply(this);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
+        int size = bytes.readableBytes();
         try {
             connection.onBytes(bytes);
+            if (beforeLogon != null) {
+                bytesBeforeLogon += size;
+                var _ = beforeLogon.set(2 * bytesBeforeLogon);
+            }
         } finally {
             bytes.release();
         }
@@ -66,6 +81,12 @@ final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSo
     @Override
     public void write(ByteBuf bytes) {
         var _ = channel.writeAndFlush(bytes);
+    }
+
+    @Override
+    public void onSeated() {
+        stranger.close();
+        beforeLogon = null;
     }
 
     @Override

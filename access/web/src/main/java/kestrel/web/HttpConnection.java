@@ -110,6 +110,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         if (overShare) {
             throw HttpError.noShare();
         }
+        // The channel's listeners keep this object, which must not keep the request.
+        serving = null;
         shift.forget(this);
         channel.pipeline().remove(doorstep).remove(this);
     }

@@ -9,7 +9,6 @@ import kestrel.doors.Door;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Doors;
 import kestrel.platform.ConnectionShares;
-import kestrel.platform.MemoryBudget;
 
 /** A gateway's HTTP and WebSocket door. */
 public final class WebDoor implements Door {
@@ -24,12 +23,6 @@ public final class WebDoor implements Door {
         prices = new Prices(doors.marketData());
         ledger = new LedgerPages(doors.site().spec(), source);
         routes = Stream.concat(Api.routes().stream(), more.stream()).toList();
-    }
-
-    @Override
-    public int maxSockets() {
-        // Strangers that have been evicted take a moment to go.
-        return MAX_CONNECTIONS + 2 * MemoryBudget.MAX_STRANGERS;
     }
 
     @Override

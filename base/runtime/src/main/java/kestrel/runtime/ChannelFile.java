@@ -9,6 +9,7 @@ import kestrel.platform.DiskFile;
 /** An open file. Several threads may use it at once. */
 final class ChannelFile implements DiskFile {
     private static final int PIECE_BYTES = 512 * 1024;
+    private static final int PAGE_BYTES = 4096;
 
     /** Given a heap buffer, the JDK would keep a direct one as large as the largest call, for each thread. */
     private static final ThreadLocal<ByteBuffer> PIECE =
@@ -17,8 +18,10 @@ final class ChannelFile implements DiskFile {
     private final Path path;
     private final FileChannel channel;
     private final boolean syncs;
+    private final boolean zeroesUnreadable;
 
-    ChannelFile(Path path, FileChannel channel, boolean syncs) {
+    ChannelFile(Path path, FileChannel channel, boolean syncs, boolean zeroesUnreadable) {
+        this.zeroesUnreadable = zeroesUnreadable;
         this.syncs = syncs;
         this.path = path;
         this.channel = channel;
@@ -39,7 +42,7 @@ final class ChannelFile implements DiskFile {
         int done = 0;
         try {
             while (done < length) {
-                int count = channel.read(piece.clear().limit(Math.min(length - done, PIECE_BYTES)), position + done);
+                int count = read(piece.clear().limit(Math.min(length - done, PIECE_BYTES)), position + done);
                 if (count < 0) {
                     break;
                 }
@@ -50,6 +53,23 @@ final class ChannelFile implements DiskFile {
             throw FolderDisk.failed("read", path, e);
         }
         return done;
+    }
+
+    private int read(ByteBuffer piece, long position) throws IOException {
+        try {
+            return channel.read(piece, position);
+        } catch (IOException e) {
+            if (!zeroesUnreadable || !channel.isOpen()) {
+                throw e;
+            }
+            int count = Math.min(piece.limit(), (int) (PAGE_BYTES - position % PAGE_BYTES));
+            try {
+                return channel.read(piece.clear().limit(count), position);
+            } catch (IOException _) {
+                piece.put(0, new byte[count]);
+                return count;
+            }
+        }
     }
 
     @Override

@@ -30,26 +30,36 @@ public final class FolderDisk implements Disk {
     private final Shredder shredder = new Shredder();
     private final Set<OpenOption> openOptions;
     private final boolean syncs;
+    private final boolean zeroesUnreadable;
     private volatile @Nullable Boolean directWritesFit;
 
     public FolderDisk(Path root) {
-        this(root, Set.of(READ, WRITE), true);
+        this(root, Set.of(READ, WRITE), true, false);
     }
 
-    private FolderDisk(Path root, Set<OpenOption> openOptions, boolean syncs) {
+    private FolderDisk(Path root, Set<OpenOption> openOptions, boolean syncs, boolean zeroesUnreadable) {
+        this.zeroesUnreadable = zeroesUnreadable;
         this.syncs = syncs;
         this.root = root.toAbsolutePath().normalize();
         this.openOptions = openOptions;
     }
 
+    /**
+     * For files that have checksums, and copies to be mended from. A page that cannot be read twice in a row reads as zeros,
+     * and so as damage. Writing over it is what cures a bad sector.
+     */
+    public static FolderDisk ofCopies(Path root) {
+        return new FolderDisk(root, Set.of(READ, WRITE), true, true);
+    }
+
     /** Its files open without the right to write them. */
     public static FolderDisk readOnly(Path root) {
-        return new FolderDisk(root, Set.of(READ), true);
+        return new FolderDisk(root, Set.of(READ), true, false);
     }
 
     /** Only for files that nobody would miss. Their writes stay in the page cache, and out of the way of real logs. */
     public static FolderDisk unsynced(Path root) {
-        return new FolderDisk(root, Set.of(READ, WRITE), false);
+        return new FolderDisk(root, Set.of(READ, WRITE), false, false);
     }
 
     /** As {@link Files#createDirectories}, but each new name survives power loss. */
@@ -66,7 +76,7 @@ public final class FolderDisk implements Disk {
     public DiskFile open(String path) {
         Path file = resolve(path);
         try {
-            return new ChannelFile(file, FileChannel.open(file, openOptions), syncs);
+            return new ChannelFile(file, FileChannel.open(file, openOptions), syncs, zeroesUnreadable);
         } catch (IOException e) {
             throw failed("open", file, e);
         }
@@ -91,7 +101,8 @@ public final class FolderDisk implements Disk {
             synchronized (this) {
                 createFolders(Objects.requireNonNull(file.getParent()));
             }
-            return new ChannelFile(file, FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING), syncs);
+            return new ChannelFile(
+                    file, FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING), syncs, zeroesUnreadable);
         } catch (IOException e) {
             throw failed("create", file, e);
         }

@@ -18,6 +18,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderDiskTest {
+    /** Every read of a folder fails, as that of a bad sector does. */
+    @Test
+    void whatCannotBeReadIsZerosOnlyWhereItCanBeMended(@TempDir Path unreadable) throws IOException {
+        byte[] bytes = new byte[5000];
+        Arrays.fill(bytes, (byte) 1);
+        try (FileChannel channel = FileChannel.open(unreadable)) {
+            assertThatThrownBy(() -> new ChannelFile(unreadable, channel, true, false).read(10, bytes, 0, 5000))
+                    .isInstanceOf(UncheckedIOException.class);
+            assertThat(new ChannelFile(unreadable, channel, true, true).read(10, bytes, 0, 5000))
+                    .isEqualTo(5000);
+        }
+        assertThat(bytes).containsOnly(0);
+    }
+
     @Test
     void aLargeWriteIsReadBackUpToTheEndOfTheFile(@TempDir Path folder) {
         byte[] bytes = new byte[1_300_000];

@@ -16,6 +16,8 @@ public final class ArchiveTail {
 
     private final Folder folder;
     private final Archive archive;
+    /** The files as {@link #read} last listed them. */
+    private @Nullable Segments listed;
 
     public ArchiveTail(Folder folder, String processName) {
         this.folder = folder;
@@ -33,6 +35,9 @@ public final class ArchiveTail {
 
     /** Makes the archive hold a stretch of one segment, durably. Returns its end, or null if it does not read back. */
     public @Nullable Cursor extend(Segments log, Cursor from, long end, Block scratch) {
+        if (from.position() >= end) {
+            return from;
+        }
         Segments stored = new Segments(folder);
         Cursor missing = stored.scan(from, end, scratch);
         Long segment = log.starts().floor(from.position());
@@ -54,13 +59,33 @@ public final class ArchiveTail {
         return reached.position() == end ? reached : null;
     }
 
-    /** How far the files reach from a position without a gap, judged by their sizes. It looks no further than {@code enough}. */
-    public long reach(long from, long enough) {
-        long reached = from;
-        for (long end; reached < enough && (end = archive.fileEnd(reached)) > reached; ) {
-            reached = end;
+    public boolean isEmpty() {
+        return archive.segments().starts().isEmpty();
+    }
+
+    /** Fills a block with entries from a position, if any can be read. The caller checks the chain before them. */
+    public boolean read(long position, long limit, int wantedBytes, Block into) {
+        if (listed == null || !listed.read(position, limit, wantedBytes, into) || into.isEmpty()) {
+            listed = archive.segments();
+            return position < limit && listed.read(position, limit, wantedBytes, into) && !into.isEmpty();
         }
-        return reached;
+        return true;
+    }
+
+    /** Puts entries where they cannot be read. That is in their own file if possible, which another copy may be growing. */
+    public void mend(Block entries) {
+        Segments stored = archive.segments();
+        Cursor first = new Cursor(entries.start(), entries.chainAt(entries.start()));
+        Long start = stored.starts().floor(first.position());
+        listed = null;
+        if (growsInPlace() && start != null && first.position() <= stored.fileEnd(first.position())) {
+            long end = Math.min(
+                    entries.end(), Objects.requireNonNullElse(stored.starts().higher(start), Long.MAX_VALUE));
+            SegmentRepair.write(stored, start, entries, end);
+        } else {
+            archive.patch(first, entries);
+            archive.keep(first);
+        }
     }
 
     /** Deletes the files that end at or before a position, where files can be deleted. */

@@ -24,15 +24,21 @@ final class SegmentRepair {
             start = position;
         }
         long end = Math.min(block.end(), next == null ? limit : Math.min(limit, next));
+        write(segments, start, block, end);
+        return end;
+    }
+
+    /** Writes a block's entries up to {@code end}, and the chain before them, into the segment at {@code start}. */
+    static void write(Segments segments, long start, Block block, long end) {
+        long position = block.start();
         try (DiskFile file = segments.folder().disk().open(segments.path(start))) {
             if (position == start) {
-                segments.writeHeader(file, cursor);
+                segments.writeHeader(file, new Cursor(position, block.chainAt(position)));
             }
             long offset = Segments.HEADER_BYTES + position - start - Block.CHAIN_BYTES;
             file.write(offset, block.array(), 0, (int) (end - position) + Block.CHAIN_BYTES);
             file.sync();
         }
-        return end;
     }
 
     /** Makes a segment start at a cursor inside another, with all that the other's file holds from there on. */

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import kestrel.platform.DiskFile;
 import kestrel.protocol.Bytes;
@@ -112,6 +113,14 @@ public final class Segments {
         try (DiskFile file = openIfPresent(start)) {
             return start + (file == null ? 0 : Math.max(0, file.size() - HEADER_BYTES));
         }
+    }
+
+    /** The start of the last segment whose file has been deleted by someone else, or -1. */
+    public long lastDeleted() {
+        NavigableSet<Long> gone = new TreeSet<>(starts);
+        folder.numbers(SUFFIX).forEach(gone::remove);
+        gone.removeIf(start -> !starts.contains(start) || folder.disk().exists(path(start)));
+        return gone.isEmpty() ? -1 : gone.last();
     }
 
     Folder folder() {

@@ -2,10 +2,12 @@ package kestrel.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import kestrel.platform.DiskFile;
+import kestrel.platform.Worker;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.state.Memory;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot files of one service: the newest, and one to fall back on. Files are numbered in the order written.
- * Every call but {@link #kept} blocks, and only one thread makes them at a time.
+ * Every call that touches a file blocks, and only one thread makes them at a time.
  */
 public final class Snapshots {
     private static final String SUFFIX = ".snapshot";
@@ -29,6 +31,7 @@ public final class Snapshots {
 
     private final Folder folder;
     private final Consumer<String> onDamage;
+    private final Loans loans = new Loans();
     private volatile List<Kept> kept = List.of();
     private long nextNumber = 1;
 
@@ -131,10 +134,36 @@ public final class Snapshots {
         }
         List<Kept> surplus = new ArrayList<>();
         while (all.size() > KEPT) {
-            surplus.add(all.remove(keepsOldest ? 1 : 0));
+            surplus.add(all.remove(keepsOldest && all.size() == KEPT + 1 ? 1 : 0));
         }
         kept = List.copyOf(all);
-        surplus.forEach(old -> folder.disk().discard(path(old.number())));
+        surplus.removeIf(loans::holds);
+        discard(surplus);
+    }
+
+    /** Finds a snapshot for another process, by its number or with zero the newest, and keeps its file until a time. */
+    public Optional<Kept> lend(long number, long untilNanos) {
+        return loans.lend(kept, number, untilNanos);
+    }
+
+    /** Has the worker delete the files that were left only for other processes. */
+    public void endLoans(long nowNanos, Worker worker) {
+        List<Kept> over = loans.expire(nowNanos);
+        if (!over.isEmpty()) {
+            worker.submit(() -> discard(over), () -> {});
+        }
+    }
+
+    public long diskBytes() {
+        long bytes = loans.bytes();
+        for (Kept snapshot : kept) {
+            bytes += snapshot.bytes();
+        }
+        return bytes;
+    }
+
+    private void discard(List<Kept> snapshots) {
+        snapshots.forEach(old -> folder.disk().discard(path(old.number())));
     }
 
     /**
@@ -163,9 +192,8 @@ public final class Snapshots {
     }
 
     public void deleteAll() {
-        List<Kept> old = kept;
         kept = List.of();
-        old.forEach(snapshot -> folder.disk().delete(path(snapshot.number())));
+        folder.numbers(SUFFIX).forEach(number -> folder.disk().delete(path(number)));
         folder.sync();
     }
 

@@ -22,7 +22,11 @@ final class Spares {
         this.folder = folder;
         this.options = options;
         for (long number : folder.numbers(SUFFIX)) {
-            ready.add(folder.numbered(number, SUFFIX));
+            if (ready.size() < options.spareSegments()) {
+                ready.add(folder.numbered(number, SUFFIX));
+            } else {
+                folder.disk().discard(folder.numbered(number, SUFFIX));
+            }
             nextNumber = number + 1;
         }
     }

@@ -66,6 +66,27 @@ class ArchiveTailTest {
         assertThat(readableFrom(512)).isEqualTo(1536);
     }
 
+    @Test
+    void hasNothingToDoForALogWithNoEntryYet() {
+        disk.create("funds-0/other").close();
+        Cursor start = Objects.requireNonNull(source.log.segments().startCursor(512));
+        assertThat(extend(0, start, 512)).isEqualTo(start);
+    }
+
+    @Test
+    void mendsDamageInPlaceAndAMissingFile() {
+        extend(0, extend(0, extend(0, Cursor.START, 512), 1024), 1536);
+        disk.delete(new Segments(folder).path(0));
+        disk.flipBit(new Segments(folder).path(1024), 200, 0);
+
+        for (long position : new long[] {0, 1024}) {
+            source.log.segments().read(position, 1536, 512, scratch);
+            members.getFirst().mend(scratch);
+        }
+        assertThat(new Segments(folder).starts()).containsExactly(0L, 512L, 1024L);
+        assertThat(readableFrom(0)).isEqualTo(1536);
+    }
+
     private Cursor extend(int member, Cursor from, long end) {
         return Objects.requireNonNull(members.get(member).extend(source.log.segments(), from, end, scratch));
     }

@@ -197,6 +197,17 @@ class LogTest {
     }
 
     @Test
+    void deletesSparesThatItMayNoLongerKeep() {
+        Cursor end = test.fill(40).getLast().end();
+        test.log.trim(2048);
+        test.upkeep.finish();
+        assertThat(test.folder.numbers(".spare")).isNotEmpty();
+
+        Log.open(new Segments(test.folder), end, new LogOptions(512, 1024, 0), test.writer, test.upkeep);
+        assertThat(test.folder.numbers(".spare")).isEmpty();
+    }
+
+    @Test
     void aHoleTakesNoDiskUntilItIsFilled() {
         List<Item> items = new TestLog(2).fill(40);
         test.disk.wipe();

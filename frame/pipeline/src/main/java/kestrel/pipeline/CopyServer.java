@@ -1,6 +1,7 @@
 package kestrel.pipeline;
 
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import kestrel.log.Block;
@@ -21,6 +22,8 @@ final class CopyServer {
     static final int BLOCK = 1;
     static final int TRIMMED = 2;
     private static final int PIECE_BYTES = 1 << 20;
+    /** How long a snapshot waits for the question for its next piece, while newer ones take its place. */
+    private static final long LOAN_NANOS = 10_000_000_000L;
 
     private final Host host;
     // Only the read worker fills it.
@@ -90,13 +93,29 @@ final class CopyServer {
             return;
         }
         Block entries = unusedBlocks.isEmpty() ? new Block(0) : unusedBlocks.pop();
-        source.store().readForArchive(from, limit, entries, found -> {
+        readForArchive(source.store(), from, limit, entries, found -> {
             Encoder out = newAnswer();
             if (found) {
                 entries.write(from.position(), entries.end(), out);
             }
             unusedBlocks.push(entries);
             send(out, answer);
+        });
+    }
+
+    private static void readForArchive(Store<?> store, Cursor from, long limit, Block into, Consumer<Boolean> done) {
+        Log log = Objects.requireNonNull(store.log());
+        if (store.archiver == null || from.position() < log.start()) {
+            store.read(from, limit, into, done);
+            return;
+        }
+        // If the storage is away on both, the other would take an empty folder for it, and fill that from this log.
+        store.archiver.isThere(there -> {
+            if (there && log.equals(store.log())) {
+                store.read(from, limit, into, done);
+            } else {
+                done.accept(false);
+            }
         });
     }
 
@@ -108,9 +127,7 @@ final class CopyServer {
         Snapshots snapshots = source == null ? null : source.store().snapshots();
         Optional<Snapshots.Kept> wanted = snapshots == null
                 ? Optional.empty()
-                : snapshots.kept().reversed().stream()
-                        .filter(kept -> number == 0 || kept.number() == number)
-                        .findFirst();
+                : snapshots.lend(number, host.platform().nanos() + LOAN_NANOS);
         if (snapshots == null || wanted.isEmpty()) {
             answer.accept(new Encoder());
         } else {
@@ -154,17 +171,7 @@ final class CopyServer {
             return;
         }
         Store<?> store = source.store();
-        store.verify(damage -> {
-            Consumer<String> done =
-                    gap -> answer.accept(new Encoder().text(damage).text(gap));
-            Log log = store.log();
-            if (store.archiver == null) {
-                done.accept("");
-            } else if (log == null) {
-                done.accept("its log is not open");
-            } else {
-                store.archiver.verify(log, done);
-            }
-        });
+        store.verify(damage -> store.verifyArchive(
+                gap -> answer.accept(new Encoder().text(damage).text(gap))));
     }
 }

@@ -238,7 +238,7 @@ public final class Host {
      *
      * @param urgentBytes the length of the whole pass if something waits for it, or else zero
      */
-    long bookScrub(long bytes, long urgentBytes) {
+    public long bookScrub(long bytes, long urgentBytes) {
         if (urgentBytes == 0) {
             return routineScrubPace.book(platform().nanos(), bytes);
         }

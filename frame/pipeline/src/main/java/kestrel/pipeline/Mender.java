@@ -122,13 +122,18 @@ final class Mender {
             doWithoutPeers();
             return;
         }
-        store.archiveReadable(log, peerStart, safe -> {
+        Consumer<Boolean> skip = safe -> {
             if (safe && !isClosed() && peerStart <= log.segments().starts().last()) {
                 log.skipTo(theirStart, () -> done.accept(true));
             } else {
                 fail();
             }
-        });
+        };
+        if (store.archiver == null) {
+            skip.accept(true);
+        } else {
+            store.archiver.rescue(log, peerStart, skip);
+        }
     }
 
     private void doWithoutPeers() {
@@ -138,7 +143,17 @@ final class Mender {
             return;
         }
         lookAtHomeAt = nowNanos + PATIENCE_NANOS;
-        store.readOwnCopies(log, position, block, found -> repairOr(found && follows(), this::doWithoutCopies));
+        long at = position;
+        Consumer<Boolean> use = found -> repairOr(found && follows(), this::doWithoutCopies);
+        host.snapshotWorker.submit(() -> store.tail.read(at, block), found -> {
+            // A new copy's log is one hole from zero on, which is not to be filled with the whole archive.
+            boolean isNew = at == 0 && log.missingBytes() > 2L * log.options().segmentBytes();
+            if (found || store.archiver == null || isNew) {
+                use.accept(found);
+            } else {
+                store.archiver.readAt(at, log.options(), block, use);
+            }
+        });
     }
 
     private void doWithoutCopies() {

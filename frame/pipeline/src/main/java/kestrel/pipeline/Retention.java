@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import kestrel.log.Log;
 import kestrel.pipeline.spec.Setting;
@@ -7,15 +8,20 @@ import kestrel.pipeline.spec.Setting;
 /** How much of a log others still need: its consumers by their pins, and resuming clients for a while. */
 final class Retention {
     private static final long ASK_PEERS_NANOS = 1_000_000_000;
+    private static final int ENDS_PER_GRACE = 16;
+    /** Just short of the share at which orders are refused, which the grace must not bring about. */
+    private static final double MOST_OF_BUDGET = 0.7;
+
+    private record End(long nanos, long position) {}
 
     private final Host host;
     private final String service;
     private final Store.Owner<?> owner;
     private final long graceNanos;
-    // The log's end at the last two multiples of the grace period.
-    private long olderEnd;
-    private long newerEnd;
-    private long markAt;
+    /** Where the log has ended lately, oldest first. */
+    private final ArrayDeque<End> ends = new ArrayDeque<>();
+    /** Resuming clients may need what follows. */
+    private long graceFrom;
 
     private long lastPinned;
     private long askPeersAt;
@@ -29,11 +35,7 @@ final class Retention {
 
     /** {@code recoverable} is how far the copy itself could do without its log. */
     void tick(long nowNanos, Log log, long recoverable) {
-        if (nowNanos >= markAt) {
-            markAt = nowNanos + graceNanos;
-            olderEnd = newerEnd;
-            newerEnd = log.end();
-        }
+        moveGrace(nowNanos, log.end());
         long pinned = pinned();
         boolean stale = pinned == lastPinned
                 && recoverable - Math.max(pinned, log.start()) >= log.options().segmentBytes();
@@ -63,11 +65,19 @@ final class Retention {
         // In this order, since an owner learns what it needs when it learns who its consumers are.
         long pinned = Math.min(log.end(), pinned());
         long floor = host.isHeld() ? 0 : Math.min(pinned, owner.neededFrom());
-        if (floor <= olderEnd || graceNanos == 0) {
-            return floor;
+        return graceNanos == 0 || host.isShortOfDisk() ? floor : Math.min(floor, graceFrom);
+    }
+
+    /** A disk that is nearly short gives up the oldest part of the grace first. */
+    private void moveGrace(long nowNanos, long end) {
+        if (ends.isEmpty() || nowNanos - ends.getLast().nanos() >= graceNanos / ENDS_PER_GRACE) {
+            ends.add(new End(nowNanos, end));
         }
-        boolean roomy =
-                !host.isShortOfDisk() && host.diskBytes() < host.tuning().get(Setting.DISK_BUDGET_BYTES) / 4;
-        return roomy ? olderEnd : floor;
+        if (host.diskBytes() > MOST_OF_BUDGET * host.tuning().get(Setting.DISK_BUDGET_BYTES)) {
+            graceFrom = ends.removeFirst().position();
+        }
+        while (!ends.isEmpty() && nowNanos - ends.getFirst().nanos() >= graceNanos) {
+            graceFrom = ends.removeFirst().position();
+        }
     }
 }

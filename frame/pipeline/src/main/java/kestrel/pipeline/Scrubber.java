@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a log from its start in the background, and has damage and holes mended. */
 final class Scrubber {
     private static final long YIELD_NANOS = 5_000_000_000L;
+    private static final long LIST_NANOS = 1_000_000_000;
     private static final long RETRY_NANOS = 100_000_000;
 
     private final Host host;
@@ -30,6 +31,7 @@ final class Scrubber {
     private boolean urgent;
     private boolean damageNoted;
     private long dueAt;
+    private long listAt;
     private long passEnd;
     /** How far the pass has verified, or null at the log's start. */
     private @Nullable Cursor cursor;
@@ -78,11 +80,28 @@ final class Scrubber {
 
     long step(long nowNanos) {
         boolean more = mender.step(nowNanos);
+        if (nowNanos >= listAt) {
+            listAt = Agent.IDLE;
+            host.upkeepWorker.submit(log.segments()::lastDeleted, this::onListed);
+        }
         if (!busy && !log.knowsStart()) {
             inquiry.step(nowNanos).ifPresent(this::onStartFound);
         }
         long due = busy ? Agent.IDLE : checkNext(nowNanos);
         return more ? nowNanos : due;
+    }
+
+    /** Writes and syncs to a deleted file succeed, so a log would go on counting as a copy of what it appends. */
+    private void onListed(long deleted) {
+        listAt = host.platform().nanos() + LIST_NANOS;
+        if (deleted < log.start() || !log.equals(store.log())) {
+            return;
+        }
+        if (deleted == log.segments().starts().last()) {
+            throw new IllegalStateException("the " + store.service() + " log was damaged: "
+                    + log.segments().path(deleted) + " has been deleted while in use; start the process again");
+        }
+        suspect();
     }
 
     private long checkNext(long nowNanos) {

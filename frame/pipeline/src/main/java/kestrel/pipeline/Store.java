@@ -112,6 +112,11 @@ public final class Store<M extends StateMachine> {
             return Cursor.START;
         }
 
+        /** Checks what the owner itself has put in an archive, and describes the damage; an empty text means none. */
+        default void verifyShipped(Consumer<String> done) {
+            done.accept("");
+        }
+
         /** The log is not trimmed past this, whatever its consumers say. */
         default long neededFrom() {
             return Long.MAX_VALUE;
@@ -138,7 +143,7 @@ public final class Store<M extends StateMachine> {
     private final SnapshotTaker<M> taker;
     private final Mark startMark;
     private final Mark archivedMark;
-    private final TailCopy tail;
+    final TailCopy tail;
     final Retention retention;
     final @Nullable Archiver archiver;
     private final Worker loader;
@@ -164,7 +169,7 @@ public final class Store<M extends StateMachine> {
         logFolder = host.folder(logPath(service));
         snapshotFolder = host.folder(snapshotPath(service));
         schedule = new SnapshotSchedule(host);
-        Folder marks = host.folder("marks/" + service);
+        Folder marks = host.folder(marksPath(service));
         startMark = new Mark(marks, ".start");
         archivedMark = new Mark(marks, ".archived");
         tail = new TailCopy(marks, options);
@@ -181,6 +186,10 @@ public final class Store<M extends StateMachine> {
 
     public static String snapshotPath(String service) {
         return "snapshots/" + service;
+    }
+
+    public static String marksPath(String service) {
+        return "marks/" + service;
     }
 
     public String service() {
@@ -229,6 +238,7 @@ public final class Store<M extends StateMachine> {
             }
             retention.tick(nowNanos, log, fallbackEnd());
             trim(log);
+            snapshots.endLoans(nowNanos, host.snapshotWorker);
         }
         long due = Math.min(tickAt, scrubber.step(nowNanos));
         return archiver == null ? due : Math.min(due, archiver.scrub(nowNanos, log));
@@ -357,12 +367,7 @@ public final class Store<M extends StateMachine> {
 
     long diskBytes() {
         long bytes = tail.diskBytes() + (log == null ? 0 : log.diskBytes());
-        if (snapshots != null) {
-            for (Snapshots.Kept kept : snapshots.kept()) {
-                bytes += kept.bytes();
-            }
-        }
-        return bytes;
+        return snapshots == null ? bytes : bytes + snapshots.diskBytes();
     }
 
     @Nullable
@@ -398,35 +403,6 @@ public final class Store<M extends StateMachine> {
         return fallback == null ? 0 : fallback.output().position();
     }
 
-    /** As {@link #read}, for another copy's archive. */
-    void readForArchive(Cursor cursor, long limit, Block into, Consumer<Boolean> done) {
-        Log current = Objects.requireNonNull(log);
-        if (archiver == null || cursor.position() < current.start()) {
-            read(cursor, limit, into, done);
-            return;
-        }
-        // If the storage is away on both, the other would take an empty folder for it, and fill that from this log.
-        archiver.isThere(there -> {
-            if (there && current.equals(log)) {
-                read(cursor, limit, into, done);
-            } else {
-                done.accept(false);
-            }
-        });
-    }
-
-    /** Looks for entries that the log cannot read in the copy of its tail, and then in the archive. */
-    void readOwnCopies(Log current, long position, Block into, Consumer<Boolean> done) {
-        host.snapshotWorker.submit(() -> tail.read(position, into), found -> {
-            // A new copy's log is one hole from zero on, which is not to be filled with the whole archive.
-            if (found || archiver == null || (position == 0 && current.missingBytes() > options.segmentBytes() * 2L)) {
-                done.accept(found);
-            } else {
-                archiver.readAt(position, options, into, done);
-            }
-        });
-    }
-
     /** Starts to make the log again from the newest snapshot that ends at or before a position, if it can be. */
     void regenerate(long position, Consumer<@Nullable Regeneration> started) {
         Snapshots files = Objects.requireNonNull(snapshots);
@@ -438,15 +414,6 @@ public final class Store<M extends StateMachine> {
             tellNotes();
             started.accept(owner.regenerate(state));
         });
-    }
-
-    /** Before entries that another copy has trimmed are given up: says whether all that can be read of them is archived. */
-    void archiveReadable(Log current, long end, Consumer<Boolean> done) {
-        if (archiver == null) {
-            done.accept(true);
-        } else {
-            archiver.rescue(current, end, done);
-        }
     }
 
     /** For a log that has just been verified, and whose snapshots may have been taken while it had a hole. */
@@ -509,6 +476,17 @@ public final class Store<M extends StateMachine> {
                     }
                     done.accept(damage);
                 });
+    }
+
+    /** As {@link #verify}, for its archive. */
+    void verifyArchive(Consumer<String> done) {
+        if (archiver == null) {
+            owner.verifyShipped(done);
+        } else if (log == null) {
+            done.accept("its log is not open");
+        } else {
+            archiver.verify(log, done);
+        }
     }
 
     private static String findDamage(Log log, long end) {

@@ -20,7 +20,7 @@ import kestrel.simworld.World;
 /** A simulated world with room for three processes that hold logs, and for tools that consume them. */
 public final class Rig {
     public static final List<String> NAMES = List.of("a", "b", "c");
-    private static final Tuning TINY = Tuning.DEFAULT
+    static final Tuning TINY = Tuning.DEFAULT
             .with(Setting.SEGMENT_BYTES, 512)
             .with(Setting.CACHE_BYTES, 512)
             .with(Setting.SNAPSHOT_REPLAY_BYTES, 1)
@@ -28,7 +28,14 @@ public final class Rig {
 
     public final World world;
 
+    private final ClusterSpec tuned;
+
     public Rig(long seed) {
+        this(seed, TINY);
+    }
+
+    Rig(long seed, Tuning tuning) {
+        tuned = new ClusterSpec(spec().id(), spec().secret(), spec().processes(), tuning);
         world = new World(seed);
     }
 
@@ -47,7 +54,7 @@ public final class Rig {
     public Tape tape(String process, String service) {
         Tape tape = world.host(process)
                 .start(platform -> new Tape(
-                        new Mesh(platform, spec(), process), world.host(process).disk(), service));
+                        new Mesh(platform, tuned, process), world.host(process).disk(), service));
         await(() -> tape.store().log() != null || tape.store().needsSnapshot());
         return tape;
     }

@@ -3,14 +3,20 @@ package kestrel.pipeline;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
+import kestrel.log.Snapshots;
 import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.RarePath;
+import kestrel.protocol.Encoder;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +119,46 @@ class StoreTest {
 
         rig.await(() -> a.status().start() > 0);
         assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
+    }
+
+    @Test
+    void stopsOnceTheFileThatItAppendsToIsDeleted() {
+        List<RuntimeException> causes = new ArrayList<>();
+        rig.world.host("a").onCrash(causes::add);
+        disk.files(Store.logPath("tape")).forEach(disk::delete);
+
+        rig.runMillis(1500);
+        assertThat(causes).singleElement().asString().contains("deleted while in use; start the process again");
+    }
+
+    @Test
+    void mendsAnOlderFileWithinSecondsOfItsDeletion() {
+        String segment = disk.files(Store.logPath("tape")).get(2);
+        byte[] intact = disk.readAll(segment);
+        disk.delete(segment);
+
+        rig.runMillis(2000);
+        assertThat(disk.readAll(segment)).isEqualTo(intact);
+    }
+
+    @Test
+    void aSnapshotOutlastsItsSuccessorsWhileItIsBeingCopied() {
+        Snapshots files = Objects.requireNonNull(a.store().snapshots());
+        long number = files.kept().getLast().number();
+        List<Boolean> served = new ArrayList<>();
+        Link link = b.link("a");
+        rig.await(link::isOpen);
+        for (int last = 201; last <= 205; last++) {
+            link.call(
+                    MessageType.READ_SNAPSHOT,
+                    new Encoder().text("tape").varint(number).varint(0),
+                    answer -> served.add(answer != null && answer.hasRemaining()));
+            a.record(rangeClosed(last, last));
+            rig.runMillis(500);
+        }
+        assertThat(served).hasSize(5).containsOnly(true);
+
+        rig.await(() -> !disk.exists(files.path(number)));
     }
 
     private void damageBothTwins(Consumer<SimDisk> harm) {

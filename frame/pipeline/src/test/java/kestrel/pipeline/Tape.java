@@ -10,6 +10,7 @@ import kestrel.log.LogOptions;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
@@ -26,6 +27,9 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     /** A service of this name opens its log first, as funds does. */
     static final String VOTER = "voter";
+
+    /** A service of this name keeps its log for half a minute longer, as a shard does. */
+    static final String GRACED = "graced";
 
     static final class Stateless implements StateMachine {
         @Override
@@ -49,11 +53,16 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     boolean lostLog;
     boolean snapshots = true;
 
+    boolean knowsConsumers = true;
+    long neededOnceKnown = Long.MAX_VALUE;
+    private long needed = Long.MAX_VALUE;
+
     Tape(Mesh mesh, Disk disk, String service) {
         this.mesh = mesh;
         mesh.listen();
         host = new Host(mesh, disk);
-        store = new Store<>(host, service, new LogOptions(512, 512, 0), 0, null, this);
+        store = new Store<>(
+                host, service, new LogOptions(512, 512, 0), service.equals(GRACED) ? 30_000_000_000L : 0, null, this);
         host.add(service, this);
     }
 
@@ -70,6 +79,10 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
         watermark = stamp;
     }
 
+    Link link(String process) {
+        return mesh.link(process);
+    }
+
     public ServiceStatus status() {
         return store.status(this);
     }
@@ -84,6 +97,7 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
         if (log != null) {
             log.flush();
         }
+        host.measureDisk();
         return LongStream.of(store.step(nowNanos), host.serve(nowNanos), host.snapshot(nowNanos), mesh.step(nowNanos))
                 .reduce(IDLE, Math::min);
     }
@@ -180,7 +194,13 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     }
 
     @Override
-    public List<String> consumers() {
-        return List.of(CONSUMER);
+    public @Nullable List<String> consumers() {
+        needed = knowsConsumers ? neededOnceKnown : needed;
+        return knowsConsumers ? List.of(CONSUMER) : null;
+    }
+
+    @Override
+    public long neededFrom() {
+        return needed;
     }
 }

@@ -3,22 +3,27 @@ package kestrel.replication;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.log.ArchiveTail;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
+import kestrel.log.Mark;
 import kestrel.log.Segments;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.Setting;
+import kestrel.platform.Agent;
 import kestrel.platform.Worker;
+import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends what a funds member commits after a backup to the archive, for a restore to replay. Before the first backup there
- * is nothing to replay it onto, so nothing is sent. No acknowledgement waits for this, and it gives way before a disk fills.
+ * is nothing to replay it onto, so nothing is sent. No acknowledgement waits for this, but the log is held for it.
  */
 final class LogShipper {
     private static final long FOLDER_PACE_NANOS = 1_000_000_000;
@@ -37,27 +42,28 @@ final class LogShipper {
     private final boolean keepsAll;
     private final Block scratch = new Block(256 * 1024);
 
-    private @Nullable Worker worker;
+    /** Some position that this member has shipped, which follows the last backup if any does. */
+    private final Mark shippedMark;
+
+    private final Worker worker;
+    private final ShippedScrubber scrubber;
     /** Where the latest backups end, oldest first. */
     private List<Long> backups = List.of();
 
     private @Nullable Cursor shipped;
     private long dueAt;
-    // Only the worker uses these two.
+    /** Only the worker uses it. */
     private long droppedBefore;
-    private long wholeUpTo;
-
-    /** The archive lacks something that follows the last backup, and that this log no longer has. */
-    private volatile boolean hasGap;
-
-    private boolean gapNoted;
 
     private boolean busy;
     private boolean failing;
 
-    LogShipper(Host host, ArchiveTail archive) {
+    LogShipper(Host host, ArchiveTail archive, String service, List<String> peers) {
         this.host = host;
         this.archive = archive;
+        shippedMark = new Mark(host.folder(Store.marksPath(service)), ".shipped");
+        worker = host.platform().newWorker("shipper");
+        scrubber = new ShippedScrubber(host, archive, worker, peers);
         paceNanos = archive.growsInPlace() ? FOLDER_PACE_NANOS : BUCKET_PACE_NANOS;
         keepsAll = host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) != 0;
     }
@@ -70,24 +76,45 @@ final class LogShipper {
     void report(String service, Vitals out) {
         if (!keepsAll && !backups.isEmpty()) {
             out.add(Vital.ARCHIVE_FAILING, service, failing);
-            out.add(Vital.ARCHIVE_DAMAGED, service, gapNoted);
+            out.add(Vital.ARCHIVE_DAMAGED, service, scrubber.hasGap());
         }
     }
 
-    /** The log may be trimmed up to here. Trading matters more than the archive, so a filling disk lets go of all. */
+    /** The log may be trimmed up to here. What only the older backup needs gives way to a filling disk. */
     long needed() {
         boolean roomy =
                 !host.isShortOfDisk() && host.diskBytes() < host.tuning().get(Setting.DISK_BUDGET_BYTES) / 2;
-        return roomy ? next() : Long.MAX_VALUE;
+        return roomy || keepsAll || backups.isEmpty() ? next() : Math.max(next(), backups.getLast());
+    }
+
+    /** Reads all that follows the last backup in the archive, and describes where that fails; an empty text means nowhere. */
+    void verify(Consumer<String> done) {
+        if (failing) {
+            done.accept("it cannot be written to");
+        } else if (backups.isEmpty() || shipped == null) {
+            done.accept("");
+        } else {
+            scrubber.verify(done);
+        }
+    }
+
+    void serve(Log log, long settled, long position, Consumer<Encoder> answer) {
+        scrubber.serve(log, settled, position, answer);
     }
 
     /** {@code settled} is the end of what is committed and durable. */
-    void step(long nowNanos, Log log, long settled) {
+    long step(long nowNanos, Log log, long settled) {
+        shipIfDue(nowNanos, log, settled);
+        return backups.isEmpty() || shipped == null || failing
+                ? Agent.IDLE
+                : scrubber.step(nowNanos, log, backups.getLast(), shipped.position());
+    }
+
+    private void shipIfDue(long nowNanos, Log log, long settled) {
         if (busy || nowNanos < dueAt || next() >= settled) {
             return;
         }
         busy = true;
-        worker = worker == null ? host.platform().newWorker("shipper") : worker;
         worker.submit(plan(log, settled), result -> {
             busy = false;
             onShipped(result);
@@ -99,9 +126,7 @@ final class LogShipper {
 
     /** For a process that is stopping. It blocks, and gives up on an archive that fails or is far behind. */
     void finish(Log log, long settled) {
-        if (worker != null) {
-            worker.drain();
-        }
+        worker.drain();
         for (int segments = 0; segments < SEGMENTS_AT_STOP && !failing && next() < settled; segments++) {
             onShipped(plan(log, settled).get());
         }
@@ -120,29 +145,28 @@ final class LogShipper {
         long end =
                 Math.min(settled, Objects.requireNonNullElse(segments.starts().higher(segment), settled));
         Cursor known = shipped != null && shipped.position() >= segment ? shipped : null;
-        long logStart = log.start();
+        long lastBackup = keepsAll || backups.isEmpty() ? 0 : backups.getLast();
         List<Long> kept = keepsAll ? List.of() : backups;
         return () -> {
             try {
-                findGap(kept, logStart);
+                boolean hasShipped = shippedMark.get().orElse(0) > lastBackup;
+                if (hasShipped && archive.isEmpty()) {
+                    return new Shipped(
+                            null, "it is empty, so its storage is away; bring that back, or take a new backup");
+                }
                 if (!makeRoom(kept)) {
                     return new Shipped(null, "its device is nearly full; free space, or take a new backup");
                 }
                 Cursor from = known != null ? known : segments.startCursor(segment);
                 Cursor reached = from == null ? null : archive.extend(segments, from, end, scratch);
+                if (!hasShipped && reached != null && reached.position() > Math.max(lastBackup, position)) {
+                    shippedMark.set(reached.position());
+                }
                 return new Shipped(reached, "the log after position " + position + " does not read back");
             } catch (UncheckedIOException e) {
                 return new Shipped(null, String.valueOf(e.getMessage()));
             }
         };
-    }
-
-    /** Asks the archive, since another member, or this one before a restart, may have shipped what is trimmed here. */
-    private void findGap(List<Long> kept, long logStart) {
-        if (!kept.isEmpty()) {
-            wholeUpTo = archive.reach(Math.max(wholeUpTo, kept.getLast()), logStart);
-            hasGap = wholeUpTo < logStart;
-        }
     }
 
     /** What follows the older backup is kept too, in case the newer is lost, unless space is short. */
@@ -165,16 +189,14 @@ final class LogShipper {
             host.platform()
                     .note(
                             failed
-                                    ? "cannot archive the funds log, so a restore would stop short: " + result.problem()
+                                    ? "cannot archive the funds log, which stays here until the archive works or a new backup covers it: "
+                                            + result.problem()
                                     : "the archive works again");
         }
-        if (hasGap && !gapNoted) {
-            host.platform()
-                    .note(
-                            "the funds log was trimmed before it was archived, so a restore would stop short; take a new backup");
-        }
-        gapNoted = hasGap;
         failing = failed;
+        if (failed) {
+            scrubber.giveUp(result.problem());
+        }
         shipped = failed ? shipped : result.reached();
     }
 }

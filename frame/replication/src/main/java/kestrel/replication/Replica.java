@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.log.Archive;
 import kestrel.log.ArchiveTail;
@@ -110,12 +111,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 group.peers.stream().map(Group.Peer::link).toList(),
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
         announcer = new Announcer(host.mesh(), leaders);
-        shipper = new LogShipper(host, archiveTail);
+        shipper = new LogShipper(host, archiveTail, ServiceNames.funds(partition), peers());
         Tuning tuning = host.tuning();
-        LogOptions options = new LogOptions(
-                (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES),
-                (int) tuning.get(Setting.FUNDS_CACHE_BYTES),
-                SPARE_SEGMENTS);
+        int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
+        // Spares count against the budget, and trimming does not free them.
+        int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 16 / segmentBytes);
+        LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.FUNDS_CACHE_BYTES), spares);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
         consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
         triage = new Triage(group, leaders, consensus, condition);
@@ -140,6 +141,13 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 .onCall(
                         MessageType.HAND_OVER,
                         (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
+        host.mesh().onCall(MessageType.READ_SHIPPED, (question, answer) -> {
+            if (log == null) {
+                answer.accept(new Encoder());
+            } else {
+                shipper.serve(log.log, store.settled(), question.varint(), answer);
+            }
+        });
         host.mesh().onCall(MessageType.QUORUM_VIEW, (_, answer) -> {
             Encoder out = new Encoder();
             boolean allCount = log != null && Membership.of(log.tail().epoch()).phase() == Membership.Phase.ALL;
@@ -283,7 +291,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             }
         }
         if (log != null) {
-            shipper.step(nowNanos, log.log, store.settled());
+            deadline = Math.min(deadline, shipper.step(nowNanos, log.log, store.settled()));
         }
         deadline = Math.min(deadline, Math.min(store.step(nowNanos), deathWatch.step(nowNanos, end)));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
@@ -429,6 +437,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             }
         }
         return Cursor.START;
+    }
+
+    @Override
+    public void verifyShipped(Consumer<String> done) {
+        shipper.verify(done);
     }
 
     @Override

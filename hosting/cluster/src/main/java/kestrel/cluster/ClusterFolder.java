@@ -110,17 +110,17 @@ public final class ClusterFolder {
 
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
-        return newNode(name, platform, new FolderDisk(dataDir(name)), new ArchivePlace(this).open());
+        return newNode(name, platform, FolderDisk.ofCopies(dataDir(name)), new ArchivePlace(this).open());
     }
 
     /** The same, on a machine that may be made sick. */
     public Node newAilingNode(String name, Ailing machine) {
-        return newNode(name, machine, machine.disk(new FolderDisk(dataDir(name))), new ArchivePlace(this).open());
+        return newNode(name, machine, machine.disk(FolderDisk.ofCopies(dataDir(name))), new ArchivePlace(this).open());
     }
 
     /** The same, with another folder as the archive. */
     public Node newNode(String name, Platform platform, Path archive) {
-        return newNode(name, platform, new FolderDisk(dataDir(name)), new FolderDisk(archive));
+        return newNode(name, platform, FolderDisk.ofCopies(dataDir(name)), new FolderDisk(archive));
     }
 
     /** The same, for a cluster that will be thrown away: nothing that it writes waits for the device. */

@@ -55,7 +55,9 @@ final class ArchivedLogs {
             });
             reached = Math.min(reached, last[0]);
             stoppedShort |= split[0]
-                    || copies(partition).stream().anyMatch(copy -> copy.starts().higher(end.position()) != null);
+                    || copies(partition).stream()
+                            .anyMatch(copy -> copy.starts().higher(end.position()) != null
+                                    || copy.fileEnd(end.position()) > end.position());
         }
         return new Reach(reached, stoppedShort);
     }

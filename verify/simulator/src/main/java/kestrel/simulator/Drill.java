@@ -14,6 +14,8 @@ enum Drill {
     SETTLEMENT_IN_TURN,
     /** The archive's storage is not mounted for a while. */
     ARCHIVE_AWAY,
+    /** The whole run has a small disk budget, which a consumer's outage fills. Trading must then resume by itself. */
+    FULL_BUDGET,
     /** A consumer stays cut from one copy of its upstream, which must be trimmed all the same. */
     CUT_CONSUMER
 }

@@ -15,6 +15,7 @@ import kestrel.log.Segments;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Words;
@@ -26,6 +27,7 @@ final class Drills {
     private static final Duration BLINK = Duration.ofMillis(20);
     private static final Duration LAG = Duration.ofSeconds(6);
     private static final Duration SLOW_SYNC = Duration.ofMillis(200);
+    private static final int MOST_LAGS = 8;
     private static final int MOST_TORN_BYTES = 300;
 
     private final World world;
@@ -60,6 +62,7 @@ final class Drills {
             case LOST_FILE -> replaceInTurn(ServiceNames.shard(random.nextInt(scenario.shards())), true);
             case SETTLEMENT_IN_TURN -> replaceSettlement();
             case ARCHIVE_AWAY -> unmountArchives();
+            case FULL_BUDGET -> fillBudget();
             case CUT_CONSUMER -> cutConsumer();
         }
     }
@@ -171,6 +174,19 @@ final class Drills {
         world.runFor(LAG);
         cluster.machines.forEach(machine -> machine.stop(false, BLINK));
         storage.forEach(SimDisk::restore);
+    }
+
+    private void fillBudget() {
+        List<Machine> consumers = cluster.holders(ServiceNames.TRANSFERS);
+        for (int lags = 0; lags < MOST_LAGS && !isAnyDiskShort(); lags++) {
+            consumers.forEach(consumer -> consumer.stop(false, LAG));
+            world.runFor(LAG.minus(BLINK));
+        }
+        await.accept("the disks to have room again", () -> cluster.isLive() && !isAnyDiskShort());
+    }
+
+    private boolean isAnyDiskShort() {
+        return cluster.machines.stream().anyMatch(machine -> machine.vital(Vital.DISK_SHORT) > 0);
     }
 
     private void cutConsumer() {

@@ -24,7 +24,9 @@ final class Grace {
     void requireOver(String client, ReportCursor cursor, String expiry) {
         boolean mayBeShortOfDisk =
                 scenario.faults().contains(Fault.FULL_DISK) && scenario.tuning().get(Setting.DISK_RESERVE_BYTES) > 0;
-        if (cluster.isBeyondRepair() || mayBeShortOfDisk) {
+        if (cluster.isBeyondRepair()
+                || mayBeShortOfDisk
+                || scenario.tuning().overrides().containsKey(Setting.DISK_BUDGET_BYTES)) {
             return;
         }
         long graceNanos = (long) (scenario.time(Setting.RESUME_GRACE_MS).toNanos() / Storm.FASTEST_CLOCK);

@@ -70,19 +70,28 @@ public final class Run {
     private final @Nullable Grower grower;
     private final boolean usesControls;
     private @Nullable FixFirms fix;
-    private @Nullable Drill drill;
+    private final @Nullable Drill drill;
     private boolean stormless;
     private boolean funded;
 
     private Run(long seed, int machines, Controls controls, @Nullable Trace trace) {
-        this(seed, machines, controls, false, false, trace);
+        this(seed, machines, controls, false, false, null, trace);
     }
 
-    private Run(long seed, int machines, Controls controls, boolean grows, boolean ownArchives, @Nullable Trace trace) {
+    private Run(
+            long seed,
+            int machines,
+            Controls controls,
+            boolean grows,
+            boolean ownArchives,
+            @Nullable Drill drill,
+            @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
-        scenario = Scenario.draw(random, machines);
+        this.drill = drill;
+        Scenario drawn = Scenario.draw(random, machines);
+        scenario = drill == Drill.FULL_BUDGET ? drawn.withSmallBudget() : drawn;
         if (trace != null) {
             world.traceTo(trace.lines());
             trace.lines().accept(scenario.toString());
@@ -128,20 +137,19 @@ public final class Run {
         boolean grows = machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 0;
         boolean drills = machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 1;
         boolean ownArchives = drills && Math.floorMod(seed, 2 * GROWING_ONE_IN) == 1;
-        Run run = new Run(seed, machines, Controls.draw(seed), grows, ownArchives, trace);
-        run.drill = drills ? Dice.pick(new SplittableRandom(seed), List.of(Drill.values())) : null;
+        Drill drill = drills ? Dice.pick(new SplittableRandom(seed), List.of(Drill.values())) : null;
+        Run run = new Run(seed, machines, Controls.draw(seed), grows, ownArchives, drill, trace);
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
     /** The seed's story, in which funds partitions are added and shards are isolated. */
     static Result withGrowth(long seed, @Nullable Trace trace) {
-        return new Run(seed, 0, Controls.draw(seed), true, false, trace).play();
+        return new Run(seed, 0, Controls.draw(seed), true, false, null, trace).play();
     }
 
     /** The seed's cluster and traffic, with a drill in place of the storm. An odd seed gives each host its own archive. */
     static Result ofDrill(long seed, Drill drill, @Nullable Trace trace) {
-        Run run = new Run(seed, 0, Controls.draw(seed), false, seed % 2 != 0, trace);
-        run.drill = drill;
+        Run run = new Run(seed, 0, Controls.draw(seed), false, seed % 2 != 0, drill, trace);
         run.stormless = true;
         return run.play();
     }

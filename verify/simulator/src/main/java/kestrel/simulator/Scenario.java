@@ -67,6 +67,25 @@ record Scenario(
                 drawTuning(random).with(Setting.RELAYS, relays));
     }
 
+    /** With a budget of only a few segments of the funds log. */
+    Scenario withSmallBudget() {
+        long segment = 64 * 1024;
+        return new Scenario(
+                partitions,
+                matchingProcesses,
+                shards,
+                pairs,
+                traders,
+                accountsPerTrader,
+                requestGap,
+                storm,
+                faultGap,
+                faults,
+                beyondRepair,
+                losesMachines,
+                tuning.with(Setting.FUNDS_SEGMENT_BYTES, segment).with(Setting.DISK_BUDGET_BYTES, 6 * segment));
+    }
+
     int accounts() {
         return traders * accountsPerTrader;
     }

@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import kestrel.log.Segments;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Allowance;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
@@ -60,6 +61,17 @@ class ReplacementTest {
 
         world.network().healAll();
         await(() -> absent.host.disk().files(Store.logPath(SERVICE)).isEmpty());
+    }
+
+    @Test
+    void oneThatKeepsDyingIsReplacedThoughItIsNeverAwayForLong() {
+        Duration patience = Duration.ofNanos(cluster.blueprint.spec().tuning().nanos(Setting.REPLACE_TWIN_MS));
+        for (int lives = 0; lives < 10; lives++) {
+            absent.stop(false, patience.dividedBy(2));
+            world.runFor(patience.dividedBy(2).plus(patience.dividedBy(5)));
+        }
+
+        assertThat(cluster.holders(SERVICE)).doesNotContain(absent);
     }
 
     private static boolean isWhole(Machine machine) {

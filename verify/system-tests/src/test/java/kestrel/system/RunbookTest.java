@@ -187,7 +187,7 @@ class RunbookTest {
     }
 
     @Test
-    void tradingOutlastsAFailedArchiveWhoseGapIsToldAndEndsWithTheNextBackup() throws IOException {
+    void aFailedArchiveHoldsTheFundsLogUntilABackupCoversItsGap() throws IOException {
         try (TestCluster cluster = new TestCluster(
                 folder("old"),
                 "--set=funds_segment_bytes=16384",
@@ -199,17 +199,21 @@ class RunbookTest {
             cluster.upAndFund();
             cluster.succeed("backup", "--to=" + files.resolve("first"));
             long backedUp = cluster.logOf("funds-0", "funds-0").end();
-            while (Stream.of("funds-0", "funds-1", "funds-2")
-                    .anyMatch(member -> cluster.logOf(member, "funds-0").start() <= backedUp)) {
-                cluster.trade(4000);
-            }
-            Files.delete(obstacle);
-            while (!Files.readString(cluster.folder.outputFile("funds-0")).contains("trimmed before it was archived")) {
-                cluster.trade(10);
+            List<String> members = List.of("funds-0", "funds-1", "funds-2");
+            while (cluster.logOf("funds-0", "funds-0").diskBytes() < 620_000) {
+                cluster.trade(500);
+                assertThat(members)
+                        .allMatch(member -> cluster.logOf(member, "funds-0").start() <= backedUp);
             }
             assertThat(Files.readString(cluster.folder.outputFile("funds-0"))).contains("cannot archive the funds log");
 
             cluster.succeed("backup", "--to=" + files.resolve("second"));
+            TestCluster.await(() -> members.stream()
+                    .allMatch(member -> cluster.logOf(member, "funds-0").start() > backedUp));
+            Files.delete(obstacle);
+            while (!Files.readString(cluster.folder.outputFile("funds-0")).contains("the archive works again")) {
+                cluster.trade(10);
+            }
             cluster.trade(100);
             cluster.succeed("down");
         }

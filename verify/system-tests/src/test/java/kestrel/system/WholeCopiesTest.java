@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What the operator's commands say of copies that are live and cannot do without the others. */
+/** What the operator's commands say of copies and archives that have holes. */
 @Timeout(600)
 class WholeCopiesTest {
     private static final String HOLE = "cannot read part of the ledger in its archive";
@@ -49,6 +49,30 @@ class WholeCopiesTest {
             cluster.succeed("up");
             cluster.succeed("ready-to-stop", "settlement-0");
             assertThat(ledger(cluster, "settlement-1").whole()).isTrue();
+        }
+    }
+
+    @Test
+    void damageInTheArchivedFundsLogIsToldAndMended(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir.resolve("k"))) {
+            String restore = "restore --from " + dir.resolve("backup");
+            cluster.upAndFund();
+            cluster.succeed("backup", "--to=" + dir.resolve("backup"));
+            long backedUp = cluster.logOf("funds-0", "funds-0").end();
+            cluster.trade(500);
+            cluster.succeed("down");
+            Path segment = cluster.folder.archiveDir().resolve("funds-0/" + "0".repeat(20) + ".segment");
+            byte[] bytes = Files.readAllBytes(segment);
+            bytes[(int) (backedUp + bytes.length) / 2] ^= 1;
+            Files.write(segment, bytes);
+            assertThat(Invocation.ofLine(restore).err()).contains("a gap");
+
+            cluster.succeed("up");
+            TestCluster.await(() -> cluster.run("audit").code() == 0);
+            cluster.succeed("down");
+            assertThat(Invocation.ofLine(restore).err())
+                    .contains("the rest is from")
+                    .doesNotContain("a gap");
         }
     }
 

@@ -33,6 +33,7 @@ public final class Census {
     private final long respiteNanos;
     private final Map<Link, Health> reports = new LinkedHashMap<>();
     private final Map<String, Long> seenAt = new HashMap<>();
+    private final Map<String, Long> backAt = new HashMap<>();
     private final Map<String, Spell> spells = new HashMap<>();
     private final Map<String, Health> present = new TreeMap<>();
     private final HeapCensus memory = new HeapCensus();
@@ -92,8 +93,9 @@ public final class Census {
         return present.containsKey(process);
     }
 
+    /** For one that is absent now: how long it has been so, short returns included, as of a process that keeps dying. */
     long absentNanos(String process, long nowNanos) {
-        return nowNanos - seenAt.getOrDefault(process, startedAt);
+        return isPresent(process) ? 0 : nowNanos - seenAt.getOrDefault(process, startedAt);
     }
 
     boolean isSick(String process) {
@@ -173,7 +175,11 @@ public final class Census {
         reports.forEach((link, health) -> {
             if (link.silentNanos(nowNanos) < silenceNanos) {
                 present.put(link.peer(), health);
-                seenAt.put(link.peer(), nowNanos);
+                long back = backAt.computeIfAbsent(
+                        link.peer(), peer -> seenAt.containsKey(peer) ? nowNanos : nowNanos - respiteNanos);
+                if (nowNanos - back >= respiteNanos) {
+                    seenAt.put(link.peer(), nowNanos);
+                }
                 health.liveServices().forEach(live::set);
                 if (health.sickness() != null) {
                     Spell before = spells.get(link.peer());
@@ -182,6 +188,7 @@ public final class Census {
                 }
             }
         });
+        backAt.keySet().retainAll(present.keySet());
         Venue venue = leaders.venue();
         reviewDisks(venue);
         if (venue != null) {

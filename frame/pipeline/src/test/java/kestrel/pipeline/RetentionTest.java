@@ -1,0 +1,54 @@
+package kestrel.pipeline;
+
+import static java.util.stream.LongStream.rangeClosed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.log.Cursor;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.stream.StreamSpec;
+import kestrel.pipeline.stream.Upstream;
+import org.junit.jupiter.api.Test;
+
+/** A hundred entries take 2,100 bytes. */
+class RetentionTest {
+    private static final int BUDGET_BYTES = 10_000;
+
+    private final Rig rig = new Rig(1, Rig.TINY.with(Setting.DISK_BUDGET_BYTES, BUDGET_BYTES));
+
+    @Test
+    void theGraceLastsUntilTheDiskIsNearlyShort() {
+        Tape tape = rig.tape("a", Tape.GRACED);
+        Upstream stream = follow(Tape.GRACED);
+        tape.record(rangeClosed(1, 250));
+        rig.runMillis(200);
+        stream.pin(Tape.CONSUMER, tape.visible());
+        rig.runMillis(2000);
+        assertThat(tape.status().diskBytes()).isGreaterThan(BUDGET_BYTES / 2);
+        assertThat(tape.status().start()).isZero();
+
+        tape.record(rangeClosed(251, 350));
+        rig.runMillis(1000);
+        assertThat(tape.status().diskBytes()).isLessThan(BUDGET_BYTES * 3 / 4);
+    }
+
+    @Test
+    void whatAnOwnerLearnsWithItsConsumersHoldsFromTheFirstTrim() {
+        Tape tape = rig.tape("a", "tape");
+        Upstream stream = follow("tape");
+        tape.knowsConsumers = false;
+        tape.record(rangeClosed(1, 200));
+        rig.runMillis(200);
+        stream.pin(Tape.CONSUMER, tape.visible());
+        rig.runMillis(1000);
+
+        tape.neededOnceKnown = 1000;
+        tape.knowsConsumers = true;
+        rig.runMillis(1000);
+        assertThat(tape.status().start()).isBetween(1L, 1000L);
+    }
+
+    private Upstream follow(String service) {
+        return rig.tool(() -> {}).open(StreamSpec.prompt(service), List.of("a"), Cursor.START);
+    }
+}

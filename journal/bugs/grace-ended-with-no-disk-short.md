@@ -1,0 +1,11 @@
+# The grace for resuming clients ended with no disk short
+
+**Found by** a model tester that had not written the code, on real processes.
+
+**How it showed.** A client that was away for 20 s was told of a gap, where 30 are promised.
+
+**Cause.** All of the grace was dropped once a process held a quarter of its budget. It also held up to twice the grace, and so got there sooner.
+
+**Fix.** The log is kept for the grace and a sixteenth. At 70% of the budget the oldest part goes first, so that the grace itself never makes the venue refuse orders.
+
+**Test.** `RetentionTest.theGraceLastsUntilTheDiskIsNearlyShort`.

@@ -10,7 +10,10 @@
 other members, are whole, also for a process that is down or holds only a retired twin. `restart` does so for a process that serves. A process with a hole in a log is
 `recovering`, so `up` waits for it, and both commands name any hole. Taking a twin's snapshot no longer deletes a derived log, which may have what the other lacks.
 
-**Cost.** A rolling restart waits for each twin's first check and snapshot, and for settlement to read its whole archive: two hours a terabyte at the default pace.
+**Second try.** `restart` first waited for the archive too. Another model tester found that this refused the very restart that points a twin at a bucket's new endpoint. It now waits only for logs, and so does
+`ready-to-stop` where the archive is a bucket.
+
+**Cost.** A rolling restart waits for each twin's first check and snapshot. `ready-to-stop` also waits for settlement to read its whole archive: two hours a terabyte at the default pace.
 `ServiceStatus` changed on the links.
 
 **Not taken.** Remembering on disk how far the archive was read would make restarts quick, but would call an archive whole that was damaged while the process was down.

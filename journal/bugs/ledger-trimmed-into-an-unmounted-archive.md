@@ -11,6 +11,11 @@ is away does not fill another's from its log. When a gap is found, what the log 
 
 **Not taken.** Stopping at any gap. One flipped bit in a shared archive, with no backup, would then stop the venue for good.
 
-**Cost.** A new twin with an archive of its own trims nothing until it has copied the other's.
+**Second try.** Another model tester broke the first fix in two ways. With the hosts rebooted in turn, each twin filled its empty mount point from the other, which then passed. And an archive that had lost
+its last segments for good was never written again, with no way out. `ArchiveGuard` now writes nothing where the archive's folder is missing, once the copy has used one. Deleting the mark ends the demand for the segment before.
 
-**Tests.** The drill `ARCHIVE_AWAY`, and `WholeCopiesTest`.
+**Cost.** A host's own archive that is lost whole, under a data folder that is not, is filled again only once the operator has made its folder.
+
+**Not covered.** A mount point that holds an older `ledger/` of its own is filled from a twin whose storage is still mounted.
+
+**Tests.** The drill `ARCHIVE_AWAY`, and `WholeCopiesTest`. The drill now unmounts in turn.

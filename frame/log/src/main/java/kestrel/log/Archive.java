@@ -24,6 +24,11 @@ public final class Archive {
         return new Segments(folder).readAfter(cursor, limit, wantedBytes, into);
     }
 
+    /** Whether its folder is there. A bucket has no folders, and fails while it is away. */
+    public boolean exists() {
+        return !folder.disk().canChangeFiles() || folder.disk().exists(folder.path());
+    }
+
     /** The files as they are now. */
     public Segments segments() {
         return new Segments(folder);

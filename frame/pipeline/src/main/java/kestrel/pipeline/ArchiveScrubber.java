@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ final class ArchiveScrubber {
     private final Host host;
     private final Store<?> store;
     private final Archive archive;
+    private final ArchiveGuard guard;
     private final Worker worker;
     private final Runnable onGap;
     private final Block block = new Block(0);
@@ -53,10 +55,11 @@ final class ArchiveScrubber {
     private long dueAt;
     private long passStartedAt = -1;
 
-    ArchiveScrubber(Host host, Store<?> store, Archive archive, Worker worker, Runnable onGap) {
+    ArchiveScrubber(Host host, Store<?> store, Archive archive, ArchiveGuard guard, Worker worker, Runnable onGap) {
         this.host = host;
         this.store = store;
         this.archive = archive;
+        this.guard = guard;
         this.worker = worker;
         this.onGap = onGap;
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
@@ -156,6 +159,7 @@ final class ArchiveScrubber {
                 return new Gap(from, gapEnd, Math.max(from.position() + segmentBytes, fileEnd));
             }
         }
+        guard.onRead();
         return new Gap(block.endCursor(), block.end(), block.end());
     }
 
@@ -165,7 +169,9 @@ final class ArchiveScrubber {
             onGap.run();
             host.platform()
                     .note("the archive is damaged or missing at position " + cursor.position() + "; copying it from "
-                            + store.peers() + ". If that does not end, put the segment back from a backup");
+                            + store.peers()
+                            + ". If that does not end, put the segment back from a backup. If all are missing, "
+                            + guard.remedy());
         }
     }
 
@@ -192,6 +198,9 @@ final class ArchiveScrubber {
         boolean last = entries.end() >= gap.end() || entries.end() >= gap.enough();
         onWorker(
                 () -> {
+                    if (!guard.mayWrite(0)) {
+                        throw new UncheckedIOException(new IOException("the archive's storage is away"));
+                    }
                     archive.patch(gap.first(), entries);
                     if (last) {
                         archive.keep(gap.first());

@@ -14,6 +14,7 @@ import kestrel.log.Segments;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
 import kestrel.platform.Worker;
@@ -26,15 +27,13 @@ final class Archiver {
     private static final int PIECE_BYTES = 64 * 1024;
 
     private static final long STRETCH_BYTES = 16 << 20;
-    private static final String AWAY = "it lacks the segments before, so its storage is away or has yet to be filled";
+    private static final String AWAY = "it lacks what it had; ";
 
     private final Platform platform;
     private final Store<?> store;
     private final Archive archive;
     private final Worker worker;
-    /** How far this copy has ever archived, which tells storage that is away from an archive that is new. */
-    private final Mark hadMark;
-
+    private final ArchiveGuard guard;
     private final Block scratch = new Block(PIECE_BYTES);
 
     private final ArchiveScrubber scrubber;
@@ -48,10 +47,10 @@ final class Archiver {
         platform = host.platform();
         this.store = store;
         this.archive = archive;
-        this.hadMark = hadMark;
+        guard = new ArchiveGuard(archive, hadMark, store.service().equals(ServiceNames.SETTLEMENT));
         worker = host.archiveWorker();
         // What was read back before may be gone, so the log keeps what it has until that has been read back again.
-        scrubber = new ArchiveScrubber(host, store, archive, worker, () -> archived = 0);
+        scrubber = new ArchiveScrubber(host, store, archive, guard, worker, () -> archived = 0);
     }
 
     /** Whatever lies beyond this end, the log still has and will store. */
@@ -114,7 +113,7 @@ final class Archiver {
                                 ? "the archive works again"
                                 : "cannot archive the " + store.service()
                                         + " log, which stays here until the archive works; restore it before this disk fills: "
-                                        + failure);
+                                        + failure + (away ? guard.remedy() : ""));
             }
             failing = !failure.isEmpty();
         });
@@ -178,7 +177,7 @@ final class Archiver {
     }
 
     void isThere(Consumer<Boolean> done) {
-        attempt(() -> isThere(archive.segments()), done);
+        attempt(() -> guard.mayWrite(0), done);
     }
 
     /** Stores what can be read of a log's segments before a position. Says whether all that is now in the archive. */
@@ -195,9 +194,7 @@ final class Archiver {
         if (end == start) {
             return true;
         }
-        Segments stored = archive.segments();
-        return (start == 0 ? isThere(stored) : !stored.starts().isEmpty() || isNewlyBegun())
-                && archive.store(own, start, end, scratch);
+        return guard.mayWrite(start) && archive.store(own, start, end, scratch);
     }
 
     private void attempt(BooleanSupplier task, Consumer<Boolean> done) {
@@ -215,41 +212,19 @@ final class Archiver {
     /** Storage that is not mounted looks like an empty folder, so this is checked after the copying as well as before. */
     private String store(Log log, long start, long end) {
         try {
-            if (!mayAdd(start)) {
+            if (!guard.mayAdd(start)) {
                 return AWAY;
             }
             if (!archive.store(log.segments(), start, end, scratch)) {
                 return "the segment at " + start + " does not verify";
             }
-            if (!mayAdd(start)) {
+            if (!guard.mayAdd(start)) {
                 return AWAY;
             }
-            hadMark.set(Math.max(end, hadMark.get().orElse(0)));
+            guard.onStored(end);
             return "";
         } catch (UncheckedIOException e) {
             return String.valueOf(e.getMessage());
         }
-    }
-
-    /** Whether the archive leads up to a segment. That of the funds log may start anywhere, but must have what it had. */
-    private boolean mayAdd(long start) {
-        Segments stored = archive.segments();
-        if (start == 0) {
-            return isThere(stored);
-        }
-        long had = hadMark.get().orElse(0);
-        return reaches(stored, start) || (!store.isArchived() && reaches(stored, had));
-    }
-
-    private boolean isThere(Segments stored) {
-        return !stored.starts().isEmpty() || hadMark.get().isEmpty();
-    }
-
-    private boolean isNewlyBegun() {
-        return !store.isArchived() && hadMark.get().isEmpty();
-    }
-
-    private static boolean reaches(Segments stored, long position) {
-        return stored.fileEnd(position - 1) >= position;
     }
 }

@@ -63,7 +63,7 @@ final class LogShipper {
         this.archive = archive;
         shippedMark = new Mark(host.folder(Store.marksPath(service)), ".shipped");
         worker = host.platform().newWorker("shipper");
-        scrubber = new ShippedScrubber(host, archive, worker, peers);
+        scrubber = new ShippedScrubber(host, archive, worker, peers, this::isAway);
         paceNanos = archive.growsInPlace() ? FOLDER_PACE_NANOS : BUCKET_PACE_NANOS;
         keepsAll = host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) != 0;
     }
@@ -150,7 +150,7 @@ final class LogShipper {
         return () -> {
             try {
                 boolean hasShipped = shippedMark.get().orElse(0) > lastBackup;
-                if (hasShipped && archive.isEmpty()) {
+                if (isAway(lastBackup)) {
                     return new Shipped(
                             null, "it is empty, so its storage is away; bring that back, or take a new backup");
                 }
@@ -167,6 +167,11 @@ final class LogShipper {
                 return new Shipped(null, String.valueOf(e.getMessage()));
             }
         };
+    }
+
+    /** Storage that is not mounted looks like an empty folder. This blocks. */
+    private boolean isAway(long lastBackup) {
+        return shippedMark.get().orElse(0) > lastBackup && archive.isEmpty();
     }
 
     /** What follows the older backup is kept too, in case the newer is lost, unless space is short. */

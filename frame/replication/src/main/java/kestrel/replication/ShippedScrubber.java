@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import kestrel.log.ArchiveTail;
 import kestrel.log.Block;
 import kestrel.log.Log;
@@ -36,6 +37,9 @@ final class ShippedScrubber {
     private final ArchiveTail archive;
     private final Worker worker;
     private final List<String> peers;
+    /** Is given the last backup, on the worker. */
+    private final LongPredicate isAway;
+
     private final Block block = new Block(0);
     private final List<Consumer<String>> auditors = new ArrayList<>();
 
@@ -52,7 +56,8 @@ final class ShippedScrubber {
     private boolean restart;
     private boolean hasGap;
 
-    ShippedScrubber(Host host, ArchiveTail archive, Worker worker, List<String> peers) {
+    ShippedScrubber(Host host, ArchiveTail archive, Worker worker, List<String> peers, LongPredicate isAway) {
+        this.isAway = isAway;
         this.host = host;
         this.archive = archive;
         this.worker = worker;
@@ -180,8 +185,12 @@ final class ShippedScrubber {
 
     private void write() {
         long at = position;
+        long lastBackup = backup;
         attempt(
                 () -> {
+                    if (isAway.test(lastBackup)) {
+                        return false;
+                    }
                     archive.mend(block);
                     return archive.read(at, Long.MAX_VALUE, READ_BYTES, block) && follows();
                 },

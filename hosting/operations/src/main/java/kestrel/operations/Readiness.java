@@ -9,14 +9,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.audit.Survey;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relays;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -53,10 +56,13 @@ public final class Readiness {
     /** Fails, with the reason, if the site's time runs out first. */
     public static void await(Site site, String name) {
         ProcessSpec process = site.folder.member(name);
-        await(site, name, readiness -> readiness.obstacle(process).or(() -> readiness.dataObstacle(process)));
+        // No part of a bucket goes with a process.
+        Predicate<Wholeness> enough =
+                new ArchivePlace(site.folder).bucket().isPresent() ? Wholeness::hasLog : Wholeness.WHOLE::equals;
+        await(site, name, readiness -> readiness.obstacle(process).or(() -> readiness.dataObstacle(process, enough)));
     }
 
-    /** As {@link #await}, for a process that keeps its disk. One that does not serve may be what the others wait for. */
+    /** As {@link #await}, for a process that keeps its disk and its archive. One that does not serve may be what the others wait for, and a restart may be what brings an archive back. */
     static void awaitRestart(Site site, String name) {
         ProcessSpec process = site.folder.member(name);
         await(
@@ -64,8 +70,9 @@ public final class Readiness {
                 name,
                 readiness -> readiness
                         .obstacle(process)
-                        .or(() ->
-                                readiness.isLive(List.of(name)) ? readiness.dataObstacle(process) : Optional.empty()));
+                        .or(() -> readiness.isLive(List.of(name))
+                                ? readiness.dataObstacle(process, Wholeness::hasLog)
+                                : Optional.empty()));
     }
 
     private static void await(Site site, String name, Function<Readiness, Optional<String>> obstacle) {
@@ -73,10 +80,10 @@ public final class Readiness {
     }
 
     /** Both other members must be whole, or one other twin. A retired twin's files count until then too. */
-    private Optional<String> dataObstacle(ProcessSpec process) {
+    private Optional<String> dataObstacle(ProcessSpec process, Predicate<Wholeness> enough) {
         if (process.role() == Role.FUNDS) {
             String service = ServiceNames.funds(process.partition());
-            return flaws(service, process.name()).stream().findFirst();
+            return flaws(service, process.name(), enough).stream().findFirst();
         }
         if (process.role() == Role.GATEWAY) {
             return Optional.empty();
@@ -86,7 +93,7 @@ public final class Readiness {
             String service = wiring.service(index);
             List<String> twins = wiring.twins(index);
             boolean placed = twins.contains(process.name());
-            List<String> flaws = flaws(service, process.name());
+            List<String> flaws = flaws(service, process.name(), enough);
             if (flaws.size() == twins.size() - (placed ? 1 : 0) && (placed || mayHold(process.name(), service))) {
                 return Optional.of(flaws.isEmpty() ? service + " has no other twin" : flaws.getFirst());
             }
@@ -95,12 +102,13 @@ public final class Readiness {
     }
 
     /** A sentence for each copy that is not whole, but for that of one process. */
-    private List<String> flaws(String service, String leaver) {
+    private List<String> flaws(String service, String leaver, Predicate<Wholeness> enough) {
         List<String> flaws = new ArrayList<>();
         for (String holder : survey.holders().getOrDefault(service, List.of())) {
             Optional<ServiceStatus> copy = Site.status(survey, holder).flatMap(status -> status.service(service));
             if (!holder.equals(leaver)
-                    && copy.filter(status -> status.live() && status.whole()).isEmpty()) {
+                    && copy.filter(status -> status.live() && enough.test(status.wholeness()))
+                            .isEmpty()) {
                 flaws.add(service + " on " + holder + " "
                         + copy.filter(ServiceStatus::live)
                                 .map(status -> status.wholeness().describe())

@@ -12,7 +12,7 @@ enum Drill {
     LOST_FILE,
     /** Settlement loses a machine, and its other twin is away for long as soon as the new one has the log. */
     SETTLEMENT_IN_TURN,
-    /** The archive's storage is not mounted for a while. */
+    /** The archive's storage is not mounted for a while. Where hosts have their own, it goes on one after the other. */
     ARCHIVE_AWAY,
     /** The whole run has a small disk budget, which a consumer's outage fills. Trading must then resume by itself. */
     FULL_BUDGET,

@@ -167,11 +167,15 @@ final class Drills {
 
     private void unmountArchives() {
         awaitArchiving();
-        cluster.machines.forEach(machine -> machine.stop(false, BLINK));
         Map<SimDisk, SimDisk.Image> storage = new LinkedHashMap<>();
-        cluster.archives().forEach(archive -> storage.put(archive, archive.image()));
-        cluster.archives().forEach(SimDisk::wipe);
-        world.runFor(LAG);
+        for (Machine twin : cluster.holders(ServiceNames.SETTLEMENT)) {
+            SimDisk archive = cluster.archiveOf(twin).orElse(cluster.archives().getFirst());
+            if (storage.putIfAbsent(archive, archive.image()) == null) {
+                cluster.machines.forEach(machine -> machine.stop(false, BLINK));
+                archive.wipe();
+            }
+            world.runFor(LAG.dividedBy(2));
+        }
         cluster.machines.forEach(machine -> machine.stop(false, BLINK));
         storage.forEach(SimDisk::restore);
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Wholeness;
@@ -21,7 +22,7 @@ class WholeCopiesTest {
     private static final List<String> TWINS = List.of("settlement-0", "settlement-1");
 
     @Test
-    void noTwinIsReadyToStopWhileTheArchiveIsAway(@TempDir Path dir) throws IOException {
+    void whileTheArchiveIsAwayATwinMayRestartButNotGo(@TempDir Path dir) throws IOException {
         try (TestCluster cluster =
                 new TestCluster(dir.resolve("k"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
             cluster.upAndFund();
@@ -42,6 +43,8 @@ class WholeCopiesTest {
                 return asked.err().contains("settlement on settlement-1 " + HOLE);
             });
 
+            cluster.succeed("restart", "settlement-0");
+
             cluster.succeed("down");
             Files.createDirectories(cluster.folder.archiveDir());
             cluster.deleteArchiveFolder();
@@ -49,6 +52,37 @@ class WholeCopiesTest {
             cluster.succeed("up");
             cluster.succeed("ready-to-stop", "settlement-0");
             assertThat(ledger(cluster, "settlement-1").whole()).isTrue();
+        }
+    }
+
+    @Test
+    void anArchiveThatHasLostItsEndIsUsedAgainOnceTheMarksAreDeleted(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(dir.resolve("k"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
+            cluster.upAndFund();
+            while (TWINS.stream().anyMatch(twin -> ledger(cluster, twin).start() < 3 * 4096)) {
+                cluster.trade(1000);
+            }
+            long end = TWINS.stream()
+                    .mapToLong(twin -> ledger(cluster, twin).end())
+                    .max()
+                    .orElseThrow();
+            cluster.succeed("down");
+            for (Path segment : files(cluster.folder.archiveDir().resolve("ledger"), ".segment").stream()
+                    .skip(1)
+                    .toList()) {
+                Files.delete(segment);
+            }
+            for (String twin : TWINS) {
+                Files.delete(files(cluster.folder.dataDir(twin).resolve("marks/settlement"), ".archived")
+                        .getFirst());
+            }
+
+            cluster.succeed("up");
+            while (TWINS.stream().anyMatch(twin -> ledger(cluster, twin).start() <= end)) {
+                cluster.trade(1000);
+            }
+            assertThat(cluster.succeed("status")).contains(HOLE);
         }
     }
 
@@ -73,6 +107,14 @@ class WholeCopiesTest {
             assertThat(Invocation.ofLine(restore).err())
                     .contains("the rest is from")
                     .doesNotContain("a gap");
+        }
+    }
+
+    private static List<Path> files(Path folder, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
         }
     }
 

@@ -150,7 +150,6 @@ final class ShippedScrubber {
     }
 
     private void mend(Log log) {
-        tellAuditors("it cannot be read at position " + position);
         if (!hasGap) {
             hasGap = true;
             host.platform()
@@ -163,6 +162,8 @@ final class ShippedScrubber {
             if (read == Read.GOOD) {
                 write();
             } else {
+                // Not sooner, since members that begin a file at once can hide each other's entries for a moment.
+                tellAuditors("it cannot be read at position " + at);
                 askPeer();
             }
         });
@@ -198,6 +199,7 @@ final class ShippedScrubber {
                     if (read == Read.GOOD) {
                         advance();
                     } else {
+                        tellAuditors("it cannot be read at position " + at);
                         retryLater();
                     }
                 });

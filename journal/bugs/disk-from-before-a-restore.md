@@ -21,6 +21,11 @@ a twin's by its copy of the venue, a funds member's by replaying its files (`Sto
 
 On a venue that an earlier release restored, two such funds disks outvote the third if it has not been admitted yet. That is two bad disks at once.
 
+A second model tester copied a restored folder over an old one, and put an old `log/` and `snapshots/` under an admitted one. The mark then vouched for old files.
+So `restore` marks nothing, and a restored funds member is examined at every start until it has a snapshot from since the restore. An old `log/` and `snapshots/` alone
+still pass under a twin's admitted folder, on a venue that an earlier release restored, or if the old cluster ran on past the restore.
+The first version also stopped at a stray file in `log/`, which `OddHostTest` found.
+
 **Tests.** `OtherHistoryTest`, for both kinds of venue, and `TestimonyTest`.
 
 **Cost.** A new file in each data folder, and a new line in a restored cluster's file. At the first start after an upgrade a funds member loads its

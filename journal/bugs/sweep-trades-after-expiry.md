@@ -23,7 +23,8 @@ A late one may have any terms since the shard's last prompt entry, but never old
 so only that order of terms is checked in them.
 
 The checker ran a request at its first report. It now waits for a taker's last, and accepts an early end only in a later piece, at an order with an
-expiry time, and not before that time.
+expiry time, and not before that time. Two seeds showed false alarms in that: an order whose first piece met only its own account's orders seemed to have expired on arrival,
+and after a jump of the clocks a `fok` rightly met an order whose expiry time only funds keeps.
 
 **Tests.** `BoundedWorkTest` (the planted bug `later-piece-ignores-expiries`), `SettlementMachineTest`, `PlantedFaultTest`, and for the checker `SweepPiecesTest`.
 Half of the simulator's runs cut requests after one or four orders.

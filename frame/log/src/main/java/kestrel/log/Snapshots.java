@@ -184,10 +184,20 @@ public final class Snapshots {
             deleteAll();
             if (log != null) {
                 log.deleteAll();
-                // A snapshot beside no log at all means that the log has been lost.
                 Log.beginAt(log, Cursor.START);
+                beginAtReplacement(log);
             }
             add(folder.file(REPLACEMENT));
+        }
+    }
+
+    /** A snapshot that its log falls short of means that the log has been lost. */
+    private void beginAtReplacement(Folder log) {
+        try {
+            Log.beginAt(
+                    log, SnapshotFile.header(folder, folder.file(REPLACEMENT)).output());
+        } catch (MalformedException _) {
+            // It is dropped as it is added.
         }
     }
 

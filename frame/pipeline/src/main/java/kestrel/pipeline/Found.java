@@ -1,8 +1,8 @@
 package kestrel.pipeline;
 
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogEnd;
@@ -10,10 +10,14 @@ import kestrel.log.LogOptions;
 import kestrel.log.Segments;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
+import kestrel.platform.DiskFile;
 import org.jspecify.annotations.Nullable;
 
 /** The files that a service finds when it starts. */
 final class Found {
+    /** The most that a torn write is taken to cost. */
+    private static final int TORN_BYTES = 16 * 1024;
+
     final Snapshots snapshots;
     /** The log, if it was opened without waiting for the state. */
     volatile @Nullable Log openedFirst;
@@ -23,7 +27,7 @@ final class Found {
     /** The newest snapshot's header, if there is one. */
     final @Nullable SnapshotHeader newest;
 
-    /** Whether there is a snapshot, and no trace of the log that it was taken of. */
+    /** Whether there is a snapshot, and the log has gone, or has been cut well short of it. */
     final boolean hasLostLog;
 
     private volatile @Nullable LogEnd read;
@@ -34,15 +38,24 @@ final class Found {
         this.options = options;
         List<Snapshots.Kept> kept = snapshots.kept();
         newest = kept.isEmpty() ? null : kept.getLast().header();
-        hasLostLog = newest != null
-                && segments.starts().stream().map(segments::startCursor).allMatch(Objects::isNull)
-                && !holds(newest.output());
+        hasLostLog = newest != null && !hasBytesBefore(newest.output().position());
     }
 
-    private boolean holds(Cursor cursor) {
-        Block block = new Block(0);
-        return segments.read(cursor.position(), cursor.position(), 0, block)
-                && block.chainAt(cursor.position()) == cursor.chain();
+    /** A torn or damaged end leaves some. If a segment starts at the position, its header stands for them. */
+    private boolean hasBytesBefore(long position) {
+        Long start = segments.starts().floor(position);
+        if (start == null) {
+            return false;
+        }
+        long end = Segments.HEADER_BYTES + position - start;
+        long from = position == start ? 0 : Math.max(Segments.HEADER_BYTES, end - TORN_BYTES);
+        byte[] bytes = new byte[(int) (end - from)];
+        try (DiskFile file = snapshots.folder().disk().open(segments.path(start))) {
+            file.read(from, bytes, 0, bytes.length);
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+        return !Arrays.equals(bytes, new byte[bytes.length]);
     }
 
     /** Reads the log after the newest snapshot, on any worker. */

@@ -12,6 +12,7 @@ import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's real consensus and files, with no machine above them. */
 public final class Member implements Agent, Store.Owner<Member.Stateless> {
-    private static final String SERVICE = "funds";
+    private static final String SERVICE = ServiceNames.funds(0);
 
     static final class Stateless implements StateMachine {
         @Override

@@ -8,12 +8,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import kestrel.log.ArchiveTail;
 import kestrel.pipeline.Host;
-import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
-import kestrel.pipeline.spec.ServiceNames;
-import kestrel.platform.DiskFile;
 import kestrel.platform.Partner;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -75,12 +72,6 @@ class ReplicaTest {
         IntStream.range(0, COMMITS).forEach(_ -> trio.commit());
         trio.runSeconds(1);
         Trio.NAMES.forEach(name -> trio.host(name).kill());
-        for (String path : disk.files(Store.logPath("funds"))) {
-            byte[] bytes = disk.readAll(path);
-            try (DiskFile copy = disk.create(path.replace("funds", ServiceNames.funds(0)))) {
-                copy.write(0, bytes, 0, bytes.length);
-            }
-        }
     }
 
     @Test

@@ -112,11 +112,6 @@ public final class Node implements Agent {
         int partition = spec.process(name).partition();
         Folder folder = new Folder(disk, Store.logPath(ServiceNames.funds(partition)), spec.id());
         Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
-        admit(spec, disk);
-    }
-
-    /** Spares a data folder that has just been given the cluster's history from being examined at its first start. */
-    public static void admit(ClusterSpec spec, Disk disk) {
         Provenance.mark(spec, disk);
     }
 

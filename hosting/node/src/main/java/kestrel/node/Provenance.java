@@ -26,6 +26,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.StoredVenue;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ final class Provenance implements Agent {
                 MessageType.ASK_HISTORY,
                 (_, answer) -> answer.accept(testimony().write()));
         Decoder mark = RecordFile.read(folder(""), MARK);
-        admitted = mark != null && mark.text().equals(markOf(mesh.spec()));
+        admitted = mark != null && mark.text().equals(markOf(mesh.spec())) && !mayPredateRestore();
         if (!admitted) {
             examine();
         }
@@ -108,8 +109,19 @@ final class Provenance implements Agent {
         return admitted && own.kind() != Testimony.Kind.SURE ? whenAdmitted.get() : own;
     }
 
+    /** Old files can be put beside the mark. A funds snapshot that was taken since the restore shows that they were not. */
+    private boolean mayPredateRestore() {
+        ProcessSpec self = mesh.spec().process(mesh.self());
+        return filedHistory != History.UNKNOWN
+                && self.role() == Role.FUNDS
+                && Stamp.micros(StoredVenue.newestStamp(
+                                folder(Store.snapshotPath(ServiceNames.funds(self.partition())))))
+                        < History.begunMicros(filedHistory) + 1_000_000;
+    }
+
     private void examine() {
-        List<String> services = disk.list("log");
+        List<String> services =
+                disk.list("log").stream().filter(ServiceNames::isService).toList();
         for (String service : services) {
             Segments segments = new Segments(folder(Store.logPath(service)));
             // This stops the process if the files are another cluster's.

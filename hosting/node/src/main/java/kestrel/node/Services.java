@@ -118,6 +118,7 @@ final class Services implements Agent {
         List<ServiceStatus> services = host.sources().stream()
                 .filter(source -> !source.isRetired())
                 .map(source -> source.store().status(source))
+                .map(status -> replica != null && replica.isRefilling() ? status.ofLostLog() : status)
                 .toList();
         return new ProcessStatus(
                 live,

@@ -25,7 +25,6 @@ import kestrel.log.Segments;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.node.Machines;
-import kestrel.node.Node;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -152,7 +151,6 @@ public final class Restore {
             for (String member : members.subList(1, members.size())) {
                 copy(folder.dataDir(members.getFirst()), ServiceNames.funds(partition), folder.dataDir(member), 0);
             }
-            members.forEach(member -> Node.admit(spec, new FolderDisk(folder.dataDir(member))));
         }
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
             long from = wiring.isSettlement(index) ? archiveLedger(folder) : 0;

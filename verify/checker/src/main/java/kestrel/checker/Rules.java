@@ -134,7 +134,9 @@ final class Rules {
         if (order.expiresAt == 0) {
             return false;
         }
-        if (!order.expiredAtOnce) {
+        // A first piece that met only the account's own orders has their events, and none of this order.
+        Event next = reports.nextReported(order.account);
+        if (!order.expiredAtOnce || (next != null && next.pairSeq == order.pairSeq && next.id != order.id)) {
             checkNotLate(order, order.id, order.expiresAt);
             return false;
         }
@@ -258,7 +260,7 @@ final class Rules {
                     furthest,
                     quantity,
                     origin.selfTrade == SelfTrade.CANCEL_MAKER,
-                    workspace.piece);
+                    pieceOf(request));
             if (outcome != Outcome.FILLED) {
                 return end(request, id, held, outcome);
             }
@@ -317,6 +319,16 @@ final class Rules {
             book.resize(order, quantity, open);
         }
         return order;
+    }
+
+    /**
+     * After clocks were ahead, funds keeps an expiry time that the stamps have passed, and the shard sees none. So where the
+     * time is not known, a {@code fok} need not stop at one.
+     */
+    private int pieceOf(Request fok) {
+        Event next = reports.nextReported(fok.account);
+        boolean stopped = next != null && next.kind == Event.Kind.DONE && next.outcome == Outcome.WORK_LIMIT;
+        return stopped || fok.sentMicros != 0 ? workspace.piece : Integer.MAX_VALUE;
     }
 
     /** A client cannot know the time of a later piece, so the order's next report says whether that expiry time had come. */

@@ -133,6 +133,27 @@ class BackupTest {
     }
 
     @Test
+    void aForcedRecoveryTakesMembersThatKeptOnlyTheirSnapshotsForLost() {
+        List<String> lost = List.of("funds-0", "funds-1");
+        try (TestCluster cluster =
+                new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=300", "--set=mark_out_ms=600000")) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            TestCluster.await(() -> lost.stream()
+                    .noneMatch(
+                            name -> cluster.logOf(name, "funds-0").snapshots().isEmpty()));
+            cluster.succeed("down");
+            lost.forEach(name ->
+                    ClusterFolder.deleteTree(cluster.folder.dataDir(name).resolve("log")));
+            assertThat(cluster.run("up").err()).contains("lost their logs");
+
+            var listed = cluster.run("force-recover", "--list=" + files.resolve("lost.csv"));
+
+            assertThat(listed.out() + listed.err()).contains("--accept-loss");
+        }
+    }
+
+    @Test
     void aForcedRecoveryKeepsNoSnapshotOfSettlementThatHasPassedALostOrder() throws IOException {
         try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
             cluster.upAndFund();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +69,32 @@ class OtherHistoryTest {
             restored.succeed("up");
             assertThat(restored.succeed("trades")).isEqualTo(kept);
             restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void oldFundsFilesBesideTheMarkOfAnAdmittedFolderAreRefused() throws IOException {
+        Path dir = files.resolve("restored");
+        Path old;
+        try (TestCluster before = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=3600000")) {
+            old = before.folder.dataDir("funds-1");
+            before.upAndFund();
+            before.succeed("backup", "--to=" + files.resolve("backup"));
+            before.succeed("down");
+        }
+        Invocation.in(dir, "restore", "--from=" + files.resolve("backup"), "--no-archive")
+                .output();
+
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(dir))) {
+            restored.succeed("up");
+            restored.succeed("down");
+            Path data = restored.folder.dataDir("funds-1");
+            Path mark = Files.move(data.resolve("admitted"), files.resolve("admitted"));
+            ClusterFolder.deleteTree(data);
+            Files.move(old, data);
+            Files.move(mark, data.resolve("admitted"), StandardCopyOption.REPLACE_EXISTING);
+
+            assertThat(restored.run("up").err()).contains("belongs to another history");
         }
     }
 

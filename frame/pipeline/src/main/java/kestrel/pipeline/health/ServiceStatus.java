@@ -35,6 +35,12 @@ public record ServiceStatus(
         return wholeness == Wholeness.WHOLE;
     }
 
+    /** What a member holds that has lost its log, and has not recovered, vouches for nothing. So no tool may count on it. */
+    public ServiceStatus ofLostLog() {
+        return new ServiceStatus(
+                service, false, Wholeness.LOG_HOLE, 0, 0, 0, 0, diskBytes, loadedAt, 0, 0, 0, deadEnd, List.of());
+    }
+
     public void write(Encoder out) {
         out.text(service)
                 .flag(live)

@@ -118,7 +118,8 @@ public final class Consensus {
 
     /** Blocks until that is durable. The member's snapshot says nothing of the commits after it. */
     public void onLogLost() {
-        group.note("has a snapshot and no log, so it counts as a lost disk until it has recovered");
+        group.note(
+                "has a log that falls short of its snapshot, or none, so it counts as a lost disk until it has recovered");
         group.setRefilling(true);
     }
 

@@ -2,10 +2,13 @@ package kestrel.replication.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Partner;
 import kestrel.platform.RarePath;
@@ -17,6 +20,9 @@ import kestrel.state.Invariant;
 public final class Group {
     static final int NOBODY = -1;
     private static final String TERM_FILE = "term";
+
+    /** In the log's own folder, so that it leaves with the stand-in when a log that was away is put back. */
+    private static final String REFILLING_FILE = "refilling";
 
     public final Host host;
     /** Runs the funds machine. */
@@ -33,6 +39,7 @@ public final class Group {
     public Handicap handicap = Handicap.NONE;
 
     private final List<String> names;
+    private final Folder logFolder;
     private long term;
     private int votedFor = NOBODY;
     private boolean refilling;
@@ -52,12 +59,19 @@ public final class Group {
                 peers.add(new Peer(index, host.mesh().link(names.get(index))));
             }
         }
+        logFolder = host.folder(Store.logPath(ServiceNames.funds(partition)));
+        refilling = logFolder.disk().exists(logFolder.file(REFILLING_FILE));
+
         // A missing or damaged file is a bad disk like any other: recovery takes the term from the other members.
         Decoder saved = RecordFile.read(host.folder(""), TERM_FILE);
         if (saved != null) {
             term = saved.varint();
             votedFor = (int) saved.signed();
-            refilling = saved.hasRemaining() && saved.flag();
+            // Earlier releases kept it here.
+            if (saved.hasRemaining() && saved.flag()) {
+                setRefilling(true);
+                record(term, votedFor);
+            }
         }
     }
 
@@ -78,7 +92,12 @@ public final class Group {
     void setRefilling(boolean value) {
         if (refilling != value) {
             refilling = value;
-            record(term, votedFor);
+            if (value) {
+                logFolder.disk().create(logFolder.file(REFILLING_FILE)).close();
+            } else {
+                logFolder.disk().delete(logFolder.file(REFILLING_FILE));
+            }
+            logFolder.sync();
         }
     }
 
@@ -105,9 +124,7 @@ public final class Group {
         term = newTerm;
         votedFor = vote;
         RecordFile.replace(
-                host.folder(""),
-                TERM_FILE,
-                new Encoder().varint(term).signed(votedFor).flag(refilling));
+                host.folder(""), TERM_FILE, new Encoder().varint(term).signed(votedFor));
     }
 
     public void note(String message) {

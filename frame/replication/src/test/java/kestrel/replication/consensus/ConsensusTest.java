@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.log.Block;
@@ -13,6 +15,8 @@ import kestrel.log.Segments;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.platform.DiskFile;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Encoder;
 import kestrel.replication.Trio;
@@ -22,6 +26,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsensusTest {
+    private static final String LOG = Store.logPath(ServiceNames.funds(0));
+    private static final int DELETED = -1;
+
     private final Trio trio = new Trio();
     private final String leader;
     private final String follower;
@@ -98,8 +105,8 @@ class ConsensusTest {
 
     /** The second start finds the empty logs that the first one began. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void twoMembersThatLostTheirLogsAndKeptTheirSnapshotsKeepTheGroupDown(boolean filesAreLeftEmpty) {
+    @ValueSource(ints = {DELETED, 0, Segments.HEADER_BYTES})
+    void twoMembersThatLostTheirLogsAndKeptTheirSnapshotsKeepTheGroupDown(int bytesLeft) {
         trio.commit();
         trio.await(() -> trio.member(leader).snapshot() && trio.member(follower).snapshot());
         trio.host(other).kill();
@@ -107,7 +114,7 @@ class ConsensusTest {
         for (String name : List.of(leader, follower)) {
             trio.host(name).kill();
             SimDisk disk = trio.host(name).disk();
-            disk.files(Store.logPath("funds")).forEach(filesAreLeftEmpty ? file -> disk.cut(file, 0) : disk::delete);
+            disk.files(LOG).forEach(bytesLeft == DELETED ? disk::delete : file -> disk.cut(file, bytesLeft));
         }
 
         for (int start = 0; start < 2; start++) {
@@ -121,13 +128,58 @@ class ConsensusTest {
     }
 
     @Test
+    void twoLogsThatWereAwayForOneStartCountAgainOnceTheyAreBack() {
+        trio.commit();
+        trio.await(() -> trio.member(leader).snapshot() && trio.member(follower).snapshot());
+        Cursor committed = trio.commit();
+        Trio.NAMES.forEach(name -> trio.host(name).kill());
+        List<SimDisk> disks =
+                List.of(trio.host(leader).disk(), trio.host(follower).disk());
+        List<Map<String, byte[]>> away = disks.stream()
+                .map(disk -> disk.files(LOG).stream().collect(Collectors.toMap(path -> path, disk::readAll)))
+                .toList();
+        disks.forEach(disk -> disk.files(LOG).forEach(disk::delete));
+        Trio.NAMES.forEach(trio::start);
+        trio.runSeconds(10);
+        assertThat(trio.leader()).isEmpty();
+
+        Trio.NAMES.forEach(name -> trio.host(name).kill());
+        for (int i = 0; i < disks.size(); i++) {
+            SimDisk disk = disks.get(i);
+            disk.files(LOG).forEach(disk::delete);
+            away.get(i).forEach((path, bytes) -> {
+                try (DiskFile file = disk.create(path)) {
+                    file.write(0, bytes, 0, bytes.length);
+                }
+            });
+        }
+        Trio.NAMES.forEach(trio::start);
+
+        assertLeaderHolds(committed);
+    }
+
+    @Test
+    void tailsThatAreTornJustBelowEverySnapshotLoseNothing() {
+        Cursor committed = trio.commit();
+        trio.await(() -> Trio.NAMES.stream().allMatch(name -> trio.member(name).snapshot()));
+        for (String name : Trio.NAMES) {
+            trio.host(name).kill();
+            SimDisk disk = trio.host(name).disk();
+            disk.cut(disk.files(LOG).getFirst(), Segments.HEADER_BYTES + (int) committed.position() - 7);
+        }
+        Trio.NAMES.forEach(trio::start);
+
+        assertThat(trio.commit().position()).isGreaterThan(committed.position());
+    }
+
+    @Test
     void oneMemberThatLostItsLogAndKeptItsSnapshotRecovers() {
         trio.commit();
         trio.await(() -> trio.member(follower).snapshot());
         trio.commit();
         Trio.NAMES.forEach(name -> trio.host(name).kill());
         SimDisk disk = trio.host(follower).disk();
-        disk.files(Store.logPath("funds")).forEach(disk::delete);
+        disk.files(LOG).forEach(disk::delete);
         Trio.NAMES.forEach(trio::start);
 
         Cursor committed = trio.commit();

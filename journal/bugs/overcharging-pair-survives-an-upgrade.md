@@ -8,6 +8,6 @@
 
 **Fix.** Funds rejects that pair's orders and replaces as `pair_cancel_only` until `pair fees` has made its fees lawful. Its resting orders stay, and meet no taker. Only the leader's decision changes, so old logs replay as they did.
 
-**Cost.** Such a pair stops trading at the upgrade.
+**Cost.** Such a pair stops trading at the upgrade. The simulator and two tests had made up listings with such fees, and lost most of their trades to this rule until their assets got 8 decimals.
 
 **Test.** `OperatorTest.aPairThatAnEarlierReleaseListedWithOverchargingFeesTakesOnlyCancelsUntilTheyAreMended`.

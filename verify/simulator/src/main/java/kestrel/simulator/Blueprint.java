@@ -120,7 +120,7 @@ record Blueprint(ClusterSpec spec, Venue venue) {
     /** The pairs share a few assets, so that what one frees or earns is soon wanted on another shard. */
     private static Listing drawListing(Scenario scenario, RandomGenerator random) {
         List<Asset> assets = IntStream.range(0, ASSETS)
-                .mapToObj(id -> new Asset(id, "A" + id, 2))
+                .mapToObj(id -> new Asset(id, "A" + id, Asset.DEFAULT_DECIMALS))
                 .toList();
         List<Pair> pairs = new ArrayList<>();
         for (int id = 0; id < scenario.pairs(); id++) {

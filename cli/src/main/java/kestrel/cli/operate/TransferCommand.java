@@ -35,8 +35,6 @@ public abstract class TransferCommand implements Runnable {
         }
     }
 
-    private static final int MAX_FAILURES_SHOWN = 1000;
-
     @Mixin
     DirOption dir = new DirOption();
 
@@ -101,10 +99,8 @@ public abstract class TransferCommand implements Runnable {
                 rows.size(),
                 withdrawing ? "withdrawals" : "deposits",
                 result.repeated() == 0 ? "" : "; an earlier run had decided " + result.repeated());
-        failures.stream()
-                .limit(MAX_FAILURES_SHOWN)
-                .forEach(failure -> Progress.say("%s: line %d: %s"
-                        .formatted(file, rows.line(Math.toIntExact(failure.row())), Words.of(failure.reason()))));
+        failures.forEach(failure -> Progress.say("%s: line %d: %s"
+                .formatted(file, rows.line(Math.toIntExact(failure.row())), Words.of(failure.reason()))));
         if (!failures.isEmpty()) {
             throw new CommandException("%d of %d rows moved nothing, the first for %s; retry those under a new batch id"
                     .formatted(

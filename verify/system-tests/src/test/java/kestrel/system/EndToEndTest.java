@@ -106,6 +106,10 @@ class EndToEndTest {
             assertThat(partly.err()).contains("line 3: insufficient_funds");
             assertThat(balances()).contains("1,X,99,99,0", "2,USD,1000,1000,0");
         }
+        Path manyShort = file("account,asset,amount\n" + "2,USD,5000\n".repeat(1200));
+        assertThat(run("withdraw", "--file=" + manyShort, "--batch=short").err().lines())
+                .filteredOn(line -> line.endsWith(": insufficient_funds"))
+                .hasSize(1200);
     }
 
     @Test

@@ -13,6 +13,7 @@ Asking the leader for its last entry would not do, since it may have been depose
 
 Two first tries were wrong. With the stamp of the very last entry, each read made an idle partition log an empty entry, which the next read then demanded of the others, so a venue at rest never stopped
 taking snapshots; only entries with work for a lane count now. And `backup` asked for the stamp before it fetched the snapshots. Settlement's had then passed later entries, and `RunbookTest` restored a venue that stopped with `broken invariant`.
+A model tester found the same for the shards' snapshots; a backup's check now holds their inputs against the funds logs.
 
 **Tests.** `CurrentReadsTest`. The tester's script found no fill missing in 1,491 reads.
 

@@ -44,8 +44,8 @@ final class OrderEntry {
 
     /** Leaves a margin for the drift and the grain of the client's clock. */
     private static final long RESEND_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(Fate.MIN_WINDOW.toSeconds() - 10);
-    /** Funds allows for a client's clock being ahead, which that of {@link CopyClock} never is. */
-    private static final long UNNEEDED_SKEW_MICROS = Fate.SKEW_MICROS - 100_000;
+    /** How far {@link CopyClock} may be behind the venue. A copy counts as later than a cancel only beyond that. */
+    private static final long CLOCK_LAG_MICROS = 100_000;
     /** Engines give times in whole milliseconds, or seconds. */
     private static final long TIE_MICROS = 10_000;
 
@@ -261,7 +261,7 @@ final class OrderEntry {
             store.names.removeAllOf(ticket.account, ticket.id);
         }
         if (!massCancels.threaten(ticket.account)) {
-            armAndOffer(ticket, ticket.possDup);
+            armAndOffer(ticket);
         } else if (waitedInVain) {
             turnDown(ticket, Reason.OVERLOADED);
         } else {
@@ -281,10 +281,10 @@ final class OrderEntry {
         undecided.add(ticket);
     }
 
-    private void armAndOffer(Ticket ticket, boolean resent) {
+    private void armAndOffer(Ticket ticket) {
         if (!cancelOnDisconnect.isMissing(ticket.account)) {
             parked = null;
-            offer(ticket, request, resent);
+            offer(ticket, request, ticket.possDup);
             return;
         }
         park(ticket);
@@ -293,7 +293,7 @@ final class OrderEntry {
             parked = null;
             arming = false;
             if (denial == null) {
-                offer(ticket, request, resent);
+                offer(ticket, request, ticket.possDup);
             } else {
                 turnDown(ticket, denial);
             }
@@ -309,7 +309,9 @@ final class OrderEntry {
         long expiresAt =
                 row == NONE ? store.sent.expiresAt(ticket.account, ticket.target) : store.orders.expiresAt(row);
         // An engine may repeat the order's own expiry, but the venue cannot change it.
-        if (message.has(FIX44Tags.ExpireTime) && Math.max(1, message.micros(FIX44Tags.ExpireTime)) != expiresAt) {
+        if (message.has(FIX44Tags.ExpireTime)
+                && expiresAt != OrderTable.UNKNOWN_EXPIRY
+                && Math.max(1, message.micros(FIX44Tags.ExpireTime)) != expiresAt) {
             turnDown(ticket, Reason.BAD_TIME);
         } else {
             offer(ticket, request.with(options), ticket.possDup);
@@ -325,7 +327,9 @@ final class OrderEntry {
     void offer(Ticket ticket, Request next, boolean resent) {
         undecided.add(ticket);
         next.resent = resent;
-        next.firstSentMicros = resent ? dateOf(ticket) : 0;
+        // Without a date, funds would take any copy of the next seconds for one that this may have followed.
+        boolean supersedes = next.action == Action.MASS_CANCEL || next.action == Action.REPLACE;
+        next.firstSentMicros = resent ? dateOf(ticket) : supersedes ? clock.venueMicros() + CLOCK_LAG_MICROS : 0;
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
             ticket.sent = store.sent.add(next);
@@ -336,7 +340,7 @@ final class OrderEntry {
 
     /** Funds tells by these dates which of two requests came first, so no two are the same. */
     private long dateOf(Ticket copy) {
-        long micros = Math.max(1, copy.rememberedUntil - RESEND_WINDOW_MICROS + UNNEEDED_SKEW_MICROS);
+        long micros = Math.max(1, copy.rememberedUntil - RESEND_WINDOW_MICROS);
         boolean tied = micros <= lastDateMicros && lastDateMicros - micros < TIE_MICROS;
         lastDateMicros = tied ? lastDateMicros + 1 : micros;
         return lastDateMicros;
@@ -404,9 +408,7 @@ final class OrderEntry {
             massCancels.onAnswer(ticket, ticket.mass, account, denial);
             waitedInVain &= !massCancels.isEmpty();
             if (parked != null && !arming && !massCancels.threaten(parked.account)) {
-                // Behind a mass cancel of one account, an earlier copy waited for the same answer and never reached
-                // funds.
-                armAndOffer(parked, parked.possDup && ticket.account == 0);
+                armAndOffer(parked);
             }
         } else if (denial != null) {
             deny(ticket, denial);

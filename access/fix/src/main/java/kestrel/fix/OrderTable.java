@@ -36,6 +36,9 @@ import kestrel.state.RecordTable;
  * two orders of one id on different pairs, the second under a <em>twin key</em>, which is negative.
  */
 final class OrderTable {
+    /** In place of the expiry time of an order that this session did not see placed. */
+    static final long UNKNOWN_EXPIRY = 1;
+
     static final int MAX_ORDERS = 500_000;
 
     /** The id of a guard's row, which no order can have. */
@@ -193,7 +196,7 @@ final class OrderTable {
 
     void putOrder(long account, long id, int pair, Side side, OrderState state) {
         int old = find(account, id, pair);
-        putOrder(account, id, pair, side, state, old == NONE ? 0 : expiresAt(old), 0);
+        putOrder(account, id, pair, side, state, old == NONE ? UNKNOWN_EXPIRY : expiresAt(old), 0);
     }
 
     void putPlaced(Request order, OrderState state) {
@@ -360,6 +363,9 @@ final class OrderTable {
             int row = put(account, id, id ^ in.varint());
             for (int field = ORDER + 1; field < (format < 4 ? EXPIRES_AT : FIELDS); field++) {
                 rows.set(row, field, in.varint());
+            }
+            if (format < 4) {
+                rows.set(row, EXPIRES_AT, UNKNOWN_EXPIRY);
             }
             putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
         } else if (kind == TapeRecord.ROW_GONE) {

@@ -83,10 +83,10 @@ final class SentOrders {
         return sent != null && sent.acceptedAt > 0;
     }
 
-    /** Zero if it has no expiry, or is not known. */
+    /** Zero if it has no expiry. */
     long expiresAt(long account, long id) {
         Sent sent = orders.get(new OrderTable.Id(account, id));
-        return sent == null ? 0 : sent.expiresAt;
+        return sent == null ? OrderTable.UNKNOWN_EXPIRY : sent.expiresAt;
     }
 
     /** Writes nothing, as the order's row on the tape says the same. */

@@ -52,7 +52,8 @@ public final class Request {
 
     /**
      * For a resent request: when its first copy was sent, in microseconds since the Unix epoch, or zero. Without it, funds
-     * answers {@link Reason#TOO_OLD} unless the id is higher than all of the account's that it has forgotten.
+     * answers {@link Reason#TOO_OLD} unless the id is higher than all of the account's that it has forgotten. A mass cancel or
+     * replace may have it from its first sending on, so that copies of other requests can be told to be earlier or later.
      */
     public long firstSentMicros;
 

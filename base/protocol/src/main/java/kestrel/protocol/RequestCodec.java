@@ -154,16 +154,21 @@ public final class RequestCodec {
                 | (request.action == Action.MASS_CANCEL ? MASS_CANCEL : 0)
                 | (request.action == Action.REMOVE ? REMOVE : 0)
                 | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
-                | (!isResent(request) ? 0 : request.firstSentMicros == 0 ? RESENT : RESENT | FIRST_SENT);
+                | (mayBeCopy(request) && request.resent ? RESENT : 0)
+                | (isDated(request) ? FIRST_SENT : 0);
     }
 
-    private boolean isResent(Request request) {
-        return !accepted && request.resent && request.options.once() && request.action != Action.CANCEL;
+    private boolean mayBeCopy(Request request) {
+        return !accepted && request.options.once() && request.action != Action.CANCEL;
+    }
+
+    private boolean isDated(Request request) {
+        return mayBeCopy(request) && request.firstSentMicros != 0;
     }
 
     private void writeUnusual(Request request, Encoder out) {
         request.options.write(out);
-        if (isResent(request) && request.firstSentMicros != 0) {
+        if (isDated(request)) {
             out.varint(request.firstSentMicros);
         }
         if (request.action == Action.REMOVE) {
@@ -175,8 +180,8 @@ public final class RequestCodec {
         int optionFlags = (int) (flags & (MASS_CANCEL - 1));
         request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
         request.resent = !accepted && (flags & RESENT) != 0;
-        request.firstSentMicros = request.resent && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
-        long kind = (flags - optionFlags) & ~(request.resent ? RESENT | FIRST_SENT : 0);
+        request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
+        long kind = (flags - optionFlags) & ~(accepted ? 0 : RESENT | FIRST_SENT);
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
 
         if (kind == 0 || request.expiresByTimer) {

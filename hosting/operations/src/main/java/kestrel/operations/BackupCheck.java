@@ -1,6 +1,8 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.log.Block;
@@ -11,6 +13,7 @@ import kestrel.log.Segments;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.MalformedException;
 
 /** Whether a backup's files are intact, and belong together. Each call throws {@link CommandException} if not. */
@@ -41,11 +44,20 @@ final class BackupCheck {
                 throw new CommandException("the backup's " + part.service()
                         + " snapshot does not fit its log, which is of another history; use another backup");
             }
-            if (header.stamp() > manifest.stamp()) {
+            if (header.stamp() > manifest.stamp() || passesFunds(part, header, manifest.fundsEnds())) {
                 throw new CommandException(
                         "the backup's " + part.service() + " snapshot is ahead of its funds logs; use another backup");
             }
         }
+    }
+
+    /** A lane's stamp does not tell, since it also passes entries that have nothing for it. */
+    private static boolean passesFunds(Manifest.Part part, SnapshotHeader header, List<Cursor> ends) {
+        return !part.service().startsWith("funds-")
+                && !part.service().equals(ServiceNames.SETTLEMENT)
+                && IntStream.range(0, Math.min(header.inputs().size(), ends.size()))
+                        .anyMatch(partition -> header.input(partition).position()
+                                > ends.get(partition).position());
     }
 
     static SnapshotHeader header(Folder root, Manifest.Part part) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,39 @@ class FixCopiesTest extends FixScene {
 
         ann.send(massCancel("n") + "|1=1").send(buy("last", 1, 1, 10)).expectOnly("35=r|531=7", "150=0|11=last");
         assertThat(labelsOf(1)).containsExactly("last");
+    }
+
+    @Test
+    void aCopyIsNotPlacedAfterALaterMassCancelFromAnotherApi() {
+        ann.hangUp();
+        ann.note(buy("99", 1, 1, 10));
+        run(1000);
+        fromDesk(new Request().massCancel(1, 77, Request.ALL_PAIRS).with(RequestOptions.NONE.withOnce()));
+
+        ann.logOn(1, "").expectOnly("150=8|11=99|58=too_old");
+    }
+
+    @Test
+    void norAfterItsCancelIfItWaitedForAMassCancelOfItsOwnSession() {
+        ann.hangUp();
+        ann.note(massCancel("m") + "|1=1");
+        ann.note(buy("55", 1, 1, 10));
+        run(1000);
+        fromDesk(new Request().cancel(1, 77, 0, 55).with(RequestOptions.NONE.withOnce()));
+
+        ann.logOn(1, "").expectOnly("35=r|531=7", "150=8|11=55|58=too_old");
+    }
+
+    @Test
+    void aCopyThatFollowedItsSessionsMassCancelOrReplaceIsTaken() {
+        ann.send(massCancel("m") + "|1=1").expectOnly("35=r|531=7");
+        ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "11")).expectOnly("150=0", "150=5");
+        run(500);
+        ann.hangUp();
+        ann.note(replace("c", "b", 1, "12"));
+        ann.note(buy("d", 1, 1, 10));
+
+        ann.logOn(1, "").expectOnly("150=5|11=c", "150=0|11=d");
     }
 
     @Test

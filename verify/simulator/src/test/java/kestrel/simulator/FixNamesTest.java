@@ -112,6 +112,14 @@ class FixNamesTest extends FixScene {
     }
 
     @Test
+    void soMayThatOfAnotherSession() {
+        String expiry = "|59=6|126=" + ann.time(Duration.ofHours(1));
+        ann.send(buy("a", 1, 10, 10) + expiry).expectOnly("150=0");
+
+        firm("BACKUP").logOn(1, "").send(replace("b", "a", 1, "11") + expiry).expectOnly("150=5");
+    }
+
+    @Test
     void anOrderThatWaitsInFundsIsPendingNew() {
         bob.send(buy("offer", BOB, 5, 10).replace("|54=1", "|54=2")).expect("150=0");
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));

@@ -188,6 +188,9 @@ public final class Snapshots {
                 beginAtReplacement(log);
             }
             add(folder.file(REPLACEMENT));
+        } else if (folder.disk().exists(folder.path())) {
+            // A kill may have left the last rename unsynced. A power loss could undo it, and so delete the log again.
+            folder.sync();
         }
     }
 

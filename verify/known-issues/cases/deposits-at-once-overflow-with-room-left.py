@@ -4,7 +4,7 @@
 Each round deposits 10% and 80% of the limit to two accounts of different partitions, in an empty venue, and withdraws them again.
 Before it, money passes through the third partition. With `control` the two deposits are sent one after the other.
 """
-import itertools, sys, time
+import itertools, sys
 from concurrent.futures import ThreadPoolExecutor
 from testbed import NotStaged, main
 

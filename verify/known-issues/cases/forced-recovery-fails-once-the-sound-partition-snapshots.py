@@ -4,8 +4,7 @@
 The survivor has every acknowledged request, so nothing need be lost.
 The snapshot interval and the segments are small only to save time. With `control` the interval is raised before the loss, so no snapshot follows it.
 """
-import os, re, shutil, subprocess, sys, time
-import testbed
+import re, shutil, sys, time
 from testbed import Cluster, NotStaged, main
 
 CONTROL = "control" in sys.argv

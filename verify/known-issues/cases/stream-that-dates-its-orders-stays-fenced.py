@@ -3,7 +3,7 @@
 It reads on, answers every ping, sets the timer again, and quotes anew with new ids; then it reconnects and does the same.
 `control` leaves `first_sent` out.
 """
-import sys, time, datetime
+import sys, datetime
 from testbed import *
 
 def stage(c):

@@ -1,10 +1,9 @@
 # Findings that are not explained yet
 
-Open bugs are in the README's [known issues](../README.md#known-issues), and not here.
+Open bugs are in the README's [known issues](../README.md#known-issues), and not here. Figures are from release 0.4.0 or earlier.
 
 - **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
 - **A gateway's death with 10,000 connections open caused 9,306 reconnects**, where about half as many were expected, and the slowest result took 3.1 s (seed 103311259).
-
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
 - **FIX and WebSocket have not been seen to carry 300,000 a second within 10 ms.** At `9c07a5ee`, on a host whose cores were kept waiting, WebSocket carried the rate with a p99 of 64 ms,
@@ -17,6 +16,7 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
   in the worst its sender was 30 s behind. The new members shared hosts with settlement and the spare, half of the FIX orders then wait for a third commit, and one 8-core driver sent and checked everything. Which of those it was is not known.
 - **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
 - **`chaos labelled-flood --seed 932198180` and `largest-calls --seed 440563743` each failed on one election**, at a reduced size on a crowded host.
+- **Stock QuickFIX/J 2.3.1 gets no answer to its Logon over TLS 1.3.** The [manual's settings](../docs/fix.md) for it choose TLS 1.2.
 
 ## Explained, and not fixed
 

@@ -111,10 +111,14 @@ final class Browser implements AutoCloseable {
         return driver.executeScript("return (async () => {" + body + "})()");
     }
 
-    /** What has reached the developer console since the last call: exceptions, and what the page's policy blocked. */
+    /**
+     * What has reached the developer console since the last call: exceptions, and what the page's policy blocked. Each message
+     * starts with its source. Chromium's own pages, such as that of a new tab, write to the same log.
+     */
     List<String> complaints() {
         return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
                 .map(LogEntry::getMessage)
+                .filter(message -> !message.startsWith("chrome://") && !message.startsWith("chrome-untrusted://"))
                 .filter(message -> !message.matches(".*127\\.0\\.0\\.1.* Failed to load resource: .*"))
                 .toList();
     }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import kestrel.client.Proxy;
+import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.Fate;
 import org.junit.jupiter.api.Test;
 
 /** A door's client, which acts for a firm that may be gone. */
@@ -60,6 +63,34 @@ class ProxyTest {
         assertThat(door.send(2, true)).isEqualTo(FIRED);
         door.answer();
         assertThat(door.send(1, true)).isEqualTo("accepted");
+    }
+
+    @Test
+    void aFirmThatDatesEveryOrderTradesOnOnceItHasHeard() {
+        Door door = new Door();
+        rig.run(6000);
+        fire();
+
+        assertThat(door.sendDated(1, nowMicros())).isEqualTo(FIRED);
+        door.answer();
+        assertThat(door.sendDated(2, nowMicros())).isEqualTo("accepted");
+    }
+
+    @Test
+    void aDateThatAFastClockCouldHaveGivenOnAnEarlierConnectionMarksACopy() {
+        new Door().user.client.close();
+        long lostMicros = nowMicros();
+        rig.venue.fence(SESSION);
+        Door door = new Door();
+        rig.run(6000);
+
+        assertThat(door.sendDated(1, lostMicros)).isEqualTo(FIRED);
+        door.answer();
+        assertThat(door.sendDated(2, lostMicros + Fate.SKEW_MICROS)).isEqualTo(FIRED);
+        door.answer();
+        assertThat(door.sendDated(3, lostMicros + 4 * Fate.SKEW_MICROS)).isEqualTo(FIRED);
+        door.answer();
+        assertThat(door.sendDated(4, nowMicros())).isEqualTo("accepted");
     }
 
     @Test
@@ -132,6 +163,10 @@ class ProxyTest {
         assertThat(later.story()).contains("1 accepted");
     }
 
+    private long nowMicros() {
+        return rig.world.trueWallMicros();
+    }
+
     private void fire() {
         rig.venue.fence(SESSION);
         rig.backends[0].changeLeader();
@@ -148,8 +183,18 @@ class ProxyTest {
         }
 
         String send(long id, boolean isCopy) {
-            user.host.post(
-                    () -> assertThat(proxy.offer(buy(1, id, 0), id, isCopy)).isTrue());
+            return send(id, () -> proxy.offer(buy(1, id, 0), id, isCopy));
+        }
+
+        String sendDated(long id, long firstSentMicros) {
+            Request order = buy(1, id, 0);
+            order.resent = true;
+            order.firstSentMicros = firstSentMicros;
+            return send(id, () -> proxy.offer(order, id));
+        }
+
+        private String send(long id, BooleanSupplier offer) {
+            user.host.post(() -> assertThat(offer.getAsBoolean()).isTrue());
             rig.run(50);
             return user.story().getLast().substring((id + " ").length());
         }

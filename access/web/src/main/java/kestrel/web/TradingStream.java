@@ -291,7 +291,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     private boolean offer(Operation operation, Fields fields) {
         Requests.read(operation, fields, markets(), request);
-        boolean taken = proxy.offer(request, ++lastTag, request.resent);
+        boolean taken = proxy.offer(request, ++lastTag);
         if (taken && UnlistedPair.isCode(request.pair)) {
             unlisted.put(lastTag, fields.pairName());
         }

@@ -32,16 +32,16 @@ final class Rejects {
     }
 
     void noteTarget(Ticket ticket) {
+        if (ticket.possDup) {
+            store.targets.putOfCopy(ticket.account, ticket.id, ticket.origClOrdId);
+            return;
+        }
         int row = store.orders.find(ticket.account, ticket.target);
         String name = row == NONE ? store.sent.labelOf(ticket.account, ticket.target) : store.orders.nameOf(row);
-        // A copy's outcome may have come already, and nothing would then end its record.
-        boolean isStored = !ticket.possDup
-                && RequestOptions.isLabel(ticket.origClOrdId)
+        boolean isStored = RequestOptions.isLabel(ticket.origClOrdId)
                 && !ticket.origClOrdId.isEmpty()
                 && !ticket.origClOrdId.equals(name);
-        if (!ticket.possDup || store.targets.find(ticket.account, ticket.id) == null) {
-            store.targets.put(ticket.account, ticket.id, ticket.origClOrdId, isStored);
-        }
+        store.targets.put(ticket.account, ticket.id, ticket.origClOrdId, isStored);
     }
 
     /** Call it once a cancel or replace has had its outcome. */

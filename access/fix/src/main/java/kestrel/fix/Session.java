@@ -522,7 +522,7 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void checkLimits(MessageStore store) {
-        if (!seat.hold(store.tape.heldBytes() + readAhead.heldBytes())) {
+        if (!seat.hold(store.tape.heldBytes() + store.targets.heldBytes() + readAhead.heldBytes())) {
             logOut(SHORT_OF_MEMORY);
         } else if (store.tape.length() > LogonRules.MAX_TAPE_BYTES) {
             logOut(TOO_SLOW);

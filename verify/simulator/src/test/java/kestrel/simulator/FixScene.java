@@ -66,6 +66,10 @@ abstract class FixScene {
     }
 
     FixScene(Tuning tuning) {
+        this(tuning, Long.MAX_VALUE);
+    }
+
+    FixScene(Tuning tuning, long sessionsBudgetBytes) {
         Duration none = Duration.ZERO;
         Scenario scenario = new Scenario(1, 4, 2, 2, 1, ACCOUNTS, none, none, none, List.of(), false, false, tuning);
         Blueprint drawn = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
@@ -75,7 +79,7 @@ abstract class FixScene {
                 List.of(new Asset(0, "X", 0), new Asset(1, "Y", 0)),
                 List.of(new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0), new Pair(1, "B", 0, 1, 1, 1, 0, 0, 1000, 1)));
         cluster = new Cluster(world, new Blueprint(drawn.spec(), drawn.venue().withListing(listing)));
-        FixGateway.install(cluster, () -> new Seats(Long.MAX_VALUE), doors::put);
+        FixGateway.install(cluster, () -> new Seats(sessionsBudgetBytes), doors::put);
         deskHost = world.host("desk");
         desk = deskHost.start(platform ->
                 new Client(platform, cluster.blueprint.clientOptions(1).accounts(Accounts.none()), _ -> {}));

@@ -104,6 +104,7 @@ public final class Statements {
         return client.fate(account, clientOrderId).thenAccept(fate -> {
             fates.add(new ToldFate(id, fate));
             require(!accepted || fate.state() != Fate.State.UNKNOWN, id + " was accepted, and then unknown");
+            require(fate.state() != Fate.State.ACCEPTED, id + " had a fate that only a copy's answer may have");
         });
     }
 

@@ -137,7 +137,10 @@ class SessionTest {
         rig.backends[0].lostShards.clear();
         user.finish();
 
-        assertThat(user.story()).containsExactlyInAnyOrder("1 accepted", "1 resting", "2 accepted", "2 resting");
+        assertThat(user.story())
+                .containsExactlyInAnyOrder("1 accepted", "1 resting", "2 accepted", "2 resting")
+                .containsSubsequence("1 accepted", "1 resting")
+                .containsSubsequence("2 accepted", "2 resting");
         assertThat(rig.venue.accepted).extracting("clientOrderId").containsExactly(9L, 1L, 2L);
     }
 

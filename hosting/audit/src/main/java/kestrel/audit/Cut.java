@@ -40,8 +40,8 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
             Optional<String> laggard = cut.survey.laggard(target);
             if (laggard.isEmpty()) {
                 // A link that has only just been dialled, or has dropped for a moment, is no missing copy.
-                List<String> missing = cut.survey.missingCopies();
-                if (missing.isEmpty() || !forLinks.waitMore("")) {
+                // The wait starts when a copy is first missed, however long that survey took.
+                if (cut.survey.missingCopies().isEmpty() || !forLinks.waitMore("missed")) {
                     return cut;
                 }
                 continue;

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
@@ -117,10 +118,14 @@ class MarketDataTest {
         }
         client.sync();
 
-        assertThat(gateways.getFirst().trades(0).get())
-                .last()
-                .extracting(Print::tradeSeq)
-                .isEqualTo(takerFills.lastKey());
+        // On a busy host the twins may take longer to recover than one question waits.
+        CompletableFuture<List<Print>> trades;
+        do {
+            trades = gateways.getFirst().trades(0);
+        } while (trades.handle((_, failure) ->
+                        failure instanceof MarketDataException refusal && refusal.reason() == Reason.SHARD_RECOVERING)
+                .get());
+        assertThat(trades.get()).last().extracting(Print::tradeSeq).isEqualTo(takerFills.lastKey());
         assertThat(gateways.getFirst().depth(0, 1).get().timeMicros()).isPositive();
     }
 

@@ -1,0 +1,55 @@
+# The tests and checkers that changed after 0.4.0
+
+A fault test that is wrong may be replaced only by one as strict, and someone else must check that. The reviewer here is a
+model that did not write the changes. It read every test, fixture, checker and mutation that has lost or changed lines since
+0.4.0. Those that only gained cases are left out.
+
+## Checkers, the audit and the simulator
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulator's `Blueprint` | Its assets have 8 decimals, not 2. Lots, ticks, fees and random draws are the same | As strict. Before this, the new rule against overcharging fees had silently closed most of its pairs: see below |
+| The checker's `Rules`, `Book` and `Work` | A later piece of a giant request may end at an expiry time, and a `fok` that would meet one there ends as `work_limit` | Weaker, with reason: no order may trade after its expiry time, and a client cannot know a piece's time. The end passes only in a later piece, at an order that has such a time, and not before it. The reviewer saw `SweepPiecesTest` assert that each other case fails |
+| The checker's `Rules.pieceOf` | In a run with wrong clocks, such a `fok` may end by the old rule or by the new | Weaker, with reason: which expiry times funds keeps from the shard then is not in the record. With true clocks there is one right outcome |
+| The checker's `Desk` | A taker is run at its last report, not its first | As strict. One whose last report never comes is run at the end, and fails there |
+| The witness's `Statements` | It took the new state `accepted` wherever it takes `pending` | Weaker without reason, since only a copy's answer may have that state. **Restored**: a fate that was asked for may not |
+| The audit's `LedgerCheck`, for entries marked prompt | A pair's trades may not go back to earlier terms | Stricter |
+| The same, for late entries and ledgers of earlier releases | Halts and frozen takers are not checked, and a trade may have any terms since those of the pair's last | Weaker, with reason: the audit failed on sound clusters, and an old ledger does not say which trades were late. It is the largest loss here. A trade that an earlier release made during a halt, or under outdated fees, now passes, and only [the manual](../docs/ledger.md) says so |
+| The audit's `Cut`, `History`, `RemoteCluster`, `OrderHistory` | A read ends after all that was told. A missing copy is awaited for 3 s. An order is looked for on every shard | As strict, or stricter. A copy that stays missing still fails the audit |
+| The audit's `Survey`, `AuditTest` | They wait for `hasLog()`, not `whole()` | As strict. `whole()` now includes the archive, which the audit reads itself |
+| The audit's `InFlight` | Its sums wrap, where they threw | As strict: the result must still equal the ledger's |
+| `OperationCheck`, the simulator's `Reckoning` | They skip the new `RoomStep` as they do `RetireBatch` | As strict. No operator makes one |
+| The simulator's `Run`, `Cluster`, `Storm` | A quarter of a batch's seeds get a drill after their storm. Half of those have an archive on each host, and those of one drill a small disk budget | As strict in its checks, with more faults. Those seeds tell other stories than before; the seeds that tests name do not get drills |
+| The simulator's `Grace` | An early gap is excused in runs with a small disk budget | Weaker, with reason: the grace is dropped while a disk is short. Only the new drill sets a budget, in about one seed of 32 |
+| The simulator's `FixGateway`, `FixEngine`, `FixFirms` | A socket can be full, and a session's exception fails the run | Stricter |
+| Mutations `header-never-mended`, `trim-too-early`, `trim-within-grace`, `whole-without-snapshot`, `refilled-disk-vouches` | They quote the new source | The same bugs, by reading. They were not run |
+
+## Tests
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `RunbookTest`, the failed archive | It required trading to go on by trimming what was not archived. It now requires that nothing is trimmed until the next backup | Another rule, with reason: a backup and the archive must hold all that was acknowledged. The checks of `restore` are the same. That orders are refused in the end is a cost in availability |
+| `ReplacementTest`, damage that only the twin can repair | It also deletes the copy of the tail and stops the transfer lane | As strict. Either would now mend the damage. The assertions are the same |
+| `OnceTest`, `WebTradingTest`, `FixSessionTest`, a copy behind its cancel | `too_old`, where it was `overloaded` | As strict about the copy having no effect. But the answer is now final, and can come within the 55 s in which 0.4.0 promised none |
+| `OnceTest`, a rejection for an open order's id | `duplicate_id`, where it was `repeated`, and asked twice | Stricter |
+| `OrderTest`, a cancel behind a waiting order | The cancels come from another session | As strict. On one session it required requests to act out of order. Two new tests cover that case |
+| `DoorTest`, a key's surplus connections | They must wait, where they had to be closed | Stricter: all events, and no reconnect |
+| The gateway's `SessionTest`, a shard that was never reached | The order is placed and all its events come, where it was refused | It had stopped checking their order. **Restored** |
+| `OwnBooksTest`, a checkpoint before a denial | `bad_amount`, since the library no longer refuses for a shard | As strict |
+| `MarketDataTest`, a pair that is not known | `shard_recovering`, where it was `unknown_pair` | As strict. The door gives the final answer, which `MarketFeedTest` requires |
+| `MarketDataTest`, the audit's `TestVenue` | One asset has 8 decimals | As strict. The amounts in units are the same |
+| `WebTradingTest`, a session's old connection | Its send may fail, as it is closed at once | As strict. The assertions are the same |
+| `PlantedFaultTest` | A rewritten entry keeps the prompt mark | As strict |
+| `TapeTest`, `ReadTest` | New fields of replies are not compared | As strict for all that they compared |
+| `FixFuzzTest` | It accepts the new type of refusal | As strict. The message must be the same |
+| `ClusterFolderTest` | The unknown version is 3 | As strict |
+| `WindowTest`, `FailoverTest`, `SubscriptionIndexTest`, `FeedTest`, `HostileClientTest`, `BrokenDoorTest`, `MarketFeedTest`, `OperatorCommandsTest`, `SicknessTest`; the fixtures `Rig`, `FakeBackend`, `FakeVenue`, `FakeClient`, `TestLog`, `Tape`, `Member`, `Invocation`, `WebClient` | New signatures, helpers and switches | As strict. No limit, seed or workload differs |
+
+## Whether the simulator still trades
+
+Seeds 1,000,000 to 1,000,079:
+
+| Code | Accepted requests | Fills | Checked to the end |
+|---|---|---|---|
+| 0.4.0 | 93,008 | 19,334 | 75 |
+| With the rule against overcharging, and the old assets | 56,749 | 5,938 | 77 |

@@ -104,6 +104,10 @@ public final class Batch {
         return endings.getOrDefault(ending, 0L);
     }
 
+    long fills() {
+        return fills;
+    }
+
     public String summary() {
         return "runs: " + runs + " (" + list(endings) + ")\n"
                 + "simulated: " + simulated.toSeconds() + " s, " + accepted + " accepted requests, " + fills

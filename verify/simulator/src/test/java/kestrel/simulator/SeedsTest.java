@@ -22,6 +22,8 @@ class SeedsTest {
         assertThat(batch.missedPaths()).isEmpty();
         assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(RUNS * 8 / 10);
         assertThat(batch.count(Result.Ending.CURSOR_EXPIRED)).isLessThan(RUNS / 25);
+        // A rule that turned most of the traffic down would pass every other check.
+        assertThat(batch.fills()).isGreaterThan(RUNS * 160L);
     }
 
     /**

@@ -107,6 +107,10 @@ class BackupTest {
             cluster.upAndFund();
             cluster.trade(200);
             kept = cluster.succeed("trades");
+            // A commit needs only the other two.
+            TestCluster.await(() -> Stream.of("funds-0", "funds-1")
+                    .allMatch(other -> cluster.logOf(other, "funds-0").end()
+                            <= cluster.logOf("funds-2", "funds-0").end()));
             cluster.succeed("ready-to-stop", "funds-2");
             cluster.handle.processes().stop(List.of("funds-2"));
             cluster.trade(200);
@@ -146,6 +150,7 @@ class BackupTest {
             lost.forEach(name ->
                     ClusterFolder.deleteTree(cluster.folder.dataDir(name).resolve("log")));
             assertThat(cluster.run("up").err()).contains("lost their logs");
+            awaitOffer(cluster);
 
             var listed = cluster.run("force-recover", "--list=" + files.resolve("lost.csv"));
 
@@ -242,6 +247,11 @@ class BackupTest {
                 .filter(name -> !name.startsWith("gateway"))
                 .toList();
         cluster.handle.processes().start(started);
+        awaitOffer(cluster);
+    }
+
+    /** Until every process that {@code force-recover} asks has started. */
+    private static void awaitOffer(TestCluster cluster) {
         TestCluster.await(() -> cluster.run("force-recover").err().contains("--accept-loss"));
     }
 

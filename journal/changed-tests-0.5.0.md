@@ -9,8 +9,9 @@ model that did not write the changes. It read every test, fixture, checker and m
 | Test | What changed | Verdict |
 |---|---|---|
 | The simulator's `Blueprint` | Its assets have 8 decimals, not 2. Lots, ticks, fees and random draws are the same | As strict. Before this, the new rule against overcharging fees had silently closed most of its pairs: see below |
-| The checker's `Rules`, `Book` and `Work` | A later piece of a giant request may end at an expiry time, and a `fok` that would meet one there ends as `work_limit` | Weaker, with reason: no order may trade after its expiry time, and a client cannot know a piece's time. The end passes only in a later piece, at an order that has such a time, and not before it. The reviewer saw `SweepPiecesTest` assert that each other case fails |
+| The checker's `Rules`, `Book` and `Work` | A later piece of a giant request may end at an expiry time, and a `fok` that would meet one there ends as `work_limit` | Weaker, with reason: no order may trade after its expiry time, and a client cannot know a piece's time. The end passes only in a later piece, at an order that has such a time, and not before it. `SweepPiecesTest` requires each other case to fail |
 | The checker's `Rules.pieceOf` | In a run with wrong clocks, such a `fok` may end by the old rule or by the new | Weaker, with reason: which expiry times funds keeps from the shard then is not in the record. With true clocks there is one right outcome |
+| The checker's `Rules.expiresOnArrival` | An order whose first piece cancelled only its account's own orders did not expire on arrival | As strict. The checker had raised a false alarm, and those cancels must still be the book's |
 | The checker's `Desk` | A taker is run at its last report, not its first | As strict. One whose last report never comes is run at the end, and fails there |
 | The witness's `Statements` | It took the new state `accepted` wherever it takes `pending` | Weaker without reason, since only a copy's answer may have that state. **Restored**: a fate that was asked for may not |
 | The audit's `LedgerCheck`, for entries marked prompt | A pair's trades may not go back to earlier terms | Stricter |
@@ -29,6 +30,7 @@ model that did not write the changes. It read every test, fixture, checker and m
 | Test | What changed | Verdict |
 |---|---|---|
 | `RunbookTest`, the failed archive | It required trading to go on by trimming what was not archived. It now requires that nothing is trimmed until the next backup | Another rule, with reason: a backup and the archive must hold all that was acknowledged. The checks of `restore` are the same. That orders are refused in the end is a cost in availability |
+| `SeedsTest` | The reviewer added a least number of fills | Stricter |
 | `ReplacementTest`, damage that only the twin can repair | It also deletes the copy of the tail and stops the transfer lane | As strict. Either would now mend the damage. The assertions are the same |
 | `OnceTest`, `WebTradingTest`, `FixSessionTest`, a copy behind its cancel | `too_old`, where it was `overloaded` | As strict about the copy having no effect. But the answer is now final, and can come within the 55 s in which 0.4.0 promised none |
 | `OnceTest`, a rejection for an open order's id | `duplicate_id`, where it was `repeated`, and asked twice | Stricter |
@@ -53,3 +55,21 @@ Seeds 1,000,000 to 1,000,079:
 |---|---|---|---|
 | 0.4.0 | 93,008 | 19,334 | 75 |
 | With the rule against overcharging, and the old assets | 56,749 | 5,938 | 77 |
+| With 8 decimals | 109,737 | 23,016 | 76 |
+
+The drills make runs longer, so the fills in a simulated second are the fairer measure: 25 in 0.4.0, 7, and 25 again.
+`SeedsTest` had no check that would notice such a loss. It now requires 160 fills a run.
+
+## Timing in the added tests
+
+Most of them run on simulated clocks. These depended on the host's speed, or on each other:
+
+| Test | The risk | State |
+|---|---|---|
+| `CurrentReadsTest`, an audit that waits for a process | The audit's 3 s began before its survey, so a slow survey used them up | Fixed in `Cut`: they begin when the copy is first missed |
+| `MarketDataTest`, recent trades after a restart | Both twins had to recover within the 5 s that one question waits | It asks again while the answer is `shard_recovering` |
+| `BucketArchiveTest`, a file that grew | It shared two folders with another test | Its author had fixed that |
+| `BackupTest`, a forced recovery that lists what only the ledger holds | It stopped a follower that it assumed to have the whole log | It waits until the follower has it |
+| `BackupTest`, members that kept only their snapshots | It ran `force-recover` once, while other processes could still be starting | It waits for them, as its neighbours do |
+
+None of the four that the reviewer changed was seen to fail: it found them by reading.

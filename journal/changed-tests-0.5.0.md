@@ -43,6 +43,7 @@ model that did not write the changes. It read every test, fixture, checker and m
 | `WebTradingTest`, a session's old connection | Its send may fail, as it is closed at once | As strict. The assertions are the same |
 | `PlantedFaultTest` | A rewritten entry keeps the prompt mark | As strict |
 | `TapeTest`, `ReadTest` | New fields of replies are not compared | As strict for all that they compared |
+| `Browser`, for the console's tests | It leaves out messages from Chromium's own pages | As strict for the console's pages, which have other addresses |
 | `FixFuzzTest` | It accepts the new type of refusal | As strict. The message must be the same |
 | `ClusterFolderTest` | The unknown version is 3 | As strict |
 | `WindowTest`, `FailoverTest`, `SubscriptionIndexTest`, `FeedTest`, `HostileClientTest`, `BrokenDoorTest`, `MarketFeedTest`, `OperatorCommandsTest`, `SicknessTest`; the fixtures `Rig`, `FakeBackend`, `FakeVenue`, `FakeClient`, `TestLog`, `Tape`, `Member`, `Invocation`, `WebClient` | New signatures, helpers and switches | As strict. No limit, seed or workload differs |

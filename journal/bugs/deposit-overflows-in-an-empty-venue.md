@@ -12,6 +12,8 @@ with the ledger position that holds it, so no failover loses or doubles any. Eac
 **Not taken.** Handing room over at the first question: a mistyped deposit would take all the others' room, and their next deposits would depend on settlement.
 
 **Cost.** A new kind of ledger record, which no listing shows. A deposit beyond its partition's room takes two or more trips through the ledger, and needs settlement and every partition.
-With three partitions or more, two deposits that together nearly fill the venue can miss room that is on its way between two others.
+
+**A second try.** Another model tester had two large deposits at once rejected on three partitions, though both fitted: the answers had missed room that was on its way between two others.
+`overflow` now comes only from a round of answers during which no room changed hands.
 
 **Tests.** `DepositRoomTest`. `ExtremeAmountsTest` now reaches these steps too.

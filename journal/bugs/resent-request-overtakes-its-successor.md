@@ -14,7 +14,9 @@ Funds may never have seen the first copy, so the proof is the client's: a later 
 **Not taken.** Remembering every refusal is exact only for those that reached funds, and costs memory and log just when both are short. Calling every copy after a mass cancel `too_old` would shut out a client that marks all its requests.
 
 **Cost.** A log record of about 15 bytes for each replace and mass cancel marked `once`, and 64 bytes of the receipts' room for each scope and replaced order.
-A copy whose id is a hash is `too_old` if its first never came, and was sent within 5 s after an undated mass cancel or replace. FIX dates its copies by the venue's own clock, so there it is 0.1 s.
-The first version of the fix lacked that, and turned down an order that the door had held behind a mass cancel, which `FixCopiesTest` caught.
+A copy whose id is a hash is `too_old` if its first never came, and was sent within 5 s after an undated mass cancel or replace.
+
+**A second try.** Another model tester found two later requests called `too_old`: the second of two refused replaces, once the first had been resent, and an order that was refused just after a mass cancel.
+The leader now keeps its latest refusals in memory (`Refusals`). They count only against first copies, and show that a copy came after all that covers it.
 
 **Tests.** `ResentTest`, `InFlightTest`.

@@ -12,7 +12,6 @@ import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.LeaderContext;
 import kestrel.state.RecordTable;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +35,6 @@ final class RepeatCheck {
     /** A key may hold this many times the room that is free. So one can use most of it, and none can use it up. */
     private static final int SHARE_OF_FREE = 8;
 
-    private static final int MAX_REFUSED_ACCOUNTS = 1 << 16;
-
     private final FundsState state;
     private final Receipts receipts;
 
@@ -47,8 +44,7 @@ final class RepeatCheck {
     private final Request disguised = new Request();
     private final Capacity capacity;
     private final long firstSecond;
-    /** By account, the highest id refused of late. A mass cancel or replace that follows is later than that, whatever its own id. */
-    private final Long2LongHashMap refusedIds = new Long2LongHashMap(0);
+    private final Refusals refusals;
 
     private int nextMassCancel;
     private long dueNanos;
@@ -58,6 +54,7 @@ final class RepeatCheck {
     RepeatCheck(FundsState state, LeaderContext context, Recorder recorder, Capacity capacity) {
         this.state = state;
         this.receipts = state.receipts;
+        refusals = new Refusals(state);
         firstSecond = receipts.lastDate();
         seconds = firstSecond;
         this.context = context;
@@ -127,22 +124,18 @@ final class RepeatCheck {
         if (!request.options.once() || !request.resent) {
             return false;
         }
-        return isMissed(request.account, request.clientOrderId)
-                || switch (request.action) {
-                    case NEW -> !receipts.successors.followsMassCancels(request, datedMicros(request));
-                    case REPLACE ->
-                        !receipts.successors.followsReplaces(
-                                state.orders.findTarget(request), request, datedMicros(request));
-                    default -> false;
-                };
+        boolean follows = switch (request.action) {
+            case NEW -> receipts.successors.followsMassCancels(request, datedMicros(request));
+            case REPLACE ->
+                receipts.successors.followsReplaces(state.orders.findTarget(request), request, datedMicros(request));
+            default -> true;
+        };
+        return isMissed(request.account, request.clientOrderId) || !(follows || refusals.showLatest(request));
     }
 
     void onRefused(Request request) {
         if (request.options.once() && !request.cancels()) {
-            if (refusedIds.size() >= MAX_REFUSED_ACCOUNTS) {
-                refusedIds.clear();
-            }
-            refusedIds.put(request.account, Math.max(refusedIds.get(request.account), request.clientOrderId));
+            refusals.add(request);
         }
     }
 
@@ -154,13 +147,10 @@ final class RepeatCheck {
                 noteIfMissed(key, request);
             }
             if (request.action == Action.REPLACE && subject != RecordTable.NONE) {
-                recorder.noteReplace(subject, highestIdUpTo(request), sentMicros(request), datedMicros(request) != 0);
+                recorder.noteReplace(
+                        subject, refusals.highestIdUpTo(request), sentMicros(request), datedMicros(request) != 0);
             }
         }
-    }
-
-    private long highestIdUpTo(Request request) {
-        return Math.max(request.clientOrderId, refusedIds.get(request.account));
     }
 
     private long sentMicros(Request request) {
@@ -206,7 +196,7 @@ final class RepeatCheck {
             recorder.noteMassCancel(
                     request.account,
                     request.pair,
-                    highestIdUpTo(request),
+                    refusals.highestIdUpTo(request),
                     sentMicros(request),
                     datedMicros(request) != 0,
                     seconds);

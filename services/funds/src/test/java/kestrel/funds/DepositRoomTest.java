@@ -5,6 +5,8 @@ import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 import kestrel.funds.tables.Balances;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
@@ -71,6 +73,38 @@ class DepositRoomTest {
         assertThat(move(1, BTC, Long.MAX_VALUE)).isEqualTo(OVERFLOW);
         venue.settlementStopped = true;
         assertThat(move(2, BTC, THIRD)).isEqualTo(MOVED);
+    }
+
+    @Test
+    void depositsAtOnceThatFitTogetherAreAllTaken() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (long round = 1; round <= 100; round++) {
+            long first = round;
+            LongUnaryOperator units = account -> Long.MAX_VALUE / 10 * (account == first ? 1 : 8);
+            move(round + 2, BTC, Long.MAX_VALUE / 100 * 99);
+            move(round + 2, BTC, Long.MAX_VALUE / 100 * -99);
+            List<Long> accounts = List.of(round, round + 1);
+            for (long account : accounts) {
+                clientOf(account).replies.clear();
+                clientOf(account)
+                        .call(new Call.Transfers(
+                                1,
+                                "wire-" + ++lastId,
+                                "",
+                                0,
+                                List.of(new Row(account, BTC, units.applyAsLong(account)))));
+                for (int steps = random.nextInt(account == round ? 30 : 100); steps > 0; steps--) {
+                    venue.turn(random.nextInt(PARTITIONS));
+                    venue.match(0);
+                    venue.match(1);
+                    venue.settle();
+                    venue.feedLedger(random.nextInt(PARTITIONS));
+                }
+            }
+            venue.run();
+            accounts.forEach(account -> assertThat(clientOf(account).replies).containsExactly(MOVED));
+            accounts.forEach(account -> move(account, BTC, -units.applyAsLong(account)));
+        }
     }
 
     @Test

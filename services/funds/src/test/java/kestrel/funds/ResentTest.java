@@ -69,6 +69,32 @@ class ResentTest extends Story {
     }
 
     @Test
+    void replacesThatWereAllRefusedAreTakenInTheirOrder() {
+        answers(buy(1, BTC_USD, 1, 1));
+        group.pressure = Reason.DISK_FULL;
+        answers(
+                replace(2, BTC_USD, 1, 2, 1).with(ONCE),
+                replace(3, BTC_USD, 1, 3, 1).with(ONCE));
+        group.pressure = null;
+        assertThat(answers(
+                        resent(replace(2, BTC_USD, 1, 2, 1), UNDATED), resent(replace(3, BTC_USD, 1, 3, 1), UNDATED)))
+                .containsOnly("locked 1");
+    }
+
+    @Test
+    void anOrderThatWasRefusedAfterAMassCancelIsTakenUntilAnotherComes() {
+        long onTheWay = group.micros - 1;
+        answers(new Request().massCancel(ANN, 1, Request.ALL_PAIRS).with(ONCE));
+        group.pressure = Reason.DISK_FULL;
+        answers(buy(2, BTC_USD, 1, 1).with(ONCE), buy(3, BTC_USD, 1, 1).with(ONCE));
+        group.pressure = null;
+        assertThat(answers(order(2, onTheWay))).containsExactly("locked 1");
+
+        answers(new Request().massCancel(ANN, 4, BTC_USD).with(ONCE));
+        assertThat(answers(order(3, onTheWay))).containsExactly("too_old");
+    }
+
+    @Test
     void aReplaceFromBeforeTheOrdersLatestIsTooOld() {
         long before = group.micros - 1;
         answers(

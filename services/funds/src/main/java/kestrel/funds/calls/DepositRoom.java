@@ -34,6 +34,8 @@ public final class DepositRoom {
         final long[] rooms;
 
         final BitSet answered = new BitSet();
+        /** Room has changed hands since the question, so the answers may have missed some on its way. */
+        boolean isDisturbed;
 
         Round(long name, long deadline, int partitions) {
             this.name = name;
@@ -77,7 +79,7 @@ public final class DepositRoom {
             return ask(asset, RoomStep.NOBODY, missing);
         }
         if (Arrays.stream(round.rooms).reduce(missing, (left, room) -> Math.max(0, left - room)) > 0) {
-            return Reason.OVERFLOW;
+            return round.isDisturbed ? ask(asset, RoomStep.NOBODY, missing) : Reason.OVERFLOW;
         }
         int donor = 0;
         for (int partition = 1; partition < partitions; partition++) {
@@ -88,6 +90,10 @@ public final class DepositRoom {
 
     /** Takes each step in the ledger, with the partition that logged it. */
     public void onLedger(int from, RoomStep step) {
+        Round round = rounds.get(step.asset());
+        if (round != null && (step.isAnswer() ? step.units() > 0 : step.donor() == state.partition)) {
+            round.isDisturbed = true;
+        }
         if (!step.isAnswer() && from != state.partition && !state.isPaused()) {
             long room = room(step.asset());
             // With half of what it has, the asker need not come again for each deposit.
@@ -97,7 +103,6 @@ public final class DepositRoom {
             if (step.units() > 0) {
                 recorder.receiveRoom(step.asset(), step.units());
             }
-            Round round = rounds.get(step.asset());
             if (round != null && round.name == step.round() && from < round.rooms.length) {
                 round.answered.set(from);
                 round.rooms[from] = step.left();

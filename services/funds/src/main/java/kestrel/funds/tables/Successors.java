@@ -55,6 +55,13 @@ public final class Successors {
         return follows(replaces, replaces.find(order, 0), replace, firstSentMicros);
     }
 
+    /** Changes whenever one of the two above gets something later to follow. */
+    public long versionFor(Request request, int target) {
+        return versionOf(massCancels, massCancels.find(request.account, request.pair))
+                + versionOf(massCancels, massCancels.find(request.account, Request.ALL_PAIRS))
+                + versionOf(replaces, replaces.find(target, 0));
+    }
+
     public void noteMassCancel(long account, int pair, long id, long micros, boolean dated, long date) {
         int slot = massCancels.findOrInsert(account, pair);
         note(massCancels, slot, id, micros, dated);
@@ -84,6 +91,10 @@ public final class Successors {
     public void forget(int massCancel) {
         forgotten.raise(massCancels.keyA(massCancel), massCancels.get(massCancel, ID));
         massCancels.remove(massCancel);
+    }
+
+    private static long versionOf(RecordTable table, int slot) {
+        return table.get(slot, ID) + table.get(slot, MICROS) + table.get(slot, SURE_MICROS);
     }
 
     private static void note(RecordTable table, int slot, long id, long micros, boolean dated) {

@@ -19,4 +19,6 @@ A copy whose id is a hash is `too_old` if its first never came, and was sent wit
 **A second try.** Another model tester found two later requests called `too_old`: the second of two refused replaces, once the first had been resent, and an order that was refused just after a mass cancel.
 The leader now keeps its latest refusals in memory (`Refusals`). They count only against first copies, and show that a copy came after all that covers it.
 
-**Tests.** `ResentTest`, `InFlightTest`.
+A third found an order placed after its copy had got `too_old`: a paused gateway had held the unmarked first copy. An overtaken copy's rejection now leaves a receipt, as other rejections do.
+
+**Tests.** `OnceTest`, `ResentTest`, `InFlightTest`.

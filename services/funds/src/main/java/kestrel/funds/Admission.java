@@ -127,7 +127,8 @@ final class Admission {
                 return answerDenied(from, request, repeat);
             }
             if (receipts.isOvertaken(request)) {
-                return answerDenied(from, request, Reason.TOO_OLD);
+                // The first copy may still be on its way, and must get the same answer.
+                return reject(from, request, Reason.TOO_OLD);
             }
             long validUntil = request.options.validUntil();
             if (validUntil != 0

@@ -41,8 +41,11 @@ class OnceTest extends Story {
         failOver();
 
         assertThat(answers(resent(1), resent(4))).containsExactly("too_old", "locked 50");
-        assertThat(fate(1)).isEqualTo(Fate.UNKNOWN);
-        assertThat(answers(buy(1, BTC_USD, 10, 5).with(ONCE), resent(1))).containsExactly("locked 50", "repeated");
+        assertThat(fate(1).reason()).isEqualTo(Reason.TOO_OLD);
+        assertThat(answers(buy(1, BTC_USD, 10, 5).with(ONCE), resent(1)))
+                .as("the first copy comes late")
+                .containsOnly("repeated");
+        assertThat(openIds()).containsExactly(4L);
     }
 
     private static Request resent(long id) {

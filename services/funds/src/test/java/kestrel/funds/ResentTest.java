@@ -31,7 +31,7 @@ class ResentTest extends Story {
         failOver();
         assertThat(answers(order(9, UNDATED), order(8, before), order(11, before), order(HASH, UNDATED)))
                 .containsOnly("too_old");
-        assertThat(answers(order(HASH, before + Fate.SKEW_MICROS)))
+        assertThat(answers(order(HASH + 1, before + Fate.SKEW_MICROS)))
                 .as("the client's clock may be ahead")
                 .containsExactly("too_old");
         assertThat(answers(resent(buy(7, ETH_USD, 1, 1), before))).containsExactly("locked 1");
@@ -105,7 +105,7 @@ class ResentTest extends Story {
         assertThat(answers(
                         resent(replace(3, BTC_USD, 1, 5, 50), UNDATED),
                         resent(replace(HASH, BTC_USD, 1, 5, 50), before),
-                        resent(replace(3, BTC_USD, 2, 2, 1), before),
+                        resent(replace(HASH + 1, BTC_USD, 2, 2, 1), before),
                         resent(replace(5, BTC_USD, 1, 10, 1), group.micros)))
                 .containsExactly("too_old", "too_old", "locked 1", "locked 1");
     }

@@ -16,6 +16,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -106,17 +107,24 @@ final class Rejects {
 
     /** A report that is about no accepted order. */
     PlainMessage noOrder(Ticket ticket, char execType, int code, String text) {
-        return withoutTerms(ticket, execType, NO_ORDER, OrdStatusValues.Rejected)
+        return withoutFills(ticket, execType, NO_ORDER, OrdStatusValues.Rejected, "0")
                 .put(FIX44Tags.OrdRejReason, (long) code)
                 .put(FIX44Tags.Text, text);
     }
 
     /** A report about an order of the session's that has had none of its own yet. */
     PlainMessage pendingNew(Ticket ticket, char execType) {
-        return withoutTerms(ticket, execType, Long.toString(ticket.target), OrdStatusValues.PendingNew);
+        SentOrders.Sent order = store.sent.get(ticket.account, ticket.target);
+        ticket.side = Execution.code(order.side);
+        String leaves = "0";
+        if (!UnlistedPair.isCode(order.pair)) {
+            ticket.symbol = context.markets().pair(order.pair).name();
+            leaves = context.markets().quantityText(order.pair, order.quantity);
+        }
+        return withoutFills(ticket, execType, Long.toString(ticket.target), OrdStatusValues.PendingNew, leaves);
     }
 
-    private PlainMessage withoutTerms(Ticket ticket, char execType, String orderId, char ordStatus) {
+    private PlainMessage withoutFills(Ticket ticket, char execType, String orderId, char ordStatus, String leaves) {
         boolean status = execType == ExecTypeValues.OrderStatus;
         return new PlainMessage(FIX44MsgTypes.ExecutionReport)
                 .put(FIX44Tags.OrderID, orderId)
@@ -127,7 +135,7 @@ final class Rejects {
                 .put(FIX44Tags.Account, accountOf(ticket))
                 .put(FIX44Tags.Symbol, ticket.symbol.isEmpty() ? "[N/A]" : ticket.symbol)
                 .put(FIX44Tags.Side, ticket.side)
-                .put(FIX44Tags.LeavesQty, 0L)
+                .put(FIX44Tags.LeavesQty, leaves)
                 .put(FIX44Tags.CumQty, 0L)
                 .put(FIX44Tags.AvgPx, 0L);
     }

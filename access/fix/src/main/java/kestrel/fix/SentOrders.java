@@ -1,5 +1,7 @@
 package kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +10,7 @@ import java.util.stream.Collectors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,11 @@ final class SentOrders {
     static final class Sent {
         private final OrderTable.Id id;
         private final String label;
+        // Known only if this connection has sent it.
+        int pair;
+        Side side = Side.BUY;
+        long quantity;
+
         private int undecidedCopies;
         /** Zero also if an earlier connection sent it. */
         private long expiresAt;
@@ -51,6 +59,9 @@ final class SentOrders {
             log(sent);
         }
         sent.undecidedCopies++;
+        sent.pair = order.pair;
+        sent.side = order.side;
+        sent.quantity = order.quantity;
         sent.expiresAt = order.options.expiresAt();
         return sent;
     }
@@ -75,6 +86,11 @@ final class SentOrders {
     boolean isOnItsWay(long account, long id) {
         Sent sent = orders.get(new OrderTable.Id(account, id));
         return sent != null && (sent.undecidedCopies > 0 || sent.acceptedAt > 0);
+    }
+
+    /** For an order that {@link #isOnItsWay}. */
+    Sent get(long account, long id) {
+        return requireNonNull(orders.get(new OrderTable.Id(account, id)));
     }
 
     /** Whether funds has accepted it from this connection. */

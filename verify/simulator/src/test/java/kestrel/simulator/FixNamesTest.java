@@ -129,6 +129,16 @@ class FixNamesTest extends FixScene {
     }
 
     @Test
+    void aPendingOrdersStatusHasItsOwnSidePairAndQuantity() {
+        bob.send(buy("offer", BOB, 5, 10).replace("|54=1", "|54=2")).expect("150=0");
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
+        ann.send(buy("a", 1, 1, 5))
+                .send(buy("m", 1, 1, 10).replace("|40=2", "|40=1").replace("|44=10", ""))
+                .send(onB(buy("s", 1, 7, 10)).replace("|54=1", "|54=2"));
+        ann.send("35=H|11=s|1=1").expect("150=I|39=A|54=2|55=B|151=7");
+    }
+
+    @Test
     void aStatusNeverTakesAFillBack() {
         ann.send(buy("big", 1, 200, 10)).expect("150=0");
         for (int i = 0; i < 200; i++) {

@@ -1,4 +1,4 @@
-"""Other programs that cases need: Java sources and C libraries of this folder, and namespaces."""
+"""Builds the C libraries of this folder."""
 import os
 import subprocess
 from pathlib import Path

@@ -11,6 +11,6 @@ Found by a model tester that had not written the code.
 
 Not done: catching a malformed message and closing only its link. A handler may have changed its state by then, and the checksum has already ruled out the network.
 
-**Tests.** `LinkFormatTest` lists what each method writes into a message, and fails when that differs from the list that is kept for the version. `StrangerTest` has the message of `status`.
+**Tests.** `LinkFormatTest` lists what each method writes into a message, and fails when that differs from the list that is kept for the version. It does not see the two questions that market data asks, whose module comes later. `StrangerTest` has the message of `status`.
 
 **Cost.** The upgrade cannot be rolled.

@@ -9,6 +9,8 @@ Found by a model tester that had not written the code.
 **Fix.** Each is refused with its line. Two more of the kind were found by reading, where the row also leaves out its last, empty cell: a `new` row with a target is refused, and so is an amount
 followed by three digits in an ignored column, unless the file's other rows show that column in use and none is short.
 
+A tester then got `+1,250.50` through; the sign is now left aside. Still open: a decimal comma, `12,50`, in a row that leaves out its last cell, which cannot be told from a number in that cell.
+
 **Tests.** `InputFilesTest`.
 
 **Cost.** Some files that loaded rightly are now refused: rows with a final separator that the header lacks, and files with tabs or bars whose only fractions have exactly three decimals.

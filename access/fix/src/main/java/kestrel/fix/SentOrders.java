@@ -30,7 +30,7 @@ final class SentOrders {
 
         private int undecidedCopies;
         /** Zero also if an earlier connection sent it. */
-        private long expiresAt;
+        private long expiresAt = OrderTable.UNKNOWN_EXPIRY;
         /** By {@link #mark}. An order from an earlier connection may have been accepted at any time before. */
         private long acceptedAt;
 

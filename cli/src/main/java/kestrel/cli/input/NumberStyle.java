@@ -38,14 +38,14 @@ final class NumberStyle {
 
     /** In any style, and also if it would be refused as doubtful. */
     static boolean looksLikeNumber(String text) {
-        String digits = text.replaceFirst("^[+-]", "");
+        String digits = unsigned(text);
         return digits.matches("[0-9.,]+")
                 || SPACED.matcher(digits).matches()
                 || EXPONENT.matcher(digits).matches();
     }
 
     static boolean isCommaGrouped(String text) {
-        return COMMA_GROUPED.matcher(text).matches();
+        return COMMA_GROUPED.matcher(unsigned(text)).matches();
     }
 
     void parse(String text, Amount into) {
@@ -57,7 +57,7 @@ final class NumberStyle {
             return;
         }
         boolean negative = text.startsWith("-");
-        String digits = negative || text.startsWith("+") ? text.substring(1) : text;
+        String digits = unsigned(text);
         if (!into.parsePlain(normalize(digits))) {
             throw fault.apply(
                     EXPONENT.matcher(digits).matches()
@@ -74,6 +74,10 @@ final class NumberStyle {
         if (doubt != null && decimalMark != doubtedMark) {
             throw doubt;
         }
+    }
+
+    private static String unsigned(String text) {
+        return text.startsWith("-") || text.startsWith("+") ? text.substring(1) : text;
     }
 
     private String normalize(String text) {

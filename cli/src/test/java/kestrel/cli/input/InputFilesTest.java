@@ -97,6 +97,7 @@ class InputFilesTest {
                 Arguments.of("account,asset,amount,note\n1,USD,1,250.50,\n", "line 2, column 5: has no heading"),
                 Arguments.of("account,asset,amount,note\n1,USD,1,250.50\n", "'1,250.50' could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,7,a\n1,USD,7\n1,USD,1,250\n", "line 4, column 3"),
+                Arguments.of("account,asset,amount,note\n1,USD,+1,250.50\n", "could be one number"),
                 Arguments.of("account\tasset\tamount\n1\tUSD\t1.500\n", "'1.500' could mean 1500"),
                 Arguments.of("account|asset|amount\n1|USD|1.500\n", "'1.500' could mean 1500"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,-5\n", "is not positive"),

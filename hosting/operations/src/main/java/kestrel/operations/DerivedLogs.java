@@ -1,6 +1,8 @@
 package kestrel.operations;
 
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import kestrel.audit.Survey;
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
@@ -12,14 +14,38 @@ import kestrel.protocol.Encoder;
 
 /** The lanes' logs and the ledger, as witnesses of what funds had committed. Each is read from its furthest copy. */
 record DerivedLogs(Site site, Survey survey) {
+    private static final Comparator<SnapshotHeader> BY_END =
+            Comparator.comparingLong(header -> header.output().position());
+
     /** A service's newest snapshot up to a stamp, or else that of a new machine. */
     SnapshotHeader snapshot(String service, long stamp) {
+        return snapshots(service)
+                .filter(header -> header.stamp() <= stamp)
+                .max(BY_END)
+                .orElse(SnapshotHeader.empty(0));
+    }
+
+    /** The earliest state from which a service's log can still be read. */
+    SnapshotHeader earliest(String service) {
+        long start = survey.copies(service).stream()
+                .mapToLong(copy -> copy.status().start())
+                .max()
+                .orElse(0);
+        return earliest(start, snapshots(service).toList());
+    }
+
+    /** A copy may still have a snapshot that its log no longer goes on from. */
+    static SnapshotHeader earliest(long logStart, List<SnapshotHeader> snapshots) {
+        return Stream.concat(Stream.of(SnapshotHeader.empty(0)), snapshots.stream())
+                .filter(header -> header.output().position() >= logStart)
+                .min(BY_END)
+                .orElse(SnapshotHeader.empty(0));
+    }
+
+    private Stream<SnapshotHeader> snapshots(String service) {
         return survey.copies(service).stream()
                 .flatMap(copy -> copy.status().snapshots().stream())
-                .map(Snapshots.Kept::header)
-                .filter(header -> header.stamp() <= stamp)
-                .max(Comparator.comparingLong(header -> header.output().position()))
-                .orElse(SnapshotHeader.empty(0));
+                .map(Snapshots.Kept::header);
     }
 
     long laneStart(int lane) {

@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -276,15 +277,20 @@ public final class Salvage {
         long commonStamp = commonStamp();
         long[] laneEnds =
                 IntStream.range(0, wiring.shards()).mapToLong(derived::laneEnd).toArray();
-        SnapshotHeader start = derived.snapshot(service, commonStamp);
+        // The partition has run on, so all its snapshots may be later. Each says how far it had taken the results.
+        SnapshotHeader start = derived.earliest(service);
         FeedbackCursors taken = new FeedbackCursors(start.inputs());
-        BatchReader batch = new BatchReader();
-        Backup.read(site, service, start.output(), prefixes.get(partition).end(), cut, (stamp, payload, _) -> {
-            batch.read(payload, taken);
+        LongConsumer judge = stamp -> {
             if (stamp > commonStamp
                     && IntStream.range(0, laneEnds.length).anyMatch(shard -> taken.position(shard) > laneEnds[shard])) {
                 cutBefore(stamp);
             }
+        };
+        judge.accept(start.stamp());
+        BatchReader batch = new BatchReader();
+        Backup.read(site, service, start.output(), prefixes.get(partition).end(), cut, (stamp, payload, _) -> {
+            batch.read(payload, taken);
+            judge.accept(stamp);
         });
     }
 

@@ -229,9 +229,12 @@ class BackupTest {
     void theNoteOfAnUnfinishedCommandIsInThePartThatIsNotCopiedToOtherHosts() throws IOException {
         try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
             cluster.succeed("up");
-            Files.writeString(cluster.folder.path().resolve("jvm/funds-3.options"), "-XX:Nonsense");
+            // All three, since one that was still starting would have no pid on file by which to stop it.
+            for (String member : List.of("funds-3", "funds-4", "funds-5")) {
+                Files.writeString(cluster.folder.path().resolve("jvm/" + member + ".options"), "-XX:Nonsense");
+            }
 
-            assertThat(cluster.run("partition add").err()).contains("funds-3 stopped");
+            assertThat(cluster.run("partition add").err()).containsPattern("funds-[345] stopped");
 
             assertThat(cluster.folder.reload().path().resolve("adding-partition"))
                     .doesNotExist();

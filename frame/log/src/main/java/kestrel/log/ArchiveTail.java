@@ -40,23 +40,34 @@ public final class ArchiveTail {
         }
         Segments stored = new Segments(folder);
         Cursor missing = stored.scan(from, end, scratch);
-        Long segment = log.starts().floor(from.position());
-        Cursor at = missing;
-        if (!mayGrow(stored, at, segment, scratch)) {
-            // A file that can grow is begun with one piece, and grows like any other.
-            boolean more = growsInPlace() && log.readAfter(at, end, scratch.capacity(), scratch);
-            long begun = more ? scratch.end() : end;
-            if (!archive.store(log, at, begun, scratch)) {
+        while (true) {
+            put(stored, log, missing, end, scratch);
+            Segments now = new Segments(folder);
+            missing = now.scan(from, end, scratch);
+            if (missing.position() == end) {
+                return missing;
+            }
+            // A file that another copy has begun meanwhile hides what was written beyond its start.
+            if (now.starts().equals(stored.starts())) {
                 return null;
             }
-            stored = new Segments(folder);
-            at = stored.scan(at, begun, scratch);
+            stored = now;
         }
-        if (growsInPlace()) {
-            grow(stored, log, at, end, scratch);
+    }
+
+    /** Writes what it can. The caller reads it back. */
+    private void put(Segments stored, Segments log, Cursor from, long end, Block scratch) {
+        if (!growsInPlace()) {
+            archive.store(log, from, end, scratch);
+        } else if (from.position() == end || mayGrow(stored, from, log.starts().floor(from.position()), scratch)) {
+            grow(stored, log, from, end, scratch);
+        } else if (log.readAfter(from, end, scratch.capacity(), scratch)) {
+            // Of copies that begin this file at once, one wins and all grow that one. A second file would hide its end.
+            archive.patch(from, scratch);
+            archive.keep(from);
+            Segments begun = new Segments(folder);
+            grow(begun, log, begun.scan(from, end, scratch), end, scratch);
         }
-        Cursor reached = stored.scan(missing, end, scratch);
-        return reached.position() == end ? reached : null;
     }
 
     public boolean isEmpty() {
@@ -102,7 +113,7 @@ public final class ArchiveTail {
     }
 
     private void grow(Segments stored, Segments log, Cursor from, long end, Block scratch) {
-        long start = Objects.requireNonNull(stored.starts().floor(from.position()));
+        long start = Objects.requireNonNull(stored.starts().floor(Math.min(from.position(), end - 1)));
         try (DiskFile file = folder.disk().open(stored.path(start))) {
             long synced = from.position();
             for (Cursor at = from;
@@ -117,6 +128,7 @@ public final class ArchiveTail {
             // Also for what another copy wrote, which may have died before its sync.
             file.sync();
         }
+        folder.sync();
     }
 
     /** Files end where the log's segments do, so that all copies agree on the file that an entry belongs in. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import kestrel.platform.Disk;
 import kestrel.simworld.Halt;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +38,30 @@ class ArchiveTailTest {
             assertThat(readableFrom(0)).isEqualTo(end);
         }
         assertThat(new Segments(folder).starts()).containsExactly(0L, 512L, 1024L);
+    }
+
+    @Test
+    void membersThatWriteAtOnceAllSucceedAndLeaveNoGap() {
+        for (long seed = 0; seed < 2000; seed++) {
+            disk.wipe();
+            Interleaving.run(
+                    seed,
+                    disk,
+                    List.of(
+                            member("a", Cursor.START, 320),
+                            member("b", Cursor.START, 448),
+                            member("c", Cursor.START, 512)));
+            assertThat(readableFrom(0)).as("seed %d", seed).isEqualTo(512);
+        }
+    }
+
+    @Test
+    void aMemberWhoseEntriesAnotherHidesWritesThemAgain() {
+        Cursor middle = source.log.segments().scan(Cursor.START, 128, scratch);
+        for (long seed = 0; seed < 2000; seed++) {
+            disk.wipe();
+            Interleaving.run(seed, disk, List.of(member("a", Cursor.START, 512), member("b", middle, 256)));
+        }
     }
 
     @Test
@@ -85,6 +111,13 @@ class ArchiveTailTest {
         }
         assertThat(new Segments(folder).starts()).containsExactly(0L, 512L, 1024L);
         assertThat(readableFrom(0)).isEqualTo(1536);
+    }
+
+    /** Fails unless the member's entries read back. */
+    private Consumer<Disk> member(String name, Cursor from, long end) {
+        return shared -> assertThat(new ArchiveTail(new Folder(shared, "funds-0", TestLog.CLUSTER), name)
+                        .extend(source.log.segments(), from, end, new Block(1024)))
+                .isNotNull();
     }
 
     private Cursor extend(int member, Cursor from, long end) {

@@ -32,7 +32,8 @@ final class LogShipper {
     /** The archive stops this many reserves short of a full device, well before orders would be refused. */
     private static final int RESERVES = 4;
 
-    private static final int SEGMENTS_AT_STOP = 3;
+    /** Less than {@code down} waits before it kills. */
+    private static final long STOP_NANOS = 15_000_000_000L;
 
     private record Shipped(@Nullable Cursor reached, String problem) {}
 
@@ -124,11 +125,16 @@ final class LogShipper {
         });
     }
 
-    /** For a process that is stopping. It blocks, and gives up on an archive that fails or is far behind. */
+    /** For a process that is stopping. It blocks, and gives up on an archive that fails now or is far behind. */
     void finish(Log log, long settled) {
         worker.drain();
-        for (int segments = 0; segments < SEGMENTS_AT_STOP && !failing && next() < settled; segments++) {
+        long deadline = host.platform().nanos() + STOP_NANOS;
+        while (next() < settled && host.platform().nanos() < deadline) {
+            long before = next();
             onShipped(plan(log, settled).get());
+            if (next() == before) {
+                return;
+            }
         }
     }
 

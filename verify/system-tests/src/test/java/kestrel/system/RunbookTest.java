@@ -226,6 +226,22 @@ class RunbookTest {
     }
 
     @Test
+    void downArchivesAllThatAnArchiveMissedWhileItFailed() throws IOException {
+        String all;
+        try (TestCluster cluster = new TestCluster(folder("old"), "--set=funds_segment_bytes=16384")) {
+            Path obstacle = Files.createDirectories(cluster.folder.archiveDir()).resolve("funds-0");
+            Files.createFile(obstacle);
+            cluster.upAndFund();
+            cluster.succeed("backup", "--to=" + files.resolve("saved"));
+            cluster.trade(4000);
+            all = cluster.succeed("trades");
+            Files.delete(obstacle);
+            cluster.succeed("down");
+        }
+        assertThat(succeed("trades --dir " + restore("saved", "restored", ""))).isEqualTo(all);
+    }
+
+    @Test
     void aRestoreRevivesNoKeyThatWasRevokedAfterTheBackup() throws IOException {
         Path old = folder("old");
         succeed("up --partitions 2 --dir " + old + SHAPE);

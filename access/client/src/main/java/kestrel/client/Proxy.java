@@ -79,6 +79,7 @@ public final class Proxy {
      * beyond what a clock may be ahead, and not at all if it shows the clock to be further ahead than that.
      */
     public boolean offer(Request request, long tag) {
+        request.isStreamed = true;
         boolean isFromThisConnection = false;
         if (request.firstSentMicros > 0) {
             long earliestMicros = request.firstSentMicros - Fate.SKEW_MICROS;

@@ -45,10 +45,12 @@ final class CopyClock {
      * may have been accepted, was sent again only after the Logon's reply. A later one's first was never acted on.
      */
     long firstSentMicros(long seq, long sendingMicros, long origSendingMicros) {
+        // Engines cut times off at a millisecond, or at a second.
+        long grainMicros = sendingMicros % 1_000_000 == 0 ? 1_000_000 : 1000;
         if (seq > logonSeq) {
-            return venueMicros() - (sendingMicros - origSendingMicros);
+            return venueMicros() - (sendingMicros + grainMicros - origSendingMicros);
         }
-        leadMicros = Math.max(leadMicros, replyMicros - sendingMicros);
+        leadMicros = Math.max(leadMicros, replyMicros - sendingMicros - grainMicros);
         return origSendingMicros + leadMicros;
     }
 }

@@ -43,7 +43,7 @@ final class MassCancels {
         ticket.mass = mass;
         open.add(mass);
         accounts.forEach(account ->
-                entry.offer(ticket, part.massCancel(account, ticket.id, pair).with(options), ticket.possDup));
+                entry.offer(ticket, part.massCancel(account, ticket.id, pair).with(options)));
         if (accounts.isEmpty()) {
             conclude(ticket, mass);
         }
@@ -97,6 +97,6 @@ final class MassCancels {
                 mass.isRenamed(account) ? Ids.of(logon.name() + "\1" + ticket.seq + "\1" + ticket.clOrdId) : ticket.id;
         part.massCancel(account, id, mass.pair)
                 .with(RequestOptions.NONE.withOnce().withLabel(ticket.clOrdId));
-        entry.offer(ticket, part, false);
+        entry.offerAsItIs(ticket, part);
     }
 }

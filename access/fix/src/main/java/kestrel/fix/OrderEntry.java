@@ -44,10 +44,6 @@ final class OrderEntry {
 
     /** Leaves a margin for the drift and the grain of the client's clock. */
     private static final long RESEND_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(Fate.MIN_WINDOW.toSeconds() - 10);
-    /** How far {@link CopyClock} may be behind the venue. A copy counts as later than a cancel only beyond that. */
-    private static final long CLOCK_LAG_MICROS = 100_000;
-    /** Engines give times in whole milliseconds, or seconds. */
-    private static final long TIE_MICROS = 10_000;
 
     final CancelOnDisconnect cancelOnDisconnect;
     final WriteAhead writeAhead;
@@ -67,8 +63,6 @@ final class OrderEntry {
     private boolean arming;
     /** Whether an order has waited in vain for the mass cancels that are open, so that the next need not. */
     private boolean waitedInVain;
-
-    private long lastDateMicros;
 
     OrderEntry(
             VenueSession venue,
@@ -198,7 +192,7 @@ final class OrderEntry {
             }
             case FIX44MsgTypes.OrderCancelRequest -> {
                 request.cancel(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target);
-                offer(ticket, request.with(options), ticket.possDup);
+                offer(ticket, request.with(options));
             }
             case FIX44MsgTypes.OrderCancelReplaceRequest -> replace(message, ticket, options);
             default ->
@@ -284,7 +278,7 @@ final class OrderEntry {
     private void armAndOffer(Ticket ticket) {
         if (!cancelOnDisconnect.isMissing(ticket.account)) {
             parked = null;
-            offer(ticket, request, ticket.possDup);
+            offer(ticket, request);
             return;
         }
         park(ticket);
@@ -293,7 +287,7 @@ final class OrderEntry {
             parked = null;
             arming = false;
             if (denial == null) {
-                offer(ticket, request, ticket.possDup);
+                offer(ticket, request);
             } else {
                 turnDown(ticket, denial);
             }
@@ -314,7 +308,7 @@ final class OrderEntry {
                 && Math.max(1, message.micros(FIX44Tags.ExpireTime)) != expiresAt) {
             turnDown(ticket, Reason.BAD_TIME);
         } else {
-            offer(ticket, request.with(options), ticket.possDup);
+            offer(ticket, request.with(options));
         }
     }
 
@@ -324,26 +318,22 @@ final class OrderEntry {
         onDenied(ticket, ticket.account, reason);
     }
 
-    void offer(Ticket ticket, Request next, boolean resent) {
+    void offer(Ticket ticket, Request next) {
+        next.resent = ticket.possDup;
+        next.firstSentMicros = ticket.possDup ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
+        // Only copies are compared, and only with what can supersede them.
+        next.sequence = ticket.possDup || next.action != Action.NEW ? ticket.seq : 0;
+        offerAsItIs(ticket, next);
+    }
+
+    void offerAsItIs(Ticket ticket, Request next) {
         undecided.add(ticket);
-        next.resent = resent;
-        // Without a date, funds would take any copy of the next seconds for one that this may have followed.
-        boolean supersedes = next.action == Action.MASS_CANCEL || next.action == Action.REPLACE;
-        next.firstSentMicros = resent ? dateOf(ticket) : supersedes ? clock.venueMicros() + CLOCK_LAG_MICROS : 0;
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
             ticket.sent = store.sent.add(next);
             context.wake();
         }
         writeAhead.send(ticket, next);
-    }
-
-    /** Funds tells by these dates which of two requests came first, so no two are the same. */
-    private long dateOf(Ticket copy) {
-        long micros = Math.max(1, copy.rememberedUntil - RESEND_WINDOW_MICROS);
-        boolean tied = micros <= lastDateMicros && lastDateMicros - micros < TIE_MICROS;
-        lastDateMicros = tied ? lastDateMicros + 1 : micros;
-        return lastDateMicros;
     }
 
     private void send(Ticket ticket, Request next) {

@@ -45,8 +45,9 @@ public final class Request {
     public boolean expiresByTimer;
 
     /**
-     * For a request marked once: an earlier copy may have been refused unseen. Funds answers {@link Reason#TOO_OLD} if a
-     * cancel, replace or mass cancel that is marked once, and that covers it, may have followed the first.
+     * For a request marked once: an earlier copy may have been refused unseen. If a cancel, replace or mass cancel that is
+     * marked once, and that covers it, may have followed the first, funds refuses it as {@link Reason#OVERLOADED} for a minute,
+     * and then answers {@link Reason#TOO_OLD}.
      */
     public boolean resent;
 
@@ -56,6 +57,15 @@ public final class Request {
      * replace may have it from its first sending on, so that copies of other requests can be told to be earlier or later.
      */
     public long firstSentMicros;
+
+    /**
+     * Set by the FIX door, on a request marked once: the {@code MsgSeqNum}, which its copies keep, or zero. With it,
+     * {@link #firstSentMicros} is by the venue's clock, and never too late.
+     */
+    public long sequence;
+
+    /** Set by the WebSocket door, on a request marked once: its session resends what has no answer in the order first sent. */
+    public boolean isStreamed;
 
     /** Set by funds on a cancel beyond its key's rate, which gets in only as its order's last. It is neither sent nor logged. */
     public boolean pastRate;
@@ -154,6 +164,8 @@ public final class Request {
         resent = other.resent;
         pastRate = other.pastRate;
         firstSentMicros = other.firstSentMicros;
+        sequence = other.sequence;
+        isStreamed = other.isStreamed;
         return with(other.options);
     }
 
@@ -180,6 +192,8 @@ public final class Request {
         expiresByTimer = false;
         resent = false;
         firstSentMicros = 0;
+        sequence = 0;
+        isStreamed = false;
         with(RequestOptions.NONE);
     }
 

@@ -34,6 +34,8 @@ public final class RequestCodec {
     private static final long EXPIRES_BY_TIMER = MASS_CANCEL << 2;
     private static final long RESENT = MASS_CANCEL << 3;
     private static final long FIRST_SENT = MASS_CANCEL << 4;
+    private static final long SEQUENCE = MASS_CANCEL << 5;
+    private static final long STREAMED = MASS_CANCEL << 6;
 
     private final boolean accepted;
 
@@ -155,7 +157,9 @@ public final class RequestCodec {
                 | (request.action == Action.REMOVE ? REMOVE : 0)
                 | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
                 | (mayBeCopy(request) && request.resent ? RESENT : 0)
-                | (isDated(request) ? FIRST_SENT : 0);
+                | (isDated(request) ? FIRST_SENT : 0)
+                | (isNumbered(request) ? SEQUENCE : 0)
+                | (mayBeCopy(request) && request.isStreamed ? STREAMED : 0);
     }
 
     private boolean mayBeCopy(Request request) {
@@ -166,10 +170,17 @@ public final class RequestCodec {
         return mayBeCopy(request) && request.firstSentMicros != 0;
     }
 
+    private boolean isNumbered(Request request) {
+        return mayBeCopy(request) && request.sequence != 0;
+    }
+
     private void writeUnusual(Request request, Encoder out) {
         request.options.write(out);
         if (isDated(request)) {
             out.varint(request.firstSentMicros);
+        }
+        if (isNumbered(request)) {
+            out.varint(request.sequence);
         }
         if (request.action == Action.REMOVE) {
             out.code(request.removal).varint(request.quantity);
@@ -181,7 +192,9 @@ public final class RequestCodec {
         request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
         request.resent = !accepted && (flags & RESENT) != 0;
         request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
-        long kind = (flags - optionFlags) & ~(accepted ? 0 : RESENT | FIRST_SENT);
+        request.sequence = !accepted && (flags & SEQUENCE) != 0 ? in.varint() : 0;
+        request.isStreamed = !accepted && (flags & STREAMED) != 0;
+        long kind = (flags - optionFlags) & ~(accepted ? 0 : RESENT | FIRST_SENT | SEQUENCE | STREAMED);
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
 
         if (kind == 0 || request.expiresByTimer) {

@@ -27,6 +27,16 @@ class RequestOptionsTest {
     }
 
     @Example
+    void whatShowsACopysPlaceSurvivesTheTrip() {
+        Request copy = order().with(ALL);
+        copy.resent = true;
+        copy.firstSentMicros = 1234;
+        copy.sequence = 56;
+        copy.isStreamed = true;
+        survive(RequestCodec.forSent(), copy, order().with(ALL));
+    }
+
+    @Example
     void whatFundsAddsSurvivesTheTrip() {
         Request timed = order().with(ALL);
         timed.expiresByTimer = true;

@@ -126,16 +126,17 @@ final class Admission {
             if (repeat != null) {
                 return answerDenied(from, request, repeat);
             }
-            if (receipts.isOvertaken(request)) {
-                // The first copy may still be on its way, and must get the same answer.
-                return reject(from, request, Reason.TOO_OLD);
-            }
             long validUntil = request.options.validUntil();
             if (validUntil != 0
                     && !state.isPaused()
                     && request.action != Action.CANCEL
                     && context.micros() > validUntil) {
                 return reject(from, request, Reason.STALE);
+            }
+            Reason held = receipts.holdBack(from, request);
+            if (held != null) {
+                // The first copy may still be on its way, and must get the same final answer.
+                return held.retryable() ? answerDenied(from, request, held) : reject(from, request, held);
             }
         }
         if (state.isPaused()) {
@@ -212,7 +213,7 @@ final class Admission {
     private Verdict answerDenied(Attachment from, Request request, Reason reason) {
         context.onDenied(reason);
         if (reason.retryable()) {
-            receipts.onRefused(request);
+            receipts.onRefused(from, request);
         }
         recorder.deny(from.slot(), request.number, reason);
         outbox.answer(from, request.number, Sessions.denied(reason));
@@ -349,6 +350,7 @@ final class Admission {
         if (tooMany) {
             return reject(from, request, Reason.TOO_MANY_ORDERS);
         }
+        orders = receipts.scopeOf(from, request, orders);
         // Like a cancel, it is never refused if an order would get its first removal.
         Reason refusal = Arrays.stream(orders).allMatch(state.orders::isRemoving)
                 ? refusalOfRepeats(from.throttle, request, orders)
@@ -358,7 +360,7 @@ final class Admission {
         }
         request.session = from.shortNumber;
         removals.removeFor(request, orders);
-        receipts.keepMassCancel(from.throttle, request, orders.length);
+        receipts.keepMassCancel(from, request, orders);
         recorder.answerMassCancel(from.slot(), request.number, orders.length);
         outbox.answer(from, request.number, Sessions.accepted(orders.length));
         return Verdict.ACCEPTED;
@@ -382,7 +384,7 @@ final class Admission {
 
     private Verdict accept(Attachment from, Request request, int subject) {
         request.session = from.shortNumber;
-        receipts.onAccepted(from.throttle, request, subject);
+        receipts.onAccepted(from, request, subject);
         recorder.accept(request, subject);
         outbox.answer(from, request.number, Sessions.accepted(request.locked));
         return Verdict.ACCEPTED;

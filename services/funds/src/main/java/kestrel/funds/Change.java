@@ -107,10 +107,10 @@ enum Change {
     ROW_PASSED(1),
     /** Batch, block, the two halves of its digest so far, key tag. Follows its rows. */
     ROWS_DIGESTED(5),
-    /** Order, id, time, whether that is the client's. Follows the acceptance of a replace marked once. */
-    REPLACE_NOTED(4),
-    /** Account, pair (signed), id, time, whether that is the client's, date. */
-    MASS_CANCEL_NOTED(6),
+    /** Order, the five words of a sending, whether it is its source's newest. Follows the acceptance of a replace marked once. */
+    REPLACE_NOTED(7),
+    /** Account, pair (signed), the same six, date. */
+    MASS_CANCEL_NOTED(9),
     /** The slot of such a note. */
     MASS_CANCEL_FORGOTTEN(1),
     /** The history that a restore began, and the time at which a leader first ran in it. */
@@ -126,7 +126,7 @@ enum Change {
     /** A first byte from this up means {@link #ACCEPTED}, on the shard that is the difference. */
     static final int FIRST_SHARD_CODE = 64;
 
-    static final int MAX_NUMBERS = 7;
+    static final int MAX_NUMBERS = 9;
 
     /** How many varints follow the first byte. Zero for the records that hold text. */
     final int numbers;

@@ -3,6 +3,7 @@ package kestrel.funds;
 import java.util.Arrays;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Receipt;
+import kestrel.funds.tables.Sending;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -182,15 +183,15 @@ public final class Recorder {
         state.receipts.dropOldestPage();
     }
 
-    void noteReplace(int order, long id, long micros, boolean dated) {
-        body.code(Change.REPLACE_NOTED).varint(order).varint(id).varint(micros).flag(dated);
-        state.receipts.successors.noteReplace(order, id, micros, dated);
+    void noteReplace(int order, Sending sending, boolean isNewest) {
+        sending.write(body.code(Change.REPLACE_NOTED).varint(order)).flag(isNewest);
+        state.receipts.successors.noteReplace(order, sending, isNewest);
     }
 
-    void noteMassCancel(long account, int pair, long id, long micros, boolean dated, long date) {
-        body.code(Change.MASS_CANCEL_NOTED).varint(account).signed(pair).varint(id);
-        body.varint(micros).flag(dated).varint(date);
-        state.receipts.successors.noteMassCancel(account, pair, id, micros, dated, date);
+    void noteMassCancel(long account, int pair, Sending sending, boolean isNewest, long date) {
+        body.code(Change.MASS_CANCEL_NOTED).varint(account).signed(pair);
+        sending.write(body).flag(isNewest).varint(date);
+        state.receipts.successors.noteMassCancel(account, pair, sending, isNewest, date);
     }
 
     void forgetMassCancel(int slot) {

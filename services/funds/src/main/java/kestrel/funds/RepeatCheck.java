@@ -11,7 +11,6 @@ import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.LeaderContext;
-import kestrel.state.RecordTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,7 @@ final class RepeatCheck {
     private final Request disguised = new Request();
     private final Capacity capacity;
     private final long firstSecond;
-    private final Refusals refusals;
+    private final Precedence precedence;
 
     private int nextMassCancel;
     private long dueNanos;
@@ -54,7 +53,7 @@ final class RepeatCheck {
     RepeatCheck(FundsState state, LeaderContext context, Recorder recorder, Capacity capacity) {
         this.state = state;
         this.receipts = state.receipts;
-        refusals = new Refusals(state);
+        precedence = new Precedence(state, context, recorder);
         firstSecond = receipts.lastDate();
         seconds = firstSecond;
         this.context = context;
@@ -81,14 +80,14 @@ final class RepeatCheck {
     /** Whether an earlier copy could have been taken although there is no receipt: forgotten, or lost with its history. */
     private boolean isTooOld(Request resent) {
         long nowMicros = context.micros();
-        boolean dated = datedMicros(resent) != 0;
+        boolean dated = precedence.datedMicros(resent) != 0;
         long ageMicros = dated
                 ? nowMicros - resent.firstSentMicros + Fate.SKEW_MICROS
                 : Fate.MAX_WINDOW_SECONDS * MICROS_PER_SECOND;
         if (Math.max(0, nowMicros - ageMicros) < historyBegunMicros()) {
             return true;
         }
-        if (ageMicros < Fate.MIN_WINDOW_SECONDS * MICROS_PER_SECOND) {
+        if (ageMicros < Fate.MIN_WINDOW_MICROS) {
             return false;
         }
         // Dates run no faster than the clock, so the first copy's is no earlier than this.
@@ -96,13 +95,6 @@ final class RepeatCheck {
         return receipts.forgotten.mayHold(resent.account, resent.clientOrderId)
                 || (dated && earliestDate <= receipts.forgotten.lastDate())
                 || earliestDate < receipts.untracedDate();
-    }
-
-    /** When the request says that it was first sent, or zero if it does not, or cannot be right. */
-    private long datedMicros(Request request) {
-        return request.firstSentMicros > 0 && request.firstSentMicros - context.micros() <= Fate.SKEW_MICROS
-                ? request.firstSentMicros
-                : 0;
     }
 
     /** The history before may have gone on after the restore, until its cluster was stopped to make way for this one. */
@@ -119,56 +111,58 @@ final class RepeatCheck {
                 disguised.copyFrom(request), state.pair(request.pair).name());
     }
 
-    /** Whether taking this copy could put it after a cancel, replace or mass cancel that followed the first. */
-    boolean isOvertaken(Request request) {
+    /**
+     * The answer to a copy that could otherwise take effect after a cancel, replace or mass cancel that followed its first, or
+     * null. Within the window it is a refusal, which is true even if the copy was the later one, and leaves its sender the id.
+     */
+    @Nullable
+    Reason holdBack(Attachment from, Request request) {
         if (!request.options.once() || !request.resent) {
-            return false;
+            return null;
         }
-        boolean follows = switch (request.action) {
-            case NEW -> receipts.successors.followsMassCancels(request, datedMicros(request));
-            case REPLACE ->
-                receipts.successors.followsReplaces(state.orders.findTarget(request), request, datedMicros(request));
-            default -> true;
-        };
-        return isMissed(request.account, request.clientOrderId) || !(follows || refusals.showLatest(request));
+        Receipt mark = receipts.lookUp(-request.account, request.clientOrderId);
+        long markedMicros = mark == null ? context.micros() : mark.markedMicros();
+        if (mark == null && precedence.isLatest(from, request)) {
+            return null;
+        }
+        long datedMicros = precedence.datedMicros(request);
+        if (context.micros() - (datedMicros != 0 ? datedMicros : markedMicros) >= Fate.MIN_WINDOW_MICROS) {
+            return Reason.TOO_OLD;
+        }
+        // Without a date, its next copies would look ever younger.
+        if (mark == null && datedMicros == 0 && hasRoomFor(from.throttle, request)) {
+            mark(from.throttle, request, request.clientOrderId);
+        }
+        return Reason.OVERLOADED;
     }
 
-    void onRefused(Request request) {
-        if (request.options.once() && !request.cancels()) {
-            refusals.add(request);
-        }
+    /** See {@link Precedence#scopeOf}. */
+    int[] scopeOf(Attachment from, Request massCancel, int[] orders) {
+        return precedence.scopeOf(from, massCancel, orders);
+    }
+
+    void onRefused(Attachment from, Request request) {
+        precedence.onRefused(from, request);
     }
 
     /** For a request that is accepted, before it is. The subject is as from {@link FundsState#subjectOf}. */
-    void onAccepted(Throttle key, Request request, int subject) {
+    void onAccepted(Attachment from, Request request, int subject) {
         if (request.options.once()) {
-            count(key);
-            if (request.action != Action.NEW) {
-                noteIfMissed(key, request);
-            }
-            if (request.action == Action.REPLACE && subject != RecordTable.NONE) {
-                recorder.noteReplace(
-                        subject, refusals.highestIdUpTo(request), sentMicros(request), datedMicros(request) != 0);
+            count(from.throttle);
+            // A target that funds does not know may have been refused, and be resent.
+            if (request.action != Action.NEW
+                    && receipts.lookUp(request.account, request.target) == null
+                    && receipts.lookUp(-request.account, request.target) == null) {
+                mark(from.throttle, request, request.target);
             }
         }
+        precedence.onAccepted(from, request, subject);
     }
 
-    private long sentMicros(Request request) {
-        return datedMicros(request) != 0 ? request.firstSentMicros : context.micros();
-    }
-
-    /** A target that funds does not know may have been refused, and be resent. */
-    private void noteIfMissed(Throttle key, Request amendment) {
-        if (receipts.lookUp(amendment.account, amendment.target) == null
-                && !isMissed(amendment.account, amendment.target)) {
-            // It ages like any receipt, under an account that nobody can name.
-            miss.cancel(-amendment.account, amendment.target, amendment.pair, amendment.target);
-            keep(key, miss, Receipt.kind(miss, Fate.State.DONE, Outcome.TOO_LATE.ordinal()), 0);
-        }
-    }
-
-    private boolean isMissed(long account, long id) {
-        return receipts.lookUp(-account, id) != null;
+    /** Holds back the copies with this id. The mark ages like any receipt, under an account that nobody can name. */
+    private void mark(Throttle key, Request cause, long id) {
+        miss.cancel(-cause.account, id, cause.pair, id);
+        keep(key, miss, Receipt.kind(miss, Fate.State.DONE, Outcome.TOO_LATE.ordinal()), context.micros());
     }
 
     boolean hasRoomFor(Throttle key, Request request) {
@@ -190,16 +184,11 @@ final class RepeatCheck {
         return reason;
     }
 
-    void keepMassCancel(Throttle key, Request request, int removals) {
+    void keepMassCancel(Attachment from, Request request, int[] orders) {
         if (request.options.once()) {
-            keep(key, request, Receipt.kind(request, Fate.State.DONE, Outcome.APPLIED.ordinal()), removals);
-            recorder.noteMassCancel(
-                    request.account,
-                    request.pair,
-                    refusals.highestIdUpTo(request),
-                    sentMicros(request),
-                    datedMicros(request) != 0,
-                    seconds);
+            long kind = Receipt.kind(request, Fate.State.DONE, Outcome.APPLIED.ordinal());
+            keep(from.throttle, request, kind, orders.length);
+            precedence.onMassCancel(from, request, orders, seconds);
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.funds.tables.Sending;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
@@ -202,10 +203,10 @@ final class Replayer {
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
             case ROW_PASSED -> state.passRow(count());
             case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());
-            case REPLACE_NOTED -> state.receipts.successors.noteReplace(count(), number(), number(), number() != 0);
+            case REPLACE_NOTED -> state.receipts.successors.noteReplace(count(), sending(), number() != 0);
             case MASS_CANCEL_NOTED ->
                 state.receipts.successors.noteMassCancel(
-                        number(), (int) Decoder.unzigzag(number()), number(), number(), number() != 0, number());
+                        number(), (int) Decoder.unzigzag(number()), sending(), number() != 0, number());
             case MASS_CANCEL_FORGOTTEN -> state.receipts.successors.forget(count());
             case HISTORY_SERVED -> state.receipts.serveHistory(number(), number());
             case CLEARED -> state.clearings.end(number());
@@ -282,6 +283,10 @@ final class Replayer {
 
     private Reason reason() {
         return code(REASONS);
+    }
+
+    private Sending sending() {
+        return new Sending(number(), number(), number(), Decoder.unzigzag(number()), number());
     }
 
     private <E extends Enum<E>> E code(E[] values) {

@@ -36,11 +36,13 @@ class OnceTest extends Story {
     }
 
     @Test
-    void aResentOrderIsTooOldOnAnyLeaderIfItsCancelHasMissedIt() {
+    void aResentOrderIsRefusedOnAnyLeaderIfItsCancelHasMissedItAndIsTooOldAfterTheWindow() {
         answers(cancel(2, BTC_USD, 1).with(ONCE), cancel(3, BTC_USD, 1).with(ONCE));
         failOver();
 
-        assertThat(answers(resent(1), resent(4))).containsExactly("too_old", "locked 50");
+        assertThat(answers(resent(1), resent(4))).containsExactly("overloaded", "locked 50");
+        passMillis(Fate.MIN_WINDOW_SECONDS * 1000);
+        assertThat(answers(resent(1))).containsExactly("too_old");
         assertThat(fate(1).reason()).isEqualTo(Reason.TOO_OLD);
         assertThat(answers(buy(1, BTC_USD, 10, 5).with(ONCE), resent(1)))
                 .as("the first copy comes late")

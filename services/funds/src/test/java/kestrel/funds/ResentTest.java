@@ -6,16 +6,19 @@ import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.protocol.History;
+import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Fate;
+import kestrel.state.RecordTable;
 import org.junit.jupiter.api.Test;
 
 /** Resent copies whose first left no receipt. */
 class ResentTest extends Story {
     private static final RequestOptions ONCE = RequestOptions.NONE.withOnce();
+    private static final String HELD = "overloaded";
     private static final long UNDATED = 0;
     private static final long HASH = 0x7ABC_1234_5678_9DEFL;
 
@@ -25,47 +28,133 @@ class ResentTest extends Story {
     }
 
     @Test
-    void anOrderFromBeforeAMassCancelThatCoversItIsTooOld() {
+    void anOrderThatMayBeFromBeforeAMassCancelThatCoversItIsRefused() {
         long before = group.micros - 1;
-        answers(new Request().massCancel(ANN, 10, BTC_USD).with(ONCE));
+        answers(massCancel(10, BTC_USD));
         failOver();
         assertThat(answers(order(9, UNDATED), order(8, before), order(11, before), order(HASH, UNDATED)))
-                .containsOnly("too_old");
+                .containsOnly(HELD);
         assertThat(answers(order(HASH + 1, before + Fate.SKEW_MICROS)))
                 .as("the client's clock may be ahead")
-                .containsExactly("too_old");
+                .containsExactly(HELD);
+        assertThat(answers(order(5000, UNDATED)))
+                .as("its id may be from another counter")
+                .containsExactly(HELD);
         assertThat(answers(resent(buy(7, ETH_USD, 1, 1), before))).containsExactly("locked 1");
 
-        answers(new Request().massCancel(ANN, 12, Request.ALL_PAIRS).with(ONCE));
-        assertThat(answers(resent(buy(6, ETH_USD, 1, 1), before))).containsExactly("too_old");
+        answers(massCancel(12, Request.ALL_PAIRS));
+        assertThat(answers(resent(buy(6, ETH_USD, 1, 1), before))).containsExactly(HELD);
+    }
+
+    @Test
+    void itIsTooOldOnlyAfterTheWindowAndUntilThenItsSenderMayPlaceItAnew() {
+        long before = group.micros - 1;
+        answers(massCancel(10, BTC_USD));
+        assertThat(answers(order(7, before), order(8, before), order(5000, UNDATED)))
+                .containsOnly(HELD);
+        skipSeconds(Fate.MIN_WINDOW_SECONDS - 2);
+        failOver();
+        assertThat(answers(order(7, before), order(8, before), order(5000, UNDATED)))
+                .containsOnly(HELD);
+        assertThat(answers(buy(7, BTC_USD, 1, 1).with(ONCE))).containsExactly("locked 1");
+        skipSeconds(3);
+        assertThat(answers(order(7, before), order(8, before), order(5000, UNDATED), order(5001, UNDATED)))
+                .containsExactly("repeated", "too_old", "too_old", "locked 1");
     }
 
     @Test
     void anOrderFromAfterItIsTaken() {
-        answers(new Request().massCancel(ANN, 10, BTC_USD).with(ONCE));
-        assertThat(answers(order(11, UNDATED), order(12, group.micros))).containsOnly("locked 1");
+        answers(massCancel(10, BTC_USD));
+        assertThat(answers(order(12, group.micros))).containsOnly("locked 1");
         skipSeconds(6);
         assertThat(answers(order(HASH, group.micros))).containsExactly("locked 1");
 
         long clientsTime = group.micros - 3_000_000;
-        answers(resent(new Request().massCancel(ANN, 13, ETH_USD), clientsTime));
+        answers(resent(massCancel(13, ETH_USD), clientsTime));
         assertThat(answers(resent(buy(2, ETH_USD, 1, 1), clientsTime), resent(buy(3, ETH_USD, 1, 1), clientsTime + 1)))
                 .as("a dated mass cancel is on the client's own clock")
-                .containsExactly("too_old", "locked 1");
+                .containsExactly(HELD, "locked 1");
     }
 
     @Test
-    void anOrderThatWasRefusedBeforeItIsTooOldThoughItsIdIsHigher() {
+    void anotherKeysDatesAndIdsShowNothingWithinTheSkew() {
+        long aheadMicros = group.micros + 2_000_000;
+        FakeClient risk = FakeClient.attached(venue, 0, new Key("risk", "", Key.Access.TRADE, ANN, ANN), 5);
+        risk.send(resent(massCancel(10, BTC_USD), group.micros));
+        venue.run();
+        assertThat(answers(order(11, aheadMicros))).containsExactly(HELD);
+
+        answers(resent(massCancel(12, BTC_USD), aheadMicros - 1));
+        assertThat(answers(order(13, aheadMicros)))
+                .as("its own key's mass cancel does not hide the other")
+                .containsExactly(HELD);
+        skipSeconds(6);
+        assertThat(answers(order(14, group.micros))).containsExactly("locked 1");
+    }
+
+    @Test
+    void idsShowNothingOnceAnEarlierOrderHasHadAHigherOne() {
+        answers(buy(4999, BTC_USD, 1, 1), streamed(massCancel(100, BTC_USD)));
+        assertThat(answers(order(5000, group.micros + 2_000_000), streamed(order(5001, UNDATED))))
+                .containsOnly(HELD);
+
         group.pressure = Reason.DISK_FULL;
-        assertThat(answers(buy(500, BTC_USD, 1, 1).with(ONCE))).containsExactly("disk_full");
+        assertThat(answers(buy(6000, ETH_USD, 1, 1).with(ONCE))).containsExactly("disk_full");
         group.pressure = null;
-        answers(new Request().massCancel(ANN, 1, BTC_USD).with(ONCE));
-        assertThat(answers(order(500, UNDATED), order(501, UNDATED))).containsExactly("too_old", "locked 1");
+        answers(streamed(massCancel(101, ETH_USD)));
+        assertThat(answers(streamed(resent(buy(6001, ETH_USD, 1, 1), UNDATED)))).containsExactly(HELD);
+
         skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
-        assertThat(answers(order(500, UNDATED))).containsExactly("too_old");
-        assertThat(group.machine().state().receipts.successors.followsMassCancels(order(1, UNDATED), UNDATED))
+        assertThat(answers(resent(buy(6000, ETH_USD, 1, 1), UNDATED))).containsExactly("too_old");
+        assertThat(group.machine().state().receipts.successors.versionFor(buy(1, ETH_USD, 1, 1), RecordTable.NONE))
                 .as("the mass cancel takes no room any more")
-                .isTrue();
+                .isZero();
+    }
+
+    @Test
+    void anUndatedCopyFollowsAMassCancelOfItsOwnStreamByItsId() {
+        answers(streamed(massCancel(10, BTC_USD)));
+        failOver();
+        FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
+        long number = other.send(streamed(order(12, UNDATED)));
+        assertThat(answers(streamed(order(9, UNDATED)), streamed(order(11, UNDATED))))
+                .containsExactly(HELD, "locked 1");
+        assertThat(other.answer(number)).isEqualTo(HELD);
+    }
+
+    @Test
+    void aFixSessionsNumbersOrderItsRequestsWhateverTheirDatesAndIds() {
+        long early = group.micros - 10_000_000;
+        answers(numbered(massCancel(HASH, BTC_USD), 900));
+        failOver();
+        assertThat(answers(numbered(order(2, early), 899), numbered(order(1, early), 901)))
+                .containsExactly(HELD, "locked 1");
+
+        answers(numbered(massCancel(HASH + 1, BTC_USD), 3));
+        assertThat(answers(numbered(order(3, early), 2), numbered(order(4, early), 4)))
+                .as("after a reset")
+                .containsExactly(HELD, "locked 1");
+        assertThat(answers(order(5, group.micros + 2_000_000)))
+                .as("the same key's other requests have another clock")
+                .containsExactly(HELD);
+    }
+
+    @Test
+    void aResentMassCancelLeavesWhatItsKeyHasPlacedSinceItWasRefused() {
+        group.pressure = Reason.DISK_FULL;
+        assertThat(answers(massCancel(2, BTC_USD))).containsExactly("disk_full");
+        group.pressure = null;
+        answers(buy(1, BTC_USD, 1, 1));
+        FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, ANN, ANN), 5)
+                .send(buy(3, BTC_USD, 1, 1));
+        venue.run();
+        assertThat(answers(resent(massCancel(2, BTC_USD), UNDATED))).containsExactly("locked 1");
+        assertThat(openIds()).containsExactly(1L);
+
+        answers(resent(massCancel(4, BTC_USD), group.micros - 10_000_000));
+        assertThat(openIds())
+                .as("a date alone spares nothing, as its clock may be behind")
+                .isEmpty();
     }
 
     @Test
@@ -84,18 +173,18 @@ class ResentTest extends Story {
     @Test
     void anOrderThatWasRefusedAfterAMassCancelIsTakenUntilAnotherComes() {
         long onTheWay = group.micros - 1;
-        answers(new Request().massCancel(ANN, 1, Request.ALL_PAIRS).with(ONCE));
+        answers(massCancel(1, Request.ALL_PAIRS));
         group.pressure = Reason.DISK_FULL;
         answers(buy(2, BTC_USD, 1, 1).with(ONCE), buy(3, BTC_USD, 1, 1).with(ONCE));
         group.pressure = null;
         assertThat(answers(order(2, onTheWay))).containsExactly("locked 1");
 
-        answers(new Request().massCancel(ANN, 4, BTC_USD).with(ONCE));
-        assertThat(answers(order(3, onTheWay))).containsExactly("too_old");
+        answers(massCancel(4, BTC_USD));
+        assertThat(answers(order(3, onTheWay))).containsExactly(HELD);
     }
 
     @Test
-    void aReplaceFromBeforeTheOrdersLatestIsTooOld() {
+    void aReplaceFromBeforeTheOrdersLatestIsRefused() {
         long before = group.micros - 1;
         answers(
                 buy(1, BTC_USD, 1, 1),
@@ -107,7 +196,7 @@ class ResentTest extends Story {
                         resent(replace(HASH, BTC_USD, 1, 5, 50), before),
                         resent(replace(HASH + 1, BTC_USD, 2, 2, 1), before),
                         resent(replace(5, BTC_USD, 1, 10, 1), group.micros)))
-                .containsExactly("too_old", "too_old", "locked 1", "locked 1");
+                .containsExactly(HELD, HELD, "locked 1", "locked 1");
     }
 
     @Test
@@ -163,6 +252,20 @@ class ResentTest extends Story {
 
     private static Request ofNewAccount(Request request) {
         request.account = 3;
+        return request;
+    }
+
+    private static Request massCancel(long id, int pair) {
+        return new Request().massCancel(ANN, id, pair).with(ONCE);
+    }
+
+    private static Request streamed(Request request) {
+        request.isStreamed = true;
+        return request;
+    }
+
+    private static Request numbered(Request request, long sequence) {
+        request.sequence = sequence;
         return request;
     }
 

@@ -28,10 +28,11 @@ class FixCopiesTest extends FixScene {
         ann.send(buy("before", 1, 1, 10)).expect("150=0");
         loseAnswersTo(() -> ann.send(massCancel("m") + "|1=1").send(buy("after", 1, 1, 10)));
         assertThat(labelsOf(1)).isEmpty();
-        // Funds cannot tell which of the two was sent first, and so takes no copy of the order.
-        ann.logOn(1, "").expectOnly("150=4|11=before", "35=r|531=7", "150=8|11=after|58=too_old");
+        ann.logOn(1, "").expectOnly("150=4|11=before", "35=r|531=7", "150=0|11=after");
 
-        ann.send(massCancel("n") + "|1=1").send(buy("last", 1, 1, 10)).expectOnly("35=r|531=7", "150=0|11=last");
+        ann.send(massCancel("n") + "|1=1")
+                .send(buy("last", 1, 1, 10))
+                .expectOnly("35=r|531=7", "150=4|11=after", "150=0|11=last");
         assertThat(labelsOf(1)).containsExactly("last");
     }
 
@@ -42,7 +43,24 @@ class FixCopiesTest extends FixScene {
         run(1000);
         fromDesk(new Request().massCancel(1, 77, Request.ALL_PAIRS).with(RequestOptions.NONE.withOnce()));
 
-        ann.logOn(1, "").expectOnly("150=8|11=99|58=too_old");
+        ann.logOn(1, "").expectOnly("150=8|11=99|58=overloaded retry=Y");
+    }
+
+    @Test
+    void norAfterAnotherSessionsMassCancelThatWasSlowToBeResent() {
+        ScriptedFirm risk = firm("RISK").logOn(0, "");
+        ann.hangUp();
+        risk.hangUp();
+        ann.note(buy("quote", 1, 1, 10));
+        run(500);
+        risk.note(massCancel("m") + "|1=1");
+        risk.dial(1, "").pauseReading(true);
+        run(1500);
+        risk.pauseReading(false);
+        risk.expect("35=A");
+        risk.expectOnly("35=r|531=7");
+
+        ann.logOn(1, "").expectOnly("150=8|11=quote|58=overloaded retry=Y");
     }
 
     @Test
@@ -53,14 +71,13 @@ class FixCopiesTest extends FixScene {
         run(1000);
         fromDesk(new Request().cancel(1, 77, 0, 55).with(RequestOptions.NONE.withOnce()));
 
-        ann.logOn(1, "").expectOnly("35=r|531=7", "150=8|11=55|58=too_old");
+        ann.logOn(1, "").expectOnly("35=r|531=7", "150=8|11=55|58=overloaded retry=Y");
     }
 
     @Test
     void aCopyThatFollowedItsSessionsMassCancelOrReplaceIsTaken() {
         ann.send(massCancel("m") + "|1=1").expectOnly("35=r|531=7");
         ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "11")).expectOnly("150=0", "150=5");
-        run(500);
         ann.hangUp();
         ann.note(replace("c", "b", 1, "12"));
         ann.note(buy("d", 1, 1, 10));

@@ -34,6 +34,8 @@ public record Fate(
 
     public static final Duration MIN_WINDOW = Duration.ofSeconds(MIN_WINDOW_SECONDS);
 
+    public static final long MIN_WINDOW_MICROS = MIN_WINDOW_SECONDS * 1_000_000;
+
     /** How long it is remembered while funds has room. */
     public static final long MAX_WINDOW_SECONDS = 3600;
 

@@ -80,6 +80,11 @@ public final class Receipt {
                 && byteOf(kind, 0) == Reason.DUPLICATE_ID.ordinal();
     }
 
+    /** Of the mark that holds back an id's copies: when it was made, or zero if release 0.4.0 or earlier made it. */
+    public long markedMicros() {
+        return total;
+    }
+
     boolean isOfCancel() {
         return byteOf(kind, ACTION_SHIFT) == Action.CANCEL.ordinal();
     }

@@ -9,22 +9,30 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * The latest mass cancel of each scope, and the latest replace of each open order, among those marked once. A resent request
- * that has no receipt may have been refused before one of them, and must not take effect after it.
+ * The mass cancels of each scope, and the replaces of each open order, among those marked once. A resent request that has no
+ * receipt may have been lost or refused before one of them, and must not take effect after it.
  *
- * <p>Funds may never have seen the first copy, so only the client's times and ids can show which came first.
+ * <p>A copy follows them only if that is shown: by the venue's clock, or by the stamps of a source that sent both. A row has
+ * the stamps of the latest source, and of the earlier ones only a time.
  */
 public final class Successors {
     /** Ids that are further apart are hashes or random numbers, whose order means nothing. */
     private static final long MAX_ID_STEP = 1L << 40;
 
-    private static final int ID = 0;
-    /** By the client's clock if the request was dated, and otherwise when funds accepted it. */
-    private static final int MICROS = 1;
-    /** A request that was first sent after this is later, however wrong the client's clock is. */
-    private static final int SURE_MICROS = 2;
+    // As in the latest one's {@link Sending}. The time rises with each.
+    private static final int SOURCE = 0;
+    private static final int STREAM = 1;
+    private static final int ID = 2;
+    private static final int MICROS = 3;
+
+    /** When the latest of any other source was accepted. */
+    private static final int OTHERS_MICROS = 4;
+    /** A copy with a higher stamp is later. */
+    private static final int SURE_STAMP = 5;
+    /** So is one with this stamp or a higher one, if its id agrees. */
+    private static final int LIKELY_STAMP = 6;
     /** Of a mass cancel, as a receipt's. */
-    private static final int DATE = 3;
+    private static final int DATE = 7;
 
     private static final int BYTES = RecordTable.bytesPerRecord(DATE + 1);
 
@@ -38,38 +46,39 @@ public final class Successors {
     Successors(Memory memory, ForgottenIds forgotten) {
         this.forgotten = forgotten;
         massCancels = memory.addedIn(Rulebook.V0_5).newTable(DATE + 1);
-        replaces = memory.addedIn(Rulebook.V0_5).newTable(SURE_MICROS + 1);
+        replaces = memory.addedIn(Rulebook.V0_5).newTable(LIKELY_STAMP + 1);
     }
 
     long bytes() {
         return (long) BYTES * (massCancels.size() + replaces.size());
     }
 
-    /** The time is zero for a copy that is not dated. */
-    public boolean followsMassCancels(Request order, long firstSentMicros) {
-        return follows(massCancels, massCancels.find(order.account, order.pair), order, firstSentMicros)
-                && follows(massCancels, massCancels.find(order.account, Request.ALL_PAIRS), order, firstSentMicros);
+    public boolean followsMassCancels(Request order, Sending copy) {
+        return followsMassCancel(massCancels.find(order.account, order.pair), copy)
+                && followsMassCancel(massCancels.find(order.account, Request.ALL_PAIRS), copy);
     }
 
-    public boolean followsReplaces(int order, Request replace, long firstSentMicros) {
-        return follows(replaces, replaces.find(order, 0), replace, firstSentMicros);
+    /** One order's replaces take their ids from one counter, whatever its key does with other requests. */
+    public boolean followsReplaces(int order, Sending copy) {
+        return follows(replaces, replaces.find(order, 0), copy, true);
     }
 
     /** Changes whenever one of the two above gets something later to follow. */
     public long versionFor(Request request, int target) {
-        return versionOf(massCancels, massCancels.find(request.account, request.pair))
-                + versionOf(massCancels, massCancels.find(request.account, Request.ALL_PAIRS))
-                + versionOf(replaces, replaces.find(target, 0));
+        return massCancels.get(massCancels.find(request.account, request.pair), MICROS)
+                + massCancels.get(massCancels.find(request.account, Request.ALL_PAIRS), MICROS)
+                + replaces.get(replaces.find(target, 0), MICROS);
     }
 
-    public void noteMassCancel(long account, int pair, long id, long micros, boolean dated, long date) {
+    /** It is the newest if its source has surely sent nothing since, whatever stamps it has given before. */
+    public void noteMassCancel(long account, int pair, Sending sending, boolean isNewest, long date) {
         int slot = massCancels.findOrInsert(account, pair);
-        note(massCancels, slot, id, micros, dated);
+        note(massCancels, slot, sending, isNewest);
         massCancels.set(slot, DATE, date);
     }
 
-    public void noteReplace(int order, long id, long micros, boolean dated) {
-        note(replaces, replaces.findOrInsert(order, 0), id, micros, dated);
+    public void noteReplace(int order, Sending sending, boolean isNewest) {
+        note(replaces, replaces.findOrInsert(order, 0), sending, isNewest);
     }
 
     public void onOrderEnded(int order) {
@@ -89,25 +98,53 @@ public final class Successors {
     }
 
     public void forget(int massCancel) {
-        forgotten.raise(massCancels.keyA(massCancel), massCancels.get(massCancel, ID));
+        forgotten.raise(massCancels.keyA(massCancel), Math.abs(massCancels.get(massCancel, ID)));
         massCancels.remove(massCancel);
     }
 
-    private static long versionOf(RecordTable table, int slot) {
-        return table.get(slot, ID) + table.get(slot, MICROS) + table.get(slot, SURE_MICROS);
+    private static void note(RecordTable table, int slot, Sending sending, boolean isNewest) {
+        boolean isSameSource = table.get(slot, SOURCE) == sending.source();
+        if (!isSameSource) {
+            table.set(slot, OTHERS_MICROS, table.get(slot, MICROS));
+            table.set(slot, SOURCE, sending.source());
+        }
+        if (!isSameSource || isNewest) {
+            table.set(slot, ID, 0);
+            table.set(slot, SURE_STAMP, 0);
+            table.set(slot, LIKELY_STAMP, 0);
+        }
+        boolean isStamped = sending.stamp() != 0;
+        table.set(slot, STREAM, sending.stream());
+        table.set(slot, ID, sending.id() < 0 ? sending.id() : Math.max(table.get(slot, ID), sending.id()));
+        table.set(slot, MICROS, Math.max(table.get(slot, MICROS) + 1, sending.micros()));
+        raise(table, slot, SURE_STAMP, isStamped ? sending.stamp() : sending.micros() + Fate.SKEW_MICROS);
+        raise(table, slot, LIKELY_STAMP, isStamped ? sending.stamp() : sending.micros());
     }
 
-    private static void note(RecordTable table, int slot, long id, long micros, boolean dated) {
-        table.set(slot, ID, Math.max(table.get(slot, ID), id));
-        table.set(slot, MICROS, Math.max(table.get(slot, MICROS), micros));
-        table.set(slot, SURE_MICROS, Math.max(table.get(slot, SURE_MICROS), micros + (dated ? 0 : Fate.SKEW_MICROS)));
+    private static void raise(RecordTable table, int slot, int field, long value) {
+        table.set(slot, field, Math.max(table.get(slot, field), value));
     }
 
-    private static boolean follows(RecordTable table, int slot, Request copy, long firstSentMicros) {
-        if (slot == NONE || firstSentMicros > table.get(slot, SURE_MICROS)) {
+    /** On a stream, what was lost before a mass cancel is resent before it too, so an id that agrees is a second sign. */
+    private boolean followsMassCancel(int slot, Sending copy) {
+        return follows(massCancels, slot, copy, copy.stream() != 0 && copy.stream() == massCancels.get(slot, STREAM));
+    }
+
+    private static boolean follows(RecordTable table, int slot, Sending copy, boolean isIdEnough) {
+        if (slot == NONE) {
             return true;
         }
-        long step = copy.clientOrderId - table.get(slot, ID);
-        return step > 0 && step <= MAX_ID_STEP && (firstSentMicros == 0 || firstSentMicros >= table.get(slot, MICROS));
+        long id = table.get(slot, ID);
+        boolean idAgrees = id > 0 && copy.id() > id && copy.id() - id <= MAX_ID_STEP;
+        boolean byClock = copy.micros() > table.get(slot, MICROS);
+        boolean stampsSuffice =
+                copy.source() == table.get(slot, SOURCE) && copy.micros() > table.get(slot, OTHERS_MICROS);
+        if (copy.stamp() == 0) {
+            return idAgrees && (byClock || (stampsSuffice && isIdEnough));
+        }
+        return byClock
+                || (stampsSuffice
+                        && (copy.stamp() > table.get(slot, SURE_STAMP)
+                                || (idAgrees && copy.stamp() >= table.get(slot, LIKELY_STAMP))));
     }
 }

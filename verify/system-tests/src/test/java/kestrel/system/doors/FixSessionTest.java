@@ -105,10 +105,9 @@ class FixSessionTest extends FixStory {
     void aResentOrderDoesNotComeAfterItsCancel() throws IOException {
         ann.send(cancel("c", "a")).expect("35=9|11=c");
         ann.resend(3, MOMENT, buy("a", "1", "10")).nextOut = 4;
-        assertThat(ann.expect("150=8|11=a").get(58)).isEqualTo("too_old");
+        assertThat(ann.expect("150=8|11=a").get(58)).contains("retry=Y");
 
-        ann.send(buy("a", "1", "10")).expect("150=8|11=a");
-        ann.send(buy("b", "1", "10")).expect("150=0|11=b");
+        ann.send(buy("a", "1", "10")).expect("150=0|11=a");
     }
 
     @Test

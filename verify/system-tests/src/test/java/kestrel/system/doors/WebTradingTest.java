@@ -104,7 +104,7 @@ class WebTradingTest {
     void aResentOrderNeverComesAfterItsCancel() {
         web.post("/v1/cancels", amend(2, 1, "")).is(200, "{'event':'accepted'}");
 
-        post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(409, "{'error':'too_old'}");
+        post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(503, "{'error':'overloaded'}");
         post(maker, 3, "sell", "10", "5", pair, ",'resent':true").is(200, "{'event':'accepted'}");
         post(maker, 4, "sell", "10", "5", pair, ",'resent':1").is(400, "{}");
     }

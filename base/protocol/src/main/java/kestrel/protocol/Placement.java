@@ -2,6 +2,7 @@ package kestrel.protocol;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,11 +147,18 @@ public record Placement(
         return new Placement(twins, enrolled, asides, paused, origins, List.of(), splits, isolated);
     }
 
-    /** Where the latest backups that have the partition leave its log, in rising order. */
+    /**
+     * Where a restore from each of the latest backups starts to need the partition's log, in rising order. For a backup from
+     * before the partition, that is its fork.
+     */
     public List<Long> backupEnds(int partition) {
+        Split split = split(partition);
+        boolean forked = split != null && split.stage() == Split.Stage.DONE;
         return backups.stream()
-                .filter(ends -> partition < ends.size())
-                .map(ends -> ends.get(partition))
+                .filter(ends -> partition < ends.size() || forked)
+                .map(ends -> partition < ends.size()
+                        ? ends.get(partition)
+                        : Objects.requireNonNull(split).start().position())
                 .sorted()
                 .toList();
     }

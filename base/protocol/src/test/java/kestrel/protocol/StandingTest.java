@@ -5,11 +5,14 @@ import static kestrel.protocol.PairState.HALTED;
 import static kestrel.protocol.PairState.OPEN;
 import static kestrel.protocol.PairState.POST_ONLY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.NoteBackup;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetHalted;
@@ -67,6 +70,26 @@ class StandingTest {
         apply(new NoteBackup(List.of(10L)), new NoteBackup(List.of(20L)), new NoteBackup(List.of(30L)));
         assertThat(venue.placement().backupEnds(0)).containsExactly(20L, 30L);
         assertThat(venue.placement().backupEnds(1)).isEmpty();
+    }
+
+    @Test
+    void aPartitionThatIsYoungerThanABackupIsNeededFromItsFork() {
+        apply(new NoteBackup(List.of(10L)));
+        Split copying = new Split(1, 0, List.of("a", "b", "c"), 1);
+        assertThat(venue.placement().with(copying).backupEnds(1)).isEmpty();
+
+        Placement forked = venue.placement().with(copying.done(new Origin(1, 25, 7)));
+
+        assertThat(forked.backupEnds(1)).containsExactly(25L);
+        assertThat(forked.withBackup(List.of(30L, 40L)).backupEnds(1)).containsExactly(25L, 40L);
+        assertThat(forked.withoutBackups().backupEnds(1)).isEmpty();
+    }
+
+    @Test
+    void theOnlyTwinOfAServiceIsNotMoved() {
+        Venue lone = venue.withPlacement(new Placement(List.of(List.of("a", "b"), List.of("c"))));
+
+        assertThatThrownBy(() -> new MoveTwin(1, "c", "a").applyTo(lone)).isInstanceOf(Declined.class);
     }
 
     /** Each venue goes through its stored form. */

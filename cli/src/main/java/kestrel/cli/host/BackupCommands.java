@@ -120,10 +120,9 @@ public final class BackupCommands {
                 Progress.say(
                         "no archive that was found goes on from the backup, so all that came after it is lost; if there is one, name it with --archive");
             }
-            if (restore.stopsShort()) {
-                Progress.say(
-                        "the archive has later entries, which a gap or a new funds partition cuts off; another host's archive, or a later backup, may reach them");
-            }
+            restore.shortfalls()
+                    .forEach(cause ->
+                            Progress.say(cause + "; another host's archive, or a later backup, may go further"));
             if (dir != null) {
                 restore.into(dir, hosts, basePort, keptKeys);
                 Progress.say(

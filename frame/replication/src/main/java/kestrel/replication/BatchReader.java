@@ -35,6 +35,14 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         return length > 0;
     }
 
+    /** Whether a payload has anything for a lane. It leaves the payload as it is. */
+    public static boolean hasSlices(Decoder payload) {
+        Decoder header = new Decoder().wrap(payload.array(), payload.offset(), payload.remaining());
+        header.varint();
+        header.varint();
+        return header.count() > 0;
+    }
+
     /** Reads a batch, and moves the feedback cursors as it says. */
     public BatchReader read(Decoder payload, FeedbackCursors cursors) {
         epoch = payload.varint();

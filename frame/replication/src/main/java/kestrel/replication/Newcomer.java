@@ -223,12 +223,16 @@ final class Newcomer {
         log.log.flush();
     }
 
+    /** The payload of a new partition's first entry. */
+    static Decoder firstEntry(long forkEpoch) {
+        return new Decoder().wrap(new BatchWriter(0).finish(Membership.ALL.epoch(Membership.term(forkEpoch) + 1), 0));
+    }
+
     private Outcome begin(Split split, ReplicatedLog log) {
         steps.keepStart(new Origin(group.partition, log.log.end(), log.log.endChain()));
-        long epoch = Membership.ALL.epoch(Membership.term(log.tail().epoch()) + 1);
         log.append(
                 Split.firstStamp(log.lastStamp(), group.partition),
-                new Decoder().wrap(new BatchWriter(0).finish(epoch, 0)));
+                firstEntry(log.tail().epoch()));
         log.commitAll();
         log.log.flush();
         group.reached(RarePath.LOG_FORKED);

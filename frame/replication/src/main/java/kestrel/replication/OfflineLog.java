@@ -8,6 +8,7 @@ import kestrel.log.Restored;
 import kestrel.platform.Partner;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Membership;
@@ -28,6 +29,11 @@ public final class OfflineLog {
     public OfflineLog(Log log, Restored<ReplicatedMachine> snapshot) {
         this.log = log;
         state = new AppliedState(snapshot, Partner.NONE);
+        catchUp();
+    }
+
+    /** Replays what has been added to the log. */
+    public void catchUp() {
         while (state.position() < log.end()) {
             if (!state.apply(log, log.end(), PIECE_BYTES)) {
                 throw new MalformedException("the funds log cannot be read at position " + state.position());
@@ -50,6 +56,18 @@ public final class OfflineLog {
 
     public long stamp() {
         return state.stamp();
+    }
+
+    /** For a snapshot, which must be whole before any other call. */
+    public Restored<ReplicatedMachine> state() {
+        return state.capture();
+    }
+
+    /** For a log that ends with a fork: adds the entry with which the new partition's members began. */
+    public void beginPartition(int partition) {
+        log.append(
+                Split.firstStamp(state.stamp(), partition),
+                Newcomer.firstEntry(state.capture().header().epoch()));
     }
 
     /**

@@ -462,7 +462,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         Venue venue = leaders.venue();
         if (venue != null && (consumersOf == null || consumersOf.version() != venue.version())) {
             consumersOf = venue;
-            shipper.onBackups(venue.placement().backupEnds(group.partition));
+            shipper.onBackups(splitSteps.backupEnds(venue.placement()));
             consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers(group.partition);
         }
         return consumers;

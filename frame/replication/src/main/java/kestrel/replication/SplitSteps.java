@@ -66,6 +66,15 @@ final class SplitSteps {
         return start != null;
     }
 
+    /** As {@link Placement#backupEnds}, and also while only this partition knows where its fork is. */
+    List<Long> backupEnds(Placement placement) {
+        Split split = placement.split(group.partition);
+        if (split == null || split.stage() != Split.Stage.FORKING || start == null) {
+            return placement.backupEnds(group.partition);
+        }
+        return placement.with(split.done(start)).backupEnds(group.partition);
+    }
+
     /**
      * Whether the new partition's stamps are no longer ahead of its clock, or would be anyway. Only then may it take requests.
      */

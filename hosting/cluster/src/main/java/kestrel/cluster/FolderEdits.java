@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -191,6 +192,24 @@ public final class FolderEdits {
         } catch (IOException e) {
             throw CommandException.cannot("write to", path, e);
         }
+    }
+
+    /** A backup's processes, and the members of the partitions that were added after it. */
+    public static List<ProcessSpec> withPartitions(ClusterFolder saved, SortedMap<Integer, List<Enrolment>> added) {
+        List<ProcessSpec> all = new ArrayList<>(saved.members());
+        added.forEach((partition, members) -> members.stream()
+                .map(ProcessSpec::of)
+                .forEach(member ->
+                        all.add(laidOut(member.name(), Role.FUNDS, partition, member.address(), member.zone()))));
+        // A process whose port one of them has was removed meanwhile.
+        List<ProcessSpec> kept = withoutClashes(all.reversed());
+        return all.stream().filter(kept::contains).toList();
+    }
+
+    /** For the {@code fill} of a {@link #restore}, which may learn of more processes than the backup names. */
+    public static void setRestoredMembers(ClusterFolder saved, ClusterFolder folder, List<ProcessSpec> members) {
+        check(saved, members);
+        folder.setMembers(members);
     }
 
     private static void check(ClusterFolder folder, List<ProcessSpec> members) {

@@ -7,12 +7,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.pipeline.mesh.Relays;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Placement;
 
-/** Chooses where a new cluster's twins run. */
+/** Chooses where a new or restored cluster's twins run. */
 public final class Placer {
     private static final int ROOM_FOR_FIRST_ALONE = 8;
 
@@ -48,6 +50,43 @@ public final class Placer {
                 .map(ProcessSpec::name)
                 .toList());
         return new Placement(twins);
+    }
+
+    /**
+     * For a restored cluster, which lacks the processes that were added after its backup: their twins go to others, as far from
+     * the other twin as they can.
+     */
+    public static Placement fitTo(ClusterSpec spec, Placement placement) {
+        List<List<String>> twins = new ArrayList<>(placement.twins());
+        twins.replaceAll(holders ->
+                holders.stream().filter(name -> spec.find(name).isPresent()).toList());
+        for (int service = 0; service < twins.size(); service++) {
+            while (twins.get(service).size() < Placement.TWINS) {
+                String chosen = anotherHolder(spec, placement.withTwins(twins), service);
+                twins.set(
+                        service,
+                        Stream.concat(twins.get(service).stream(), Stream.of(chosen))
+                                .toList());
+            }
+        }
+        return placement.withTwins(twins);
+    }
+
+    private static String anotherHolder(ClusterSpec spec, Placement placement, int service) {
+        List<String> holders = placement.twins().get(service);
+        List<String> relays = Relays.of(spec);
+        Role unfit = service == placement.settlementIndex() ? Role.MATCHING : Role.SETTLEMENT;
+        return spec.processes().stream()
+                .filter(process -> process.enrolment().runsTwins() && !holders.contains(process.name()))
+                .min(Comparator.<ProcessSpec>comparingInt(
+                                process -> holders.isEmpty() ? 0 : process.closeness(spec.process(holders.getFirst())))
+                        .thenComparing(process -> process.role() == unfit)
+                        .thenComparing(process -> relays.contains(process.name()))
+                        .thenComparing(process -> placement.isReserved(process.name()))
+                        .thenComparingInt(process -> placement.load(process.name())))
+                .orElseThrow(
+                        () -> new CommandException("the backup has too few processes to give each service two twins"))
+                .name();
     }
 
     static List<String> weakSpots(ClusterSpec spec, int lanes) {

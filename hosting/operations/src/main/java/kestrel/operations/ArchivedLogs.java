@@ -2,6 +2,10 @@ package kestrel.operations;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import kestrel.cluster.CommandException;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -13,6 +17,7 @@ import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.Split;
 import kestrel.protocol.operate.SplitPartition;
 import kestrel.replication.BatchReader;
 
@@ -21,13 +26,36 @@ import kestrel.replication.BatchReader;
  * cursor are read, so an archive of another history gives nothing.
  */
 final class ArchivedLogs {
+    /** The entry of one partition's log from which another's goes on. */
+    record Fork(int partition, int from, long stamp, Cursor end) {}
+
+    /**
+     * How far the archives carry one partition.
+     *
+     * @param stamp it is whole up to this
+     * @param workStamp of its last entry that has a request, a transfer or an operator's action
+     * @param stoppedShort whether the archives hold later entries that cannot be used
+     */
+    record Stretch(Cursor end, long stamp, long workStamp, boolean stoppedShort) {}
+
     /**
      * How far the archives carry a backup.
      *
      * @param stamp every partition is whole up to this
-     * @param stoppedShort whether the archives hold later entries that cannot be used
+     * @param stretches by partition
+     * @param found the forks in them, in order
      */
-    record Reach(long stamp, boolean stoppedShort) {}
+    record Reach(long stamp, Map<Integer, Stretch> stretches, List<Fork> found) {
+        Reach until(long lastStamp) {
+            return new Reach(Math.min(stamp, lastStamp), stretches, found);
+        }
+
+        List<Fork> forks() {
+            return found.stream().filter(fork -> fork.stamp <= stamp).toList();
+        }
+    }
+
+    private record Stop(Cursor at, boolean passedStamp) {}
 
     private static final int READ_BYTES = 1 << 20;
 
@@ -43,39 +71,70 @@ final class ArchivedLogs {
 
     /** @param ends where a backup leaves each partition's log, having all entries up to {@code stamp} */
     Reach reach(List<Cursor> ends, long stamp, int transferLane) {
-        long reached = Long.MAX_VALUE;
-        boolean stoppedShort = false;
+        Map<Integer, Stretch> stretches = new TreeMap<>();
+        NavigableMap<Integer, Fork> forks = new TreeMap<>();
         for (int partition = 0; partition < ends.size(); partition++) {
-            long[] last = {stamp};
-            boolean[] split = {false};
-            Cursor end = read(partition, ends.get(partition), Long.MAX_VALUE, (entryStamp, payload, _) -> {
-                // A partition was added here, and the backup has nothing to start that one from.
-                split[0] |= splits(payload, transferLane);
-                last[0] = split[0] ? last[0] : Math.max(last[0], entryStamp);
-            });
-            reached = Math.min(reached, last[0]);
-            stoppedShort |= split[0]
-                    || copies(partition).stream()
-                            .anyMatch(copy -> copy.starts().higher(end.position()) != null
-                                    || copy.fileEnd(end.position()) > end.position());
+            stretches.put(partition, follow(partition, ends.get(partition), stamp, transferLane, forks));
         }
-        return new Reach(reached, stoppedShort);
+        for (var next = forks.firstEntry(); next != null; next = forks.higherEntry(next.getKey())) {
+            Fork fork = next.getValue();
+            long first = Split.firstStamp(fork.stamp, fork.partition);
+            stretches.put(fork.partition, follow(fork.partition, fork.end, first, transferLane, forks));
+        }
+        long reached =
+                stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
+        return new Reach(reached, stretches, List.copyOf(forks.values()));
+    }
+
+    private Stretch follow(int partition, Cursor from, long stamp, int transferLane, Map<Integer, Fork> forks) {
+        long[] last = {stamp};
+        long[] lastWork = {0};
+        boolean[] exported = {false};
+        Cursor end = read(partition, from, Long.MAX_VALUE, (entryStamp, payload, after) -> {
+            lastWork[0] = BatchReader.hasSlices(payload) ? entryStamp : lastWork[0];
+            if (BatchReader.narrow(payload, transferLane)) {
+                int forked = SliceReader.forkedPartition(payload);
+                if (forked != SliceReader.NO_FORK) {
+                    forks.put(forked, new Fork(forked, partition, entryStamp, after));
+                }
+                exported[0] |= exportsPartition(payload);
+            }
+            last[0] = exported[0] ? last[0] : Math.max(last[0], entryStamp);
+        });
+        boolean gap = copies(partition).stream()
+                .anyMatch(copy ->
+                        copy.starts().higher(end.position()) != null || copy.fileEnd(end.position()) > end.position());
+        return new Stretch(end, last[0], lastWork[0], gap || exported[0]);
     }
 
     /** Hands over the entries after a cursor, up to a stamp, and returns where they end. */
     Cursor read(int partition, Cursor from, long stamp, Backup.Sink sink) {
+        return readUntilStop(partition, from, stamp, sink).at;
+    }
+
+    /** The same, for entries that {@link #reach} has found. It fails if they are no longer there. */
+    void readAgain(Reach reach, int partition, Cursor from, long stamp, Backup.Sink sink) {
+        Stop stop = readUntilStop(partition, from, stamp, sink);
+        Cursor end = Objects.requireNonNull(reach.stretches.get(partition)).end;
+        if (!stop.passedStamp && stop.at.position() < end.position()) {
+            throw new CommandException("the archive of " + ServiceNames.funds(partition)
+                    + " can no longer be read at position " + stop.at.position() + "; run this again");
+        }
+    }
+
+    private Stop readUntilStop(int partition, Cursor from, long stamp, Backup.Sink sink) {
         List<Segments> copies = copies(partition);
         Cursor at = from;
         while (fill(copies, at)) {
             while (at.position() < block.end()) {
                 if (entry.read(block, at.position()).stamp() > stamp) {
-                    return at;
+                    return new Stop(at, true);
                 }
                 at = new Cursor(entry.end(), entry.chain());
                 sink.take(entry.stamp(), entry.payload(), at);
             }
         }
-        return at;
+        return new Stop(at, false);
     }
 
     private boolean fill(List<Segments> copies, Cursor at) {
@@ -101,14 +160,9 @@ final class ArchivedLogs {
                 "the archive cannot be read: " + cause.getMessage() + "; --no-archive does without it", cause);
     }
 
-    private static boolean splits(Decoder batch, int transferLane) {
-        if (!BatchReader.narrow(batch, transferLane)) {
-            return false;
-        }
-        if (SliceReader.forkedPartition(batch) != SliceReader.NO_FORK) {
-            return true;
-        }
-        for (SliceReader slice = new SliceReader().wrap(batch); slice.hasNext(); ) {
+    /** Releases up to 0.3.0 added a partition with no fork, so no log leads to its first state. */
+    private static boolean exportsPartition(Decoder transfers) {
+        for (SliceReader slice = new SliceReader().wrap(transfers); slice.hasNext(); ) {
             if (slice.next() == LaneRecord.OPERATION && slice.operated().operation() instanceof SplitPartition) {
                 return true;
             }

@@ -4,15 +4,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
@@ -20,25 +16,17 @@ import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Placer;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
-import kestrel.log.Restored;
 import kestrel.log.Segments;
-import kestrel.log.SnapshotFile;
-import kestrel.log.SnapshotHeader;
-import kestrel.node.Machines;
-import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
-import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
-import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
-import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
@@ -48,8 +36,6 @@ import kestrel.protocol.operate.SetHalted;
 import kestrel.replication.OfflineLog;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.Leadership;
-import kestrel.state.Memory;
-import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a new cluster folder from a backup, with every process's data, ready to be started. */
@@ -60,6 +46,7 @@ public final class Restore {
     private final Manifest manifest;
     private final ArchivedLogs archived;
     private final ArchivedLogs.Reach reach;
+    private final boolean stoppedOnRequest;
     private long history;
 
     /**
@@ -81,7 +68,8 @@ public final class Restore {
             throw new CommandException(
                     "the backup itself reaches " + Manifest.timeOf(manifest.stamp()) + "; use an earlier one");
         }
-        reach = untilStamp > all.stamp() ? all : new ArchivedLogs.Reach(untilStamp - 1, false);
+        reach = all.until(untilStamp - 1);
+        stoppedOnRequest = untilStamp <= all.stamp();
     }
 
     public Instant backupTime() {
@@ -93,9 +81,27 @@ public final class Restore {
         return reach.stamp() > manifest.stamp() ? Manifest.timeOf(reach.stamp()) : manifest.time();
     }
 
-    /** Whether the archives have later entries, behind a gap or the adding of a partition. */
-    public boolean stopsShort() {
-        return reach.stoppedShort();
+    /** A sentence for each reason that the archives have later entries than can be replayed. */
+    public List<String> shortfalls() {
+        List<String> found = new ArrayList<>();
+        if (stoppedOnRequest) {
+            return found;
+        }
+        long lastWork = reach.stretches().values().stream()
+                .mapToLong(ArchivedLogs.Stretch::workStamp)
+                .max()
+                .orElseThrow();
+        reach.stretches().forEach((partition, stretch) -> {
+            String archive = "the archive of " + ServiceNames.funds(partition);
+            if (stretch.stoppedShort()) {
+                found.add(archive + " has later entries, which a gap cuts off");
+            } else if (stretch.stamp() < lastWork) {
+                found.add(archive + " ends at " + Manifest.timeOf(stretch.stamp())
+                        + ", so what other partitions acknowledged from then to " + Manifest.timeOf(lastWork)
+                        + " is left out");
+            }
+        });
+        return found;
     }
 
     /** The number of the history that {@link #into} began. */
@@ -111,41 +117,26 @@ public final class Restore {
      * @param keptKeys those known not to have been revoked since the backup
      */
     public ClusterFolder into(Path path, Map<String, String> hosts, int basePort, Set<String> keptKeys) {
-        for (String host : hosts.keySet()) {
-            if (!saved.hosts().contains(host)) {
-                throw new CommandException(
-                        "the backup has no process on " + host + "; its hosts are " + String.join(", ", saved.hosts()));
-            }
+        Rehoming rehoming = new Rehoming(hosts, basePort);
+        if (reach.forks().isEmpty()) {
+            // Otherwise only the replay will tell of all hosts, and this need not wait for it.
+            rehoming.requireKnown(saved.members());
         }
-        IntSummaryStatistics ports = saved.members().stream()
-                .flatMap(member -> member.addresses().stream())
-                .mapToInt(Address::port)
-                .summaryStatistics();
-        int shift = basePort == 0 ? 0 : basePort - ports.getMin();
-        if (basePort < 0 || (long) ports.getMax() + shift > 65_535) {
-            throw new CommandException("the base port must be from 1 to " + (65_535 - ports.getMax() + ports.getMin()));
-        }
-        List<ProcessSpec> members = saved.members().stream()
-                .map(member -> {
-                    String old = member.address().host();
-                    String host = hosts.getOrDefault(old, old);
-                    return member.movedTo(
-                            new Address(host, member.address().port() + shift),
-                            member.zone().equals(old) ? host : member.zone());
-                })
-                .toList();
-        return FolderEdits.restore(saved, members, path, folder -> fill(folder, keptKeys));
+        return FolderEdits.restore(
+                saved, rehoming.apply(saved.members()), path, folder -> fill(folder, rehoming, keptKeys));
     }
 
-    private void fill(ClusterFolder folder, Set<String> keptKeys) {
-        ClusterSpec spec = folder.spec();
-        List<LogFiles> files = new ArrayList<>();
-        Wiring wiring;
-        try {
-            wiring = new Wiring(spec, resumeFunds(folder, spec, keptKeys, files));
-        } finally {
-            files.forEach(LogFiles::close);
+    private void fill(ClusterFolder folder, Rehoming rehoming, Set<String> keptKeys) {
+        Venue venue;
+        try (RestoredFunds funds = new RestoredFunds(backup, manifest, archived, reach, folder)) {
+            funds.replay();
+            List<ProcessSpec> members = FolderEdits.withPartitions(saved, funds.addedMembers());
+            rehoming.requireKnown(members);
+            FolderEdits.setRestoredMembers(saved, folder, rehoming.apply(members));
+            venue = beginHistory(folder, funds, keptKeys);
         }
+        ClusterSpec spec = folder.spec();
+        Wiring wiring = new Wiring(spec, venue);
         for (int partition = 0; partition < spec.partitions(); partition++) {
             List<String> members = spec.members(partition);
             for (String member : members.subList(1, members.size())) {
@@ -161,44 +152,16 @@ public final class Restore {
         DurableFiles.syncTree(folder.path());
     }
 
-    /** Gives each partition's first member its log, and ends that with entries which mark the restore. Returns the venue. */
-    private Venue resumeFunds(ClusterFolder folder, ClusterSpec spec, Set<String> keptKeys, List<LogFiles> files) {
-        List<OfflineLog> logs = new ArrayList<>();
-        for (int partition = 0; partition < spec.partitions(); partition++) {
-            Manifest.Part part = manifest.parts().get(partition);
-            Path data = folder.dataDir(spec.members(partition).getFirst());
-            copy(backup, part.service(), data, 0);
-            Restored<ReplicatedMachine> state = load(part, partition);
-            files.add(new LogFiles(
-                    new Folder(new FolderDisk(data), Store.logPath(part.service()), spec.id()),
-                    state.header().output(),
-                    spec.tuning(),
-                    true));
-            archived.read(partition, part.end(), reach.stamp(), files.getLast()::copy);
-            files.getLast().sync();
-            logs.add(new OfflineLog(files.getLast().log, state));
-        }
-        Venue last = Collections.max(
-                        logs, Comparator.comparingLong(log -> log.venue().version()))
-                .venue();
+    /** Ends the funds logs with entries which mark the restore. Returns the venue. */
+    private Venue beginHistory(ClusterFolder folder, RestoredFunds funds, Set<String> keptKeys) {
+        List<OfflineLog> logs = funds.logs();
+        Venue last = funds.venue();
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
-        Placement placement = last.placement()
+        Placement placement = Placer.fitTo(folder.spec(), last.placement())
                 .withEnrolled(List.of())
                 .withoutBackups()
-                .withBackup(manifest.fundsEnds().stream().map(Cursor::position).toList());
-        Split unfinished = placement.pendingSplit();
-        placement = unfinished == null ? placement : placement.without(unfinished);
-        if (!placement.twins().stream().allMatch(folder.names()::containsAll)) {
-            // Twins went to a process that was added after the backup.
-            placement = placement.withTwins(
-                    Placer.place(folder.members(), last.listing().lanes()).twins());
-        }
-        List<Origin> origins = IntStream.range(0, logs.size())
-                .mapToObj(partition -> {
-                    Cursor start = manifest.parts().get(partition).start();
-                    return new Origin(partition, start.position(), start.chain());
-                })
-                .toList();
+                .withBackup(manifest.fundsEnds().stream().map(Cursor::position).toList())
+                .withOrigins(funds.origins());
         long stamp = Math.max(
                 reach.stamp(), logs.stream().mapToLong(OfflineLog::stamp).max().orElseThrow());
         History begun = History.after(
@@ -209,7 +172,7 @@ public final class Restore {
                 last.withListing(last.listing().with(last.listing().standing().with(begun)));
         Venue cleared = new SetHalted(true)
                 .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
-                .withPlacement(placement.withOrigins(origins))
+                .withPlacement(placement)
                 .nextVersion();
         logs.getFirst().beginHistory(stamp, 0, leadership -> {
             leadership.configure(cleared);
@@ -237,15 +200,6 @@ public final class Restore {
         }
     }
 
-    private Restored<ReplicatedMachine> load(Manifest.Part part, int partition) {
-        if (part.hasSnapshot()) {
-            return SnapshotFile.load(
-                    root, Manifest.snapshotPath(root, part.service()), memory -> Machines.funds(memory, partition));
-        }
-        Memory memory = new Memory();
-        return new Restored<>(Machines.funds(memory, partition), memory, SnapshotHeader.empty(0));
-    }
-
     /** Puts the ledger in the archive up to the segment in which the snapshot ends, and returns where that one starts. */
     private long archiveLedger(ClusterFolder folder) {
         Manifest.Part part = manifest.parts().getLast();
@@ -259,16 +213,7 @@ public final class Restore {
         return first;
     }
 
-    /** Copies a service's snapshot, and its log from a segment on. */
     private void copy(Path from, String service, Path to, long firstSegment) {
-        Segments segments = new Segments(new Folder(new FolderDisk(from), Store.logPath(service), root.clusterId()));
-        segments.starts()
-                .tailSet(firstSegment, true)
-                .forEach(start ->
-                        DurableFiles.copy(from.resolve(segments.path(start)), to.resolve(segments.path(start))));
-        String snapshot = Manifest.snapshotPath(root, service);
-        if (new FolderDisk(from).exists(snapshot)) {
-            DurableFiles.copy(from.resolve(snapshot), to.resolve(snapshot));
-        }
+        LogFiles.copyService(from, service, to, firstSegment, root.clusterId());
     }
 }

@@ -41,6 +41,9 @@ public record MoveTwin(int service, String from, String to) implements Operation
             twins.set(service, List.copyOf(holders.subList(0, Placement.TWINS)));
         } else {
             Declined.unless(
+                    holders.size() == Placement.TWINS,
+                    "it lacks a twin, which the funds leader starts once a process has room for it");
+            Declined.unless(
                     holders.contains(from) && !holders.contains(to),
                     "its twins are on " + String.join(" and ", holders));
             Declined.unless(

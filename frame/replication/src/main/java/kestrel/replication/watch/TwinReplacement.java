@@ -42,6 +42,11 @@ public final class TwinReplacement {
                                 name -> census.absentNanos(name, nowNanos) > patience));
                 continue;
             }
+            if (twins.get(service).size() == 1) {
+                // A restore by a release up to 0.4.0 could leave settlement so.
+                twins.set(service, moved(spec, census, venue.placement().withTwins(twins), service, 1, _ -> true));
+                continue;
+            }
             for (int copy = 0; mayMove && copy < twins.get(service).size(); copy++) {
                 List<String> holders = twins.get(service);
                 // The new twin copies a whole one. Without one, the absent twin's disk is needed.
@@ -123,7 +128,10 @@ public final class TwinReplacement {
                         .thenComparing(process -> relays.contains(process.name()))
                         .thenComparing(process -> placement.isReserved(process.name()))
                         .thenComparingInt(process -> placement.load(process.name())))
-                .ifPresent(process -> changed.set(copy, process.name()));
+                .ifPresent(process -> {
+                    changed.retainAll(List.of(survivor.name()));
+                    changed.add(copy, process.name());
+                });
         return List.copyOf(changed);
     }
 }

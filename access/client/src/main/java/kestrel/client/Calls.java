@@ -201,6 +201,8 @@ final class Calls {
         } else if (reason == Reason.AT_CAPACITY && call.call instanceof AccountCall.CancelAfter) {
             // And this, until another timer ends.
             remove(call).completeExceptionally(new ClientException(reason, "there is no room for another timer"));
+        } else if (reason == Reason.STALE && call.call instanceof AccountCall.CancelAfter) {
+            fail(call, new ClientException(Reason.OVERLOADED, "the timer may have been set, or have fired, while this call waited"), 1);
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;
@@ -284,11 +286,18 @@ final class Calls {
                 call.copiesSent++;
                 call.sentNanos = nowNanos;
                 call.partition = call.destination.getAsInt();
-                call.call.write(Frames.startFunds(call.partition, out));
+                aged(call, nowNanos).write(Frames.startFunds(call.partition, out));
                 gateway.send(out);
             }
         }
         return due;
+    }
+
+    /** No session keeps such a timer's calls in order, so funds needs to know how long each has waited. */
+    private Call aged(Open call, long nowNanos) {
+        return call.call instanceof AccountCall.CancelAfter timer && timer.session() == 0
+                ? timer.withAge(Math.max(0, nowNanos - call.deadlineNanos + timeoutNanos) / 1000)
+                : call.call;
     }
 
     void fail(ClientException cause) {

@@ -235,12 +235,20 @@ public final class Client implements Agent {
      * timeout. Zero stops the timer. The result is whether it was running.
      */
     public CompletableFuture<Boolean> cancelAfter(long account, long timerName, Duration timeout) {
-        return timers.set(account, timerName, timeout, false, platform.nanos());
+        return cancelAfter(account, timerName, timeout, platform.random().nextLong(), 0);
+    }
+
+    /**
+     * For the venue's own doors. A call that is made again with its token, which is not zero, gets the first one's answer.
+     * {@code waitedNanos} is how long ago the firm may have asked.
+     */
+    public CompletableFuture<Boolean> cancelAfter(long account, long timerName, Duration timeout, long token, long waitedNanos) {
+        return timers.set(account, timerName, timeout, false, token, platform.nanos() - waitedNanos);
     }
 
     /** As {@link #cancelAfter}, and the client renews the timer until it stops or the timer is set again. */
     public CompletableFuture<Boolean> cancelOnDisconnect(long account, long timerName, Duration grace) {
-        return timers.set(account, timerName, grace, true, platform.nanos());
+        return timers.set(account, timerName, grace, true, platform.random().nextLong(), platform.nanos());
     }
 
     /** All the key's balances, read a page at a time. Each partition lists its own part of the fee account. */
@@ -441,11 +449,10 @@ public final class Client implements Agent {
     }
 
     private CompletableFuture<Boolean> setTimer(
-            long account, long name, long millis, boolean isRenewal, long askedNanos) {
-        long token = isRenewal ? 0 : platform.random().nextLong();
+            long account, long name, long millis, long token, boolean onlyRenews, long askedNanos) {
         return query(queries -> queries.cancelAfter(
                 account,
-                id -> new AccountCall.CancelAfter(id, account, name, millis, sessionOfCalls(), token),
+                id -> new AccountCall.CancelAfter(id, account, name, millis, sessionOfCalls(), token, onlyRenews, 0),
                 askedNanos));
     }
 

@@ -34,6 +34,7 @@ public final class Proxy {
         this.timers = timers;
         this.ask = ask;
         timers.renewUntil(Long.MIN_VALUE);
+        timers.startOnlyWhenTold(this::askAgain);
     }
 
     /**
@@ -63,8 +64,10 @@ public final class Proxy {
 
     /** Call it in the order of the firm's messages: after every request that came before the answer has been offered. */
     public void onAnswer(long answeredQuestion) {
-        if (answeredQuestion <= asked) {
-            answered = Math.max(answered, answeredQuestion);
+        if (answeredQuestion <= asked && answeredQuestion > answered) {
+            answered = answeredQuestion;
+            timers.renewNow();
+            client.wake();
         }
     }
 
@@ -91,6 +94,14 @@ public final class Proxy {
     /** The question that a new fence waits for. One that was there before the firm could send needs none. */
     long onFenced() {
         return whenAttached.isDone() ? ++question : 0;
+    }
+
+    /** What was heard of the firm may have lain in a socket since before its timer fired. Only an answer shows that it lives. */
+    private void askAgain() {
+        if (answered == question) {
+            question++;
+            client.wake();
+        }
     }
 
     void onNumbered(@Nullable Fence fence, Request request, boolean isCopy) {

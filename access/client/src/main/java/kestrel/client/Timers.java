@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import kestrel.platform.Agent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the timers that cancel an account's orders, and renews those that stand for this client's life. A timer has one
@@ -16,8 +17,8 @@ final class Timers {
 
     @FunctionalInterface
     interface Setter {
-        /** {@code isRenewal} if nobody waits for the answer. It is not sent once its caller's time, from {@code askedNanos}, is up. */
-        CompletableFuture<Boolean> set(long account, long name, long timeoutMillis, boolean isRenewal, long askedNanos);
+        /** The token is zero if nobody waits for the answer. It is not sent once its caller's time, from {@code askedNanos}, is up. */
+        CompletableFuture<Boolean> set(long account, long name, long timeoutMillis, long token, boolean onlyRenews, long askedNanos);
     }
 
     private record Id(long account, long name) {}
@@ -29,6 +30,9 @@ final class Timers {
         long renewedMillis;
 
         long dueNanos;
+
+        /** Whether the firm has answered a question since the last renewal. */
+        boolean mayStart;
     }
 
     private final Setter setter;
@@ -36,12 +40,13 @@ final class Timers {
     private long dueNanos = Agent.IDLE;
     private long renewedUntilNanos = Long.MAX_VALUE;
     private boolean hasLapsed;
+    private @Nullable Runnable onStopped;
 
     Timers(Setter setter) {
         this.setter = setter;
     }
 
-    CompletableFuture<Boolean> set(long account, long name, Duration timeout, boolean renewed, long nowNanos) {
+    CompletableFuture<Boolean> set(long account, long name, Duration timeout, boolean renewed, long token, long askedNanos) {
         // Rounding must not turn a short timeout into the zero that stops a timer.
         long millis = timeout.isZero()
                 ? 0
@@ -52,7 +57,7 @@ final class Timers {
         Timer timer = timers.computeIfAbsent(id, _ -> new Timer());
         timer.lastCall = timer.lastCall
                 .exceptionally(_ -> false)
-                .thenCompose(_ -> setter.set(account, name, millis, false, nowNanos))
+                .thenCompose(_ -> setter.set(account, name, millis, token, false, askedNanos))
                 .thenApply(wasRunning -> {
                     timer.renewedMillis = renewed ? millis : 0;
                     timer.dueNanos = 0;
@@ -62,8 +67,19 @@ final class Timers {
         return timer.lastCall.copy();
     }
 
+    /**
+     * For a client whose running shows nothing of its firm. A renewal then starts no timer until {@link #renewNow}, and one
+     * that finds its timer stopped runs the task.
+     */
+    void startOnlyWhenTold(Runnable task) {
+        onStopped = task;
+    }
+
     void renewNow() {
-        timers.values().forEach(timer -> timer.dueNanos = 0);
+        timers.values().forEach(timer -> {
+            timer.dueNanos = 0;
+            timer.mayStart = true;
+        });
         dueNanos = 0;
     }
 
@@ -100,7 +116,14 @@ final class Timers {
         }
         if (nowNanos >= timer.dueNanos) {
             timer.dueNanos = nowNanos + timer.renewedMillis * NANOS_PER_MILLI / RENEWALS_PER_TIMEOUT;
-            timer.lastCall = setter.set(id.account, id.name, timer.renewedMillis, true, nowNanos);
+            Runnable ifStopped = timer.mayStart ? null : onStopped;
+            timer.mayStart = false;
+            timer.lastCall = setter.set(id.account, id.name, timer.renewedMillis, 0, ifStopped != null, nowNanos);
+            var _ = timer.lastCall.thenAccept(wasRunning -> {
+                if (!wasRunning && ifStopped != null && !timer.mayStart) {
+                    ifStopped.run();
+                }
+            });
             watch(timer);
         } else {
             dueNanos = Math.min(dueNanos, timer.dueNanos);

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
@@ -72,6 +73,10 @@ public final class DoorLoop implements Agent {
         runWaitingTasks();
         long dueNanos = clients.step(nowNanos);
         return runWaitingTasks() ? nowNanos : dueNanos;
+    }
+
+    void repeat(long periodNanos, Runnable task) {
+        var _ = loop.netty().scheduleWithFixedDelay(task, 0, periodNanos, TimeUnit.NANOSECONDS);
     }
 
     ChannelFuture register(Channel channel) {

@@ -49,6 +49,7 @@ public final class Doors implements AutoCloseable {
     private final List<Running> threads = new CopyOnWriteArrayList<>();
     private final List<Port> ports = new CopyOnWriteArrayList<>();
     private final Running acceptor;
+    private final Pauses pauses;
     private volatile @Nullable Venue venue;
     private volatile @Nullable Directory directory;
     private @Nullable SslContext tls;
@@ -74,6 +75,7 @@ public final class Doors implements AutoCloseable {
         this.memory = memory;
         this.onFailure = onFailure;
         acceptor = startThread("doors");
+        pauses = new Pauses(acceptor.loop.platform().nanos());
     }
 
     /** Binds a door's port, or throws if it is taken. Does nothing without an address. */
@@ -90,7 +92,10 @@ public final class Doors implements AutoCloseable {
         boolean first = venue == null;
         venue = latest;
         if (first) {
-            acceptor.loop.post(() -> ports.forEach(Port::open));
+            acceptor.loop.post(() -> {
+                ports.forEach(Port::open);
+                acceptor.loop.repeat(Pauses.TICK_NANOS, () -> pauses.onTick(acceptor.loop.platform().nanos()));
+            });
         }
     }
 
@@ -159,6 +164,12 @@ public final class Doors implements AutoCloseable {
     /** One for all the gateway's doors, the binary one included. */
     public MemoryBudget memory() {
         return memory;
+    }
+
+    /** How long something that is read now may have lain in its socket. */
+    public long waitedNanos() {
+        long nowNanos = acceptor.loop.platform().nanos();
+        return nowNanos - pauses.earliestArrivalNanos(nowNanos);
     }
 
     public Site site() {

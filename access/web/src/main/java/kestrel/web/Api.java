@@ -33,7 +33,7 @@ final class Api {
         }
         exchange.ask(
                 Calls.answerBytes(operation, fields),
-                () -> Calls.make(operation, fields, shift, exchange.login(), exchange::client, ""),
+                () -> Calls.make(operation, fields, shift, exchange.login(), exchange::client, "", exchange.connection::waitedNanos),
                 body -> {
                     Json out = shift.json().object();
                     body.accept(shift.markets(), out);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import kestrel.client.AccountOrders;
 import kestrel.client.Client;
@@ -45,7 +46,8 @@ final class Calls {
             Shift shift,
             Login login,
             Supplier<Client> client,
-            String defaultTimer) {
+            String defaultTimer,
+            LongSupplier waitedNanos) {
         long account = fields.has(Field.ACCOUNT) ? fields.count(Field.ACCOUNT) : 0;
         Markets listed = shift.markets();
         int pair = fields.has(Field.PAIR) ? listed.pairOrCode(fields.text(Field.PAIR)) : Request.ALL_PAIRS;
@@ -85,7 +87,7 @@ final class Calls {
             }
             case CANCEL_AFTER ->
                 client.get()
-                        .cancelAfter(account, name(fields.text(Field.TIMER, defaultTimer)), timeout(fields))
+                        .cancelAfter(account, name(fields.text(Field.TIMER, defaultTimer)), timeout(fields), token(fields, shift), waitedNanos.getAsLong())
                         .thenApply(Calls::timer);
             case CANCEL_ON_DISCONNECT ->
                 client.get()
@@ -151,6 +153,13 @@ final class Calls {
                                 AccountCall.CancelAfter.MIN_MILLIS,
                                 AccountCall.CancelAfter.MAX_MILLIS,
                                 0));
+    }
+
+    /** Nothing but a reference tells the firm's own copy of a call from its next renewal. */
+    private static long token(Fields fields, Shift shift) {
+        return 1 | (fields.has(Field.REFERENCE)
+                ? name(fields.text(Field.REFERENCE) + "\n" + timeout(fields))
+                : shift.loop.platform().random().nextLong());
     }
 
     private static Body timer(boolean wasRunning) {

@@ -57,6 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     private @Nullable Directory knownDirectory;
     private long readingSinceNanos;
     private long changedNanos;
+    private long answeredNanos = NOT_STARTED;
     /** Of the request that is being read. */
     private int headerLines;
 
@@ -94,6 +95,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
             headerLines++;
             names.validateName(name);
         });
+    }
+
+    /** How long the request that is being served may have lain unread. A client sends it only once the one before is answered. */
+    long waitedNanos() {
+        long waited = shift.loop.doors().waitedNanos();
+        return answeredNanos == NOT_STARTED ? waited : Math.min(waited, shift.nanos() - answeredNanos);
     }
 
     /** The key that the connection counts for, if it has shown one. */
@@ -158,6 +165,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         }
         serving = null;
         changedNanos = shift.nanos();
+        answeredNanos = waiting.isEmpty() ? changedNanos : answeredNanos;
         footprint.onWrite(response.content().readableBytes());
         if (closing) {
             stopListening();

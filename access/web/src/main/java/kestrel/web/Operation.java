@@ -50,7 +50,7 @@ enum Operation {
             "/v1/mass-cancels",
             mask(ACCOUNT, CLIENT_ORDER_ID),
             mask(PAIR, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
-    CANCEL_AFTER("POST", "/v1/cancel-after", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER)),
+    CANCEL_AFTER("POST", "/v1/cancel-after", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER, REFERENCE)),
     DEPOSIT("POST", "/v1/deposits", mask(REFERENCE, ACCOUNT, ASSET, AMOUNT), mask()),
     WITHDRAW("POST", "/v1/withdrawals", mask(REFERENCE, ACCOUNT, ASSET, AMOUNT), mask()),
     STATUS("GET", "/v1/status", mask(ACCOUNT, CLIENT_ORDER_ID), mask()),

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class TimerAnswerTest extends Story {
     private static final Reply RUNNING = new AccountReply.TimerSet(1, true);
     private static final Reply NOT_RUNNING = new AccountReply.TimerSet(1, false);
+    private static final Reply STALE = new Reply.Failed(1, Reason.STALE);
 
     TimerAnswerTest() {
         super(Limits.DEFAULT);
@@ -75,6 +76,42 @@ class TimerAnswerTest extends Story {
         passMillis(1000);
         assertThat(set(60_000, 12)).isEqualTo(NOT_RUNNING);
         assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aCallThatHasWaitedUndoesNeitherALaterOneNorAFiring() {
+        answers(buy(1, BTC_USD, 1, 1));
+        passMillis(1000);
+        assertThat(set(0, 12)).isEqualTo(NOT_RUNNING);
+        assertThat(setLate(200, 11)).isEqualTo(STALE);
+        failOver();
+        assertThat(setLate(200, 11)).isEqualTo(STALE);
+        passMillis(1000);
+        assertThat(openIds()).containsExactly(1L);
+
+        assertThat(setLate(200, 13)).as("nothing has happened since").isEqualTo(NOT_RUNNING);
+        set(200, 14);
+        assertThat(setLate(200, 15)).as("a renewal undoes nothing").isEqualTo(RUNNING);
+        set(700, 16);
+        passMillis(900);
+        assertThat(setLate(700, 17)).isEqualTo(STALE);
+        assertThat(set(700, 18)).isEqualTo(NOT_RUNNING);
+    }
+
+    @Test
+    void aCallThatOnlyRenewsStartsNoTimer() {
+        AccountCall.CancelAfter renewal = new AccountCall.CancelAfter(1, ANN, 0, 200, 0, 0, true, 0);
+        set(200, 11);
+        assertThat(client.ask(renewal)).isEqualTo(RUNNING);
+        passMillis(1000);
+        answers(buy(1, BTC_USD, 1, 1));
+        assertThat(client.ask(renewal)).isEqualTo(NOT_RUNNING);
+        passMillis(1000);
+        assertThat(openIds()).containsExactly(1L);
+    }
+
+    private Reply setLate(long millis, long token) {
+        return client.ask(new AccountCall.CancelAfter(1, ANN, 0, millis, 0, token).withAge(500_000));
     }
 
     private Reply set(long millis, long token) {

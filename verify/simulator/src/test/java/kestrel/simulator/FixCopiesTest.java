@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,6 +178,37 @@ class FixCopiesTest extends FixScene {
         firm.pauseReading(false);
         firm.sync();
         firm.send(buy("next", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    @Test
+    void aGatewayThatWakesStartsAFiredTimerAgainOnlyOnceItsClientHasAnswered() {
+        ScriptedFirm firm = firm("GUARDED").logOn(0, "|9001=500");
+        firm.send(buy("first", 1, 1, 10)).expect("150=0");
+        firm.pauseReading(true);
+        gateway(0).host.pause(Duration.ofMillis(1500));
+        firm.send("35=0");
+        run(1200);
+        assertThat(labelsOf(1)).isEmpty();
+        run(1000);
+        fromDesk(new Request().limit(1, 77, 0, Side.BUY, TimeInForce.GTC, 10, 1));
+        firm.hangUp();
+        run(2000);
+        assertThat(labelsOf(1)).hasSize(1);
+    }
+
+    @Test
+    void aClientThatOutlivesItsTimerIsGuardedAgainThoughItPlacesNothing() {
+        ScriptedFirm firm = firm("GUARDED").logOn(0, "|9001=500");
+        firm.send(buy("first", 1, 1, 10)).expect("150=0");
+        gateway(0).host.pause(Duration.ofMillis(1500));
+        run(2000);
+        firm.sync();
+        fromDesk(new Request().limit(1, 77, 0, Side.BUY, TimeInForce.GTC, 10, 1));
+        run(1000);
+        assertThat(labelsOf(1)).hasSize(1);
+        firm.hangUp();
+        run(2000);
+        assertThat(labelsOf(1)).isEmpty();
     }
 
     @ParameterizedTest

@@ -73,8 +73,11 @@ public sealed interface AccountCall extends Call {
      * @param timeoutMillis zero stops the timer
      * @param session whose orders in flight are refused if it fires, or zero. See {@link Reply.Fenced}
      * @param token random, and the same in every copy of the call, which then gets the first one's answer. Or zero
+     * @param onlyRenews whether a timer that is not running is left so
+     * @param ageMicros how long ago the call may have been asked for, or zero. With an age it fails as {@code stale} if it would
+     *     change a timer that has been set or has fired since
      */
-    record CancelAfter(long callId, long account, long name, long timeoutMillis, long session, long token)
+    record CancelAfter(long callId, long account, long name, long timeoutMillis, long session, long token, boolean onlyRenews, long ageMicros)
             implements AccountCall {
         public static final long MIN_MILLIS = 100;
         public static final long MAX_MILLIS = 3_600_000;
@@ -89,6 +92,14 @@ public sealed interface AccountCall extends Call {
             this(callId, account, name, timeoutMillis, session, 0);
         }
 
+        public CancelAfter(long callId, long account, long name, long timeoutMillis, long session, long token) {
+            this(callId, account, name, timeoutMillis, session, token, false, 0);
+        }
+
+        public CancelAfter withAge(long micros) {
+            return new CancelAfter(callId, account, name, timeoutMillis, session, token, onlyRenews, micros);
+        }
+
         @Override
         public void write(Encoder out) {
             out.u8(TYPE)
@@ -97,7 +108,7 @@ public sealed interface AccountCall extends Call {
                     .i64(name)
                     .varint(timeoutMillis)
                     .i64(session)
-                    .i64(token);
+                    .i64(token).flag(onlyRenews).varint(ageMicros);
         }
     }
 }

@@ -59,7 +59,9 @@ public sealed interface Call
                         in.i64(),
                         in.varint(),
                         in.hasRemaining() ? in.i64() : 0,
-                        in.hasRemaining() ? in.i64() : 0);
+                        in.hasRemaining() ? in.i64() : 0,
+                        in.hasRemaining() && in.flag(),
+                        in.hasRemaining() ? in.varint() : 0);
             case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64());
             case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());

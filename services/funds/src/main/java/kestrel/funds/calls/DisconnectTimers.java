@@ -47,6 +47,7 @@ public final class DisconnectTimers {
     private final LeaderContext context;
     private final CancelTimers timers;
     private final TimerAnswers answers;
+    private final TimerOrder order = new TimerOrder();
     private final Recorder recorder;
     private final Removals removals;
     private final RequestQueues queues;
@@ -104,12 +105,22 @@ public final class DisconnectTimers {
         }
         boolean wasRunning = timer != NONE && !timers.isAnswer(timer);
         boolean changes = millis != timers.timeoutMillis(timer);
+        if (call.onlyRenews() && !wasRunning) {
+            return new AccountReply.TimerSet(call.callId(), false);
+        }
+        long askedNanos = clock.now() - 1000 * Math.clamp(call.ageMicros(), 0, Integer.MAX_VALUE);
+        if (changes && order.isOvertaken(keyTag, call.name(), call.account(), askedNanos)) {
+            return new Reply.Failed(call.callId(), Reason.STALE);
+        }
         if (changes && state.isPaused()) {
             return new Reply.Failed(call.callId(), Reason.SHARD_RECOVERING);
         }
         Reason obstacle = changes && millis != 0 ? obstacle(keyTag, throttle, call, wasRunning) : null;
         if (obstacle != null) {
             return new Reply.Failed(call.callId(), obstacle);
+        }
+        if (call.token() != 0) {
+            order.note(keyTag, call.name(), call.account(), askedNanos);
         }
         boolean answer = answers.wasRunning(keyTag, call, wasRunning);
         if (changes && timer != NONE) {
@@ -155,6 +166,7 @@ public final class DisconnectTimers {
                 left -= sent;
                 if (sent < Removals.MAX_AT_ONCE) {
                     sessions.fence(timers.keyTag(timer), state.fences.setterOf(timer), account);
+                    order.note(timers.keyTag(timer), timers.name(timer), account, clock.now());
                     stop(timer);
                 } else if (timers.timeoutMillis(timer) != CancelTimers.FIRING) {
                     markFiring(timer);

@@ -234,6 +234,10 @@ class WebTradingTest {
         stream.awaitReport("{'event':'done','client_order_id':4,'reason':'applied','cancelled':1}");
 
         post(maker, 5, "sell", "10", "1", pair, "").is(200, "{}");
+        String start = "{'account':" + maker + ",'timer':'long','timeout_ms':3600000,'reference':'";
+        web.post("/v1/cancel-after", start + "a'}").is(200, "{'was_running':false}");
+        web.post("/v1/cancel-after", start + "a'}").is(200, "{'was_running':false}");
+        web.post("/v1/cancel-after", start + "b'}").is(200, "{'was_running':true}");
         web.post("/v1/cancel-after", "{'account':" + maker + ",'timeout_ms':100}")
                 .is(200, "{'was_running':false}");
         stream.awaitReport("{'event':'done','client_order_id':5,'removal':'disconnect'}");

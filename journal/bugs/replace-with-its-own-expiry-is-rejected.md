@@ -6,8 +6,10 @@ Found by a model tester that attacked the fix for an ignored `ExpireTime`.
 
 **Cause.** The session's table had 0 both for no expiry and for one that it did not know.
 
-**Fix.** An unknown expiry has a value of its own, and is not compared. So for those orders a different `ExpireTime` is again taken and ignored, which the README lists. The cure is to have funds compare it.
+**First fix.** An unknown expiry had a value of its own, and was not compared. So for those orders a different `ExpireTime` was again taken and ignored, and the order traded after it.
+
+**Fix.** The door keeps no expiry. It passes the time on, and funds, which has every order's, compares it and logs the replace without it. Other APIs still reject any expiry on a replace.
 
 **Test.** `FixNamesTest.soMayThatOfAnotherSession`.
 
-**Cost.** None.
+**Cost.** The rejection takes a round trip to funds, and is remembered like any other, so its `ClOrdID` is used up.

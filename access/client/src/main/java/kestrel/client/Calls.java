@@ -202,7 +202,11 @@ final class Calls {
             // And this, until another timer ends.
             remove(call).completeExceptionally(new ClientException(reason, "there is no room for another timer"));
         } else if (reason == Reason.STALE && call.call instanceof AccountCall.CancelAfter) {
-            fail(call, new ClientException(Reason.OVERLOADED, "the timer may have been set, or have fired, while this call waited"), 1);
+            fail(
+                    call,
+                    new ClientException(
+                            Reason.OVERLOADED, "the timer may have been set, or have fired, while this call waited"),
+                    1);
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;

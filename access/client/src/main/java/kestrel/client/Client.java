@@ -242,7 +242,8 @@ public final class Client implements Agent {
      * For the venue's own doors. A call that is made again with its token, which is not zero, gets the first one's answer.
      * {@code waitedNanos} is how long ago the firm may have asked.
      */
-    public CompletableFuture<Boolean> cancelAfter(long account, long timerName, Duration timeout, long token, long waitedNanos) {
+    public CompletableFuture<Boolean> cancelAfter(
+            long account, long timerName, Duration timeout, long token, long waitedNanos) {
         return timers.set(account, timerName, timeout, false, token, platform.nanos() - waitedNanos);
     }
 

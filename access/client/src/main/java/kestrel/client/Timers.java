@@ -18,7 +18,8 @@ final class Timers {
     @FunctionalInterface
     interface Setter {
         /** The token is zero if nobody waits for the answer. It is not sent once its caller's time, from {@code askedNanos}, is up. */
-        CompletableFuture<Boolean> set(long account, long name, long timeoutMillis, long token, boolean onlyRenews, long askedNanos);
+        CompletableFuture<Boolean> set(
+                long account, long name, long timeoutMillis, long token, boolean onlyRenews, long askedNanos);
     }
 
     private record Id(long account, long name) {}
@@ -46,7 +47,8 @@ final class Timers {
         this.setter = setter;
     }
 
-    CompletableFuture<Boolean> set(long account, long name, Duration timeout, boolean renewed, long token, long askedNanos) {
+    CompletableFuture<Boolean> set(
+            long account, long name, Duration timeout, boolean renewed, long token, long askedNanos) {
         // Rounding must not turn a short timeout into the zero that stops a timer.
         long millis = timeout.isZero()
                 ? 0

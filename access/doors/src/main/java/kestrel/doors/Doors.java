@@ -94,7 +94,9 @@ public final class Doors implements AutoCloseable {
         if (first) {
             acceptor.loop.post(() -> {
                 ports.forEach(Port::open);
-                acceptor.loop.repeat(Pauses.TICK_NANOS, () -> pauses.onTick(acceptor.loop.platform().nanos()));
+                acceptor.loop.repeat(
+                        Pauses.TICK_NANOS,
+                        () -> pauses.onTick(acceptor.loop.platform().nanos()));
             });
         }
     }

@@ -300,16 +300,9 @@ final class OrderEntry {
             throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
         }
         Terms.readReplace(message, ticket, context.markets(), request);
-        long expiresAt =
-                row == NONE ? store.sent.expiresAt(ticket.account, ticket.target) : store.orders.expiresAt(row);
-        // An engine may repeat the order's own expiry, but the venue cannot change it.
-        if (message.has(FIX44Tags.ExpireTime)
-                && expiresAt != OrderTable.UNKNOWN_EXPIRY
-                && Math.max(1, message.micros(FIX44Tags.ExpireTime)) != expiresAt) {
-            turnDown(ticket, Reason.BAD_TIME);
-        } else {
-            offer(ticket, request.with(options));
-        }
+        // An engine may repeat the order's own expiry. Funds compares it, and cannot change it.
+        long expiresAt = message.has(FIX44Tags.ExpireTime) ? Math.max(1, message.micros(FIX44Tags.ExpireTime)) : 0;
+        offer(ticket, request.with(options.withExpiry(expiresAt)));
     }
 
     /** For what the door turns down by what it knows now, which a first copy may not have met. */

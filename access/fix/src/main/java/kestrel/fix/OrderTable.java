@@ -36,9 +36,6 @@ import kestrel.state.RecordTable;
  * two orders of one id on different pairs, the second under a <em>twin key</em>, which is negative.
  */
 final class OrderTable {
-    /** In place of the expiry time of an order that this session did not see placed. */
-    static final long UNKNOWN_EXPIRY = 1;
-
     static final int MAX_ORDERS = 500_000;
 
     /** The id of a guard's row, which no order can have. */
@@ -55,16 +52,13 @@ final class OrderTable {
     private static final int FILLED = 4;
     private static final int VALUE = 5;
 
-    /** When the order expires, or zero if it does not, or that is not known. Tapes have it from their fourth format. */
-    private static final int EXPIRES_AT = 6;
-
     /** The position in its shard's log up to which the row has had the events, if it was listed ahead of them. */
-    private static final int LISTED_AT = 7;
+    private static final int LISTED_AT = 6;
 
     /** Once the order has another name: a check on the text whose hash its id is. Otherwise zero. */
-    private static final int FIRST_NAME = 8;
+    private static final int FIRST_NAME = 7;
 
-    private static final int FIELDS = 9;
+    private static final int FIELDS = 8;
 
     /** A label's characters, eight to a field. */
     private static final int LABEL_FIELDS = RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
@@ -175,10 +169,6 @@ final class OrderTable {
         return (int) (rows.get(row, MARKET) >> 1) - 1;
     }
 
-    long expiresAt(int row) {
-        return rows.get(row, EXPIRES_AT);
-    }
-
     /** Whether the row was listed after the events of the entry that ends at this position of its shard's log. */
     boolean hasHad(int row, long position) {
         return row != NONE && position <= rows.get(row, LISTED_AT);
@@ -195,13 +185,12 @@ final class OrderTable {
     }
 
     void putOrder(long account, long id, int pair, Side side, OrderState state) {
-        int old = find(account, id, pair);
-        putOrder(account, id, pair, side, state, old == NONE ? UNKNOWN_EXPIRY : expiresAt(old), 0);
+        putOrder(account, id, pair, side, state, 0);
     }
 
     void putPlaced(Request order, OrderState state) {
         removeOrder(order.account, order.clientOrderId, order.pair);
-        putOrder(order.account, order.clientOrderId, order.pair, order.side, state, order.options.expiresAt(), 0);
+        putOrder(order.account, order.clientOrderId, order.pair, order.side, state, 0);
     }
 
     /** Takes the venue's word for an order, and keeps a value that only this table has. */
@@ -213,11 +202,11 @@ final class OrderTable {
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(account, id, order.pair(), order.side(), state, order.expiresAt(), position);
+        putOrder(account, id, order.pair(), order.side(), state, position);
         putAlias(account, state.label(), id);
     }
 
-    private void putOrder(long account, long id, int pair, Side side, OrderState state, long expiresAt, long listedAt) {
+    private void putOrder(long account, long id, int pair, Side side, OrderState state, long listedAt) {
         int old = find(account, id, pair);
         String oldLabel = old == NONE || !hasAliases ? "" : label(old);
         boolean renamed = old != NONE && hasAliases && !oldLabel.equals(state.label());
@@ -232,7 +221,6 @@ final class OrderTable {
         rows.set(row, TOTAL, state.total());
         rows.set(row, FILLED, state.filled());
         rows.set(row, VALUE, state.filledValue());
-        rows.set(row, EXPIRES_AT, expiresAt);
         rows.set(row, LISTED_AT, listedAt);
         rows.set(row, FIRST_NAME, firstName);
         putLabel(account, key, state.label());
@@ -361,11 +349,8 @@ final class OrderTable {
             long account = in.varint();
             long id = in.varint();
             int row = put(account, id, id ^ in.varint());
-            for (int field = ORDER + 1; field < (format < 4 ? EXPIRES_AT : FIELDS); field++) {
+            for (int field = ORDER + 1; field < (format < 4 ? LISTED_AT : FIELDS); field++) {
                 rows.set(row, field, in.varint());
-            }
-            if (format < 4) {
-                rows.set(row, EXPIRES_AT, UNKNOWN_EXPIRY);
             }
             putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
         } else if (kind == TapeRecord.ROW_GONE) {

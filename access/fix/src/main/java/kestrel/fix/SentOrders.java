@@ -29,8 +29,6 @@ final class SentOrders {
         long quantity;
 
         private int undecidedCopies;
-        /** Zero also if an earlier connection sent it. */
-        private long expiresAt = OrderTable.UNKNOWN_EXPIRY;
         /** By {@link #mark}. An order from an earlier connection may have been accepted at any time before. */
         private long acceptedAt;
 
@@ -62,7 +60,6 @@ final class SentOrders {
         sent.pair = order.pair;
         sent.side = order.side;
         sent.quantity = order.quantity;
-        sent.expiresAt = order.options.expiresAt();
         return sent;
     }
 
@@ -97,12 +94,6 @@ final class SentOrders {
     boolean isAccepted(long account, long id) {
         Sent sent = orders.get(new OrderTable.Id(account, id));
         return sent != null && sent.acceptedAt > 0;
-    }
-
-    /** Zero if it has no expiry. */
-    long expiresAt(long account, long id) {
-        Sent sent = orders.get(new OrderTable.Id(account, id));
-        return sent == null ? OrderTable.UNKNOWN_EXPIRY : sent.expiresAt;
     }
 
     /** Writes nothing, as the order's row on the tape says the same. */

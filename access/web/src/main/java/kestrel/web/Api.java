@@ -33,7 +33,14 @@ final class Api {
         }
         exchange.ask(
                 Calls.answerBytes(operation, fields),
-                () -> Calls.make(operation, fields, shift, exchange.login(), exchange::client, "", exchange.connection::waitedNanos),
+                () -> Calls.make(
+                        operation,
+                        fields,
+                        shift,
+                        exchange.login(),
+                        exchange::client,
+                        "",
+                        exchange.connection::waitedNanos),
                 body -> {
                     Json out = shift.json().object();
                     body.accept(shift.markets(), out);

@@ -87,7 +87,12 @@ final class Calls {
             }
             case CANCEL_AFTER ->
                 client.get()
-                        .cancelAfter(account, name(fields.text(Field.TIMER, defaultTimer)), timeout(fields), token(fields, shift), waitedNanos.getAsLong())
+                        .cancelAfter(
+                                account,
+                                name(fields.text(Field.TIMER, defaultTimer)),
+                                timeout(fields),
+                                token(fields, shift),
+                                waitedNanos.getAsLong())
                         .thenApply(Calls::timer);
             case CANCEL_ON_DISCONNECT ->
                 client.get()
@@ -157,9 +162,10 @@ final class Calls {
 
     /** Nothing but a reference tells the firm's own copy of a call from its next renewal. */
     private static long token(Fields fields, Shift shift) {
-        return 1 | (fields.has(Field.REFERENCE)
-                ? name(fields.text(Field.REFERENCE) + "\n" + timeout(fields))
-                : shift.loop.platform().random().nextLong());
+        return 1
+                | (fields.has(Field.REFERENCE)
+                        ? name(fields.text(Field.REFERENCE) + "\n" + timeout(fields))
+                        : shift.loop.platform().random().nextLong());
     }
 
     private static Body timer(boolean wasRunning) {

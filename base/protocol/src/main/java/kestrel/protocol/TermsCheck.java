@@ -39,15 +39,16 @@ public final class TermsCheck {
                         || request.side != Side.BUY);
     }
 
-    /** Only an order that can rest has an expiry time, and a replace changes neither that nor the self-trade choice. */
+    /** Only an order that can rest has an expiry time, and a replace changes neither that nor the self-trade choice. FIX engines repeat the time, so funds compares a FIX replace's. */
     public static @Nullable Reason faultInOptions(Request request) {
         RequestOptions options = request.options;
         if (request.action == Action.CANCEL) {
             return null;
         }
-        if (options.validUntil() < 0
-                || options.expiresAt() < 0
-                || (options.expiresAt() != 0 && !(request.action == Action.NEW && request.tif.canRest()))) {
+        boolean mayHaveExpiry = request.action == Action.NEW
+                ? request.tif.canRest()
+                : request.action == Action.REPLACE && request.sequence != 0;
+        if (options.validUntil() < 0 || options.expiresAt() < 0 || (options.expiresAt() != 0 && !mayHaveExpiry)) {
             return Reason.BAD_TIME;
         }
         return request.action == Action.REPLACE && options.selfTrade() != SelfTrade.CANCEL_TAKER

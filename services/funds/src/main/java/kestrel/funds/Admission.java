@@ -165,6 +165,14 @@ final class Admission {
         request.maxSpend = 0;
         request.tif = TimeInForce.GTC;
         int target = state.subjectOf(request);
+        if (!request.isPlain() && request.options.expiresAt() != 0 && request.action == Action.REPLACE) {
+            if (target != NONE
+                    && request.options.expiresAt()
+                            != state.orders.describe(target, state.notes).expiresAt()) {
+                return reject(from, request, Reason.BAD_TIME);
+            }
+            request.with(request.options.withExpiry(0));
+        }
         request.side = target == NONE ? Side.BUY : state.orders.side(target);
         request.locked = target == NONE ? 0 : state.orders.extraNeed(target, pair, request);
         if (request.locked > 0 && request.locked > state.balances.available(state.orders.balance(target))) {

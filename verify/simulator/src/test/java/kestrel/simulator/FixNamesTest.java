@@ -116,7 +116,10 @@ class FixNamesTest extends FixScene {
         String expiry = "|59=6|126=" + ann.time(Duration.ofHours(1));
         ann.send(buy("a", 1, 10, 10) + expiry).expectOnly("150=0");
 
-        firm("BACKUP").logOn(1, "").send(replace("b", "a", 1, "11") + expiry).expectOnly("150=5");
+        ScriptedFirm other = firm("BACKUP").logOn(1, "");
+        other.send(replace("x", "a", 1, "12") + "|59=6|126=" + ann.time(Duration.ofSeconds(1)))
+                .expectOnly("35=9|58=bad_time*");
+        other.send(replace("b", "a", 1, "11") + expiry).expectOnly("150=5");
     }
 
     @Test

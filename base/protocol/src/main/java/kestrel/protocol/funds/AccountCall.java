@@ -77,7 +77,15 @@ public sealed interface AccountCall extends Call {
      * @param ageMicros how long ago the call may have been asked for, or zero. With an age it fails as {@code stale} if it would
      *     change a timer that has been set or has fired since
      */
-    record CancelAfter(long callId, long account, long name, long timeoutMillis, long session, long token, boolean onlyRenews, long ageMicros)
+    record CancelAfter(
+            long callId,
+            long account,
+            long name,
+            long timeoutMillis,
+            long session,
+            long token,
+            boolean onlyRenews,
+            long ageMicros)
             implements AccountCall {
         public static final long MIN_MILLIS = 100;
         public static final long MAX_MILLIS = 3_600_000;
@@ -108,7 +116,9 @@ public sealed interface AccountCall extends Call {
                     .i64(name)
                     .varint(timeoutMillis)
                     .i64(session)
-                    .i64(token).flag(onlyRenews).varint(ageMicros);
+                    .i64(token)
+                    .flag(onlyRenews)
+                    .varint(ageMicros);
         }
     }
 }

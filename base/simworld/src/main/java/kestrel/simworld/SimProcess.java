@@ -24,7 +24,7 @@ final class SimProcess implements Platform, Network {
     private static final long LEAST_TURN_NANOS = 5_000;
     private static final long MOST_TURN_NANOS = 60_000;
     private static final long LONGEST_SLEEP_NANOS = 3_600_000_000_000L;
-    private static final long HEAP_BYTES = 24L << 30;
+    private static final long HEAP_BYTES = 25L << 30;
 
     final Pacer pacer = new Pacer();
 

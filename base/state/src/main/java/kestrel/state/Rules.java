@@ -75,6 +75,11 @@ public final class Rules {
         return reach(Rulebook.V0_5);
     }
 
+    /** Funds counts transfers and reversals as unsettled too, and what a balance has received apart from what it has paid. */
+    public boolean countAllUnsettled() {
+        return reach(Rulebook.V0_5);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -10,11 +10,13 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.PostingSink;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -59,7 +61,7 @@ final class InFlight {
     }
 
     /**
-     * Funds' balance once the shards' results have reached it, with {@code unsettled} lessened by the trades that
+     * Funds' balance once the shards' results have reached it, with {@code unsettled} lessened by the movements that
      * account for it, so that none should remain. Each change is taken only once.
      */
     Balance take(Balance balance) {
@@ -124,24 +126,35 @@ final class InFlight {
         }
     }
 
-    /** Funds shows as unsettled the trades that it had taken from a shard and not yet from the ledger. */
+    /** Funds shows as unsettled the trades that it had taken from a shard, and its own transfers and reversals, until it takes them from the ledger. */
     private void readLedger(FundsReplay funds) {
         LedgerReader ledger = new LedgerReader();
+        PostingSink unsettled = (account, asset, units) -> add(funds, account, asset, UNSETTLED, units);
+        long earlierLeft = funds.machine().earlierTransfers();
         try (Entries entries =
                 cut.read(ServiceNames.SETTLEMENT, funds.feedback().cursor(listing.shards()))) {
             while (entries.next()) {
                 ledger.wrap(entries.payload());
                 while (ledger.hasNext()) {
-                    if (ledger.next() == LedgerRecord.TRADE
-                            && entries.stamp() <= funds.machine().appliedStamp(ledger.lane())) {
-                        ledger.postings((account, asset, units) -> add(funds, account, asset, UNSETTLED, units));
+                    LedgerRecord kind = ledger.next();
+                    if (kind == LedgerRecord.TRADE) {
+                        if (entries.stamp() <= funds.machine().appliedStamp(ledger.lane())) {
+                            ledger.postings(unsettled);
+                        }
                     } else if (ledger.reversal() != null && funds.partition() != 0) {
                         // Only partition 0 applies a reversal as it is made.
                         ledger.postings((account, asset, units) -> add(funds, account, asset, AVAILABLE, units));
+                    } else if (kind != LedgerRecord.PAIR && isOwn(funds, kind, ledger, entries.stamp()) && earlierLeft-- <= 0) {
+                        ledger.postings(unsettled);
                     }
                 }
             }
         }
+    }
+
+    private boolean isOwn(FundsReplay funds, LedgerRecord kind, LedgerReader record, long stamp) {
+        int partition = kind == LedgerRecord.TRANSFER ? listing.partitionOf(record.transfer.account) : Stamp.partition(stamp);
+        return partition == funds.partition();
     }
 
     private void touch(FundsReplay funds, long account, long clientOrderId) {
@@ -156,7 +169,7 @@ final class InFlight {
     }
 
     private void add(FundsReplay funds, long account, int asset, int field, long units) {
-        if (units != 0 && listing.partitionOf(account) == funds.partition()) {
+        if (units != 0 && account != PostingSink.OUTSIDE_WORLD && listing.partitionOf(account) == funds.partition()) {
             // One holding can change hands any number of times, so the sums wrap. What they lead to fits.
             int slot = changes.findOrInsert(account, asset);
             changes.set(slot, field, changes.get(slot, field) + units);

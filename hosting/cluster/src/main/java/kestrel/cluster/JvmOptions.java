@@ -126,6 +126,6 @@ public final class JvmOptions {
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
                 """.formatted(
-                        holdsAccounts ? "24g" : "6g", young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
+                        holdsAccounts ? "25g" : "6g", young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
     }
 }

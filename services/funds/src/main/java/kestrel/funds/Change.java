@@ -37,7 +37,7 @@ enum Change {
     ORPHANED_REPLACE_ENDED(3),
     /** Shard, stamp as a difference from the batch's previous one, requests, trades. Follows the entry's changes. */
     RESULTS_APPLIED(4),
-    /** Shard, balance, units. */
+    /** Lane, balance, units. */
     POSTED(3),
     /** Lane, trades or transfers. Follows the entry's postings. */
     LEDGER_APPLIED(2),

@@ -3,6 +3,7 @@ package kestrel.funds;
 import java.util.Arrays;
 import java.util.BitSet;
 import kestrel.funds.Effect.Kind;
+import kestrel.funds.tables.Lanes;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -51,10 +52,15 @@ final class EffectWriter implements FeedbackReducer {
     private final long[] settledStamps;
     private final int[] movements;
 
-    EffectWriter(int partition, Listing listing, Heirs heirs) {
-        this.heirs = heirs;
-        this.partition = partition;
-        this.listing = listing;
+    /** Counts {@link Lanes#earlierLeft} down, ahead of the machine. */
+    private final long[] earlierLeft;
+
+    EffectWriter(FundsState state) {
+        heirs = new Heirs(state);
+        partition = state.partition;
+        listing = state.listing();
+        earlierLeft = new long[listing.lanes()];
+        Arrays.setAll(earlierLeft, state.lanes::earlierLeft);
         settledStamps = new long[listing.lanes()];
         movements = new int[listing.lanes()];
     }
@@ -120,10 +126,17 @@ final class EffectWriter implements FeedbackReducer {
                 ledger.postings(takesInherited(true) ? inheritedPoster : poster);
             } else if (kind == LedgerRecord.TRANSFER) {
                 long account = ledger.transfer.account;
-                movements[lane] += takesInherited(heirs.share(account)) || owns(account) ? 1 : 0;
+                if (takesInherited(heirs.share(account)) || owns(account)) {
+                    movements[lane]++;
+                    netting.post(lane, account, ledger.transfer.asset, ledger.transfer.units);
+                }
             } else if (kind == LedgerRecord.OPERATION) {
                 onOperation(stamp);
             }
+        }
+        // The rules change between entries, and no sum may span that.
+        if (earlierLeft[lane] > 0 && movements[lane] >= earlierLeft[lane]) {
+            endPostings();
         }
     }
 
@@ -168,7 +181,11 @@ final class EffectWriter implements FeedbackReducer {
         endPostings();
         settlingLanes.set(lane);
         int author = Stamp.partition(stamp);
-        movements[lane] += takesInherited(heirs.descendFrom(author)) || author == partition ? 1 : 0;
+        boolean isInherited = takesInherited(heirs.descendFrom(author));
+        if (isInherited || author == partition) {
+            movements[lane]++;
+            ledger.postings(isInherited ? inheritedPoster : poster);
+        }
         int effect = write(Kind.OPERATION, 0, 0, stamp, 0);
         ledger.operated().write(out);
         Effect.endTail(out, effect);
@@ -179,6 +196,7 @@ final class EffectWriter implements FeedbackReducer {
         for (int each = settlingLanes.nextSetBit(0); each >= 0; each = settlingLanes.nextSetBit(each + 1)) {
             if (movements[each] > 0) {
                 Effect.write(out, Kind.LEDGER_END, each, 0, 0, settledStamps[each], movements[each]);
+                earlierLeft[each] -= movements[each];
                 movements[each] = 0;
             }
         }

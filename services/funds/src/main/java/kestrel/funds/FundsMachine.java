@@ -58,7 +58,7 @@ public final class FundsMachine implements ReplicatedMachine {
 
     @Override
     public FeedbackReducer newReducer() {
-        return new EffectWriter(state.partition, state.listing(), new Heirs(state));
+        return new EffectWriter(state);
     }
 
     @Override
@@ -127,6 +127,11 @@ public final class FundsMachine implements ReplicatedMachine {
     /** Accepted requests whose results have not been fed back. */
     public long requestsInFlight(int shard) {
         return state.lanes.backlog(shard);
+    }
+
+    /** How many of this partition's next transfers and operations in the ledger an earlier release made, as settled at once. */
+    public long earlierTransfers() {
+        return state.lanes.earlierLeft(state.listing().transferLane());
     }
 
     /** A shard's trades, or this partition's transfers, that funds has applied and not yet seen in the ledger. */

@@ -104,7 +104,7 @@ public final class FundsState {
         shares = new OrderShares(memory);
         sessions = new Sessions(memory);
         batches = new TransferBatches(memory, rules);
-        lanes = new Lanes(memory);
+        lanes = new Lanes(memory, rules);
         decisions = new Decisions(memory);
         reversal = new PendingReversal(memory.addedIn(Rulebook.V0_3));
         retiredKeys = new RetiredKeys(memory);
@@ -221,6 +221,14 @@ public final class FundsState {
                 .toArray();
     }
 
+    void beginRules(Rulebook rulebook) {
+        boolean countedAll = rules.countAllUnsettled();
+        rules.begin(rulebook);
+        if (!countedAll && rules.countAllUnsettled() && listing != null) {
+            lanes.endEarlier(listing.lanes());
+        }
+    }
+
     void configure(Venue next) {
         if (venue == null) {
             memory.salt(next.digestOfKeys());
@@ -323,14 +331,14 @@ public final class FundsState {
         orders.fill(order, lots);
         balances.pay(balance, paid);
         lanes.addUnsettled(pair.shard(), balance, -paid);
-        earn(pair.shard(), balances.open(account, pair.receivedAsset(side)), pair.received(side, price, lots) - fee);
+        move(pair.shard(), balances.open(account, pair.receivedAsset(side)), pair.received(side, price, lots) - fee);
         if (fee != 0 && owns(Listing.FEE_ACCOUNT)) {
             collectFee(pair.shard(), pair.receivedAsset(side), fee);
         }
     }
 
     void collectFee(int shard, int asset, long units) {
-        earn(shard, balances.openForFees(asset), units);
+        move(shard, balances.openForFees(asset), units);
     }
 
     void release(int order, long units) {
@@ -377,7 +385,8 @@ public final class FundsState {
             forEachReversalLock((account, asset, units) -> balances.release(balances.find(account, asset), units));
             reversal.clear();
             if (carriedOut) {
-                postOwn(pending);
+                // This partition has heard of it from the ledger.
+                forEachOwnPosting(pending, (account, asset, units) -> balances.receive(balances.open(account, asset), units));
             }
         }
     }
@@ -404,13 +413,21 @@ public final class FundsState {
                         .anyMatch(account -> account >= firstAccount && account <= lastAccount && owns(account));
     }
 
-    void settle(int shard, int balance, long units) {
-        balances.settle(balance, units);
-        lanes.addUnsettled(shard, balance, -units);
+    /** The units are a sum of postings of one sign, and of movements that were all made under the same rules. */
+    void settle(int lane, int balance, long units) {
+        boolean isEarlier = lanes.earlierLeft(lane) > 0;
+        if (!isEarlier && units > 0) {
+            balances.addCredits(balance, -units);
+        }
+        if (!isEarlier || lane != listing().transferLane()) {
+            balances.settle(balance, units);
+            lanes.addUnsettled(lane, balance, -units);
+        }
     }
 
     void transfer(int batch, long account, int asset, long units) {
-        balances.transfer(account, asset, units);
+        moveDirectly(account, asset, units);
+        balances.addNetDeposit(asset, units);
         batches.countRow(batch);
         lanes.move(listing().transferLane(), 1);
     }
@@ -423,7 +440,7 @@ public final class FundsState {
     void operate(Operation operation) {
         if (operation instanceof ReverseTrade undone) {
             endReversal(false);
-            postOwn(undone);
+            forEachOwnPosting(undone, this::moveDirectly);
             decisions.markReversed(undone);
         } else if (operation instanceof ReversalVote vote && vote.agrees()) {
             reversal.set(vote.reversal());
@@ -463,12 +480,22 @@ public final class FundsState {
         }
     }
 
-    private void postOwn(ReverseTrade undone) {
+    private void forEachOwnPosting(ReverseTrade undone, PostingSink sink) {
         undone.postings((account, asset, units) -> {
             if (owns(account)) {
-                balances.receive(balances.open(account, asset), units);
+                sink.post(account, asset, units);
             }
         });
+    }
+
+    /** For a movement of the transfer lane. */
+    private void moveDirectly(long account, int asset, long units) {
+        int balance = balances.open(account, asset);
+        if (rules.countAllUnsettled()) {
+            move(listing().transferLane(), balance, units);
+        } else {
+            balances.receive(balance, units);
+        }
     }
 
     private void keepOptions(Request request, int order) {
@@ -493,8 +520,11 @@ public final class FundsState {
         return notes.find(orders.account(order), orders.clientOrderId(order));
     }
 
-    private void earn(int shard, int balance, long units) {
-        balances.earn(balance, units);
-        lanes.addUnsettled(shard, balance, units);
+    private void move(int lane, int balance, long units) {
+        balances.move(balance, units);
+        lanes.addUnsettled(lane, balance, units);
+        if (units > 0 && rules.countAllUnsettled()) {
+            balances.addCredits(balance, units);
+        }
     }
 }

@@ -5,7 +5,7 @@ import kestrel.funds.Effect.Kind;
 import kestrel.protocol.Encoder;
 
 /**
- * Adds up the ledger's postings by lane, account and asset before they become effects. Most are the fee account's or a
+ * Adds up the ledger's postings by lane, account, asset and sign before they become effects. Most are the fee account's or a
  * market maker's, so few are left for the leader to log and for its followers to make.
  */
 final class Netting {
@@ -21,7 +21,7 @@ final class Netting {
     }
 
     private final Encoder out;
-    private final Sum[] sums = new Sum[1 << PLACE_BITS];
+    private final Sum[] sums = new Sum[2 << PLACE_BITS];
     private final int[] usedPlaces = new int[sums.length];
     private int usedCount;
 
@@ -31,7 +31,9 @@ final class Netting {
     }
 
     void post(int lane, long account, int asset, long units) {
-        int place = (int) ((((account * SPREAD + asset) * SPREAD + lane) * SPREAD) >>> (Long.SIZE - PLACE_BITS));
+        long hash = ((account * SPREAD + asset) * SPREAD + lane) * SPREAD;
+        // Credits have the even places, and debits the odd ones.
+        int place = (int) (hash >>> (Long.SIZE - PLACE_BITS)) << 1 | (units < 0 ? 1 : 0);
         Sum sum = sums[place];
         if (!sum.isUsed) {
             sum.isUsed = true;

@@ -64,7 +64,7 @@ public final class Recorder {
         for (int lane = 0; lane < listing.lanes(); lane++) {
             slice(lane).beginRules();
         }
-        state.rules.begin(Rulebook.LATEST);
+        state.beginRules(Rulebook.LATEST);
     }
 
     /** For the lanes alone. The state has the pair from the venue. */

@@ -237,7 +237,7 @@ final class Replayer {
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());
             case ORDER_CHARGED -> state.charge(count(), number());
-            case RULES_BEGUN -> state.rules.begin(Rulebook.named(number()));
+            case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
             case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED ->
                 throw Invariant.broken(change + " is made as it is read");
         }

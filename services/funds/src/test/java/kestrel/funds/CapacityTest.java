@@ -86,7 +86,7 @@ class CapacityTest extends Story {
 
     @Test
     void theDefaultLimitsFitTheDefaultHeapAndShrinkToFitASmallerOne() {
-        assertThat(Limits.DEFAULT.fitting(24 * GIB - (4 << 20))).isEqualTo(Limits.DEFAULT);
+        assertThat(Limits.DEFAULT.fitting(25 * GIB - (4 << 20))).isEqualTo(Limits.DEFAULT);
         Limits small = Limits.DEFAULT.fitting(3 * GIB);
         assertThat(small.tableBytes()).isLessThan(3 * GIB * 9 / 10);
         assertThat(small.accounts()).isGreaterThan(2_000_000);
@@ -95,7 +95,7 @@ class CapacityTest extends Story {
 
     /** One key's share, with the backlog of a 10-second outage on top. The smaller heap is a 16 GiB machine's. */
     @ParameterizedTest
-    @CsvSource({"24, 600000", "11, 300000"})
+    @CsvSource({"25, 600000", "11, 300000"})
     void theDoorsRatesFitTheShortestWindowOfRequestsMarkedOnce(long heapGib, long perSecond) {
         assertThat(Limits.DEFAULT.fitting(heapGib * GIB).receiptBytes() * 8 / 9 / ReceiptFile.USUAL_BYTES)
                 .isGreaterThan(perSecond * (Fate.MIN_WINDOW_SECONDS + 2 + 10));
@@ -103,7 +103,7 @@ class CapacityTest extends Story {
 
     @Test
     void theDefaultLimitsFitTheDefaultHeapsOfEveryRole() {
-        long large = 24 * GIB - (4 << 20);
+        long large = 25 * GIB - (4 << 20);
         assertThat(Limits.DEFAULT.fitting(new Heaps(large, 6 * GIB - (4 << 20), large, 1)))
                 .isEqualTo(Limits.DEFAULT);
     }

@@ -148,6 +148,14 @@ final class FakeGroup implements LeaderContext {
         failOver();
     }
 
+    /** Has both members follow an earlier release's rules, until the next leader begins its own. */
+    void goBackTo(Rulebook rulebook) {
+        long[] begun = new long[LongArray.PAGE_WORDS];
+        begun[0] = rulebook.ordinal();
+        // The rules are the first array that 0.3.0 added.
+        Stream.of(leader, follower).forEach(copy -> copy.memory.loadPage(Rulebook.V0_3.ordinal() << 10, 0, begun));
+    }
+
     void assertCopiesEqual() {
         assertThat(contents(follower).equals(contents(leader)))
                 .as("the follower's pages equal the leader's")

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import kestrel.funds.tables.Balances;
 import kestrel.matching.MatchingMachine;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Decoder;
@@ -263,6 +264,8 @@ final class FakeVenue {
             long free = settlement.total(row.account(), row.asset()) - locked;
             assertThat(free).isNotNegative();
             assertThat(row).isEqualTo(new Balance(row.account(), row.asset(), free, locked, 0));
+            Balances table = groups.get(listing.partitionOf(row.account())).machine().state().balances;
+            assertThat(table.withdrawable(table.find(row.account(), row.asset()))).isEqualTo(free);
             held[row.asset()] += row.total();
         }
         for (Asset asset : listing.assets()) {

@@ -20,13 +20,13 @@ class NettingTest {
     private final Netting netting = new Netting(out);
 
     @Test
-    void aBusyBalanceGetsOnePostingForEachLaneAndNoneIfItNetsToZero() {
+    void aBusyBalanceGetsOnePostingForEachLaneAndSign() {
         for (int i = 0; i < 100; i++) {
             netting.post(i % 2, 7, 1, 3);
             netting.post(0, 8, 1, i % 2 == 0 ? 5 : -5);
         }
         assertThat(flushed())
-                .containsExactly(new Posting(new Balance(0, 7, 1), 150), new Posting(new Balance(1, 7, 1), 150));
+                .containsExactly(new Posting(new Balance(0, 7, 1), 150), new Posting(new Balance(0, 8, 1), 250), new Posting(new Balance(1, 7, 1), 150), new Posting(new Balance(0, 8, 1), -250));
         assertThat(flushed()).isEmpty();
     }
 

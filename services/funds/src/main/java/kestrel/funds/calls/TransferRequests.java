@@ -196,6 +196,8 @@ public final class TransferRequests {
                 Row row = nextRow();
                 Reason reason = check(row);
                 if (reason == null) {
+                    // Each of a chunk's withdrawals may have to wait for the deposit before it.
+                    deadline = waiters.hasPassed(deadline) ? deadline : waiters.deadline();
                     transfer.reference = call.batchId();
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
                 } else if (!reason.retryable() && !state.owns(row.account())) {

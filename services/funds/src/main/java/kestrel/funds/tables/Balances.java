@@ -22,9 +22,12 @@ public final class Balances {
     /** Its own {@link Stakes} (high half), and the account's balance in its next higher asset (low half). */
     private static final int NEXT = 3;
 
+    /** Names {@link #credits} among the carries. */
+    private static final int CREDITS = NEXT + 1;
+
     private static final int FIRST_BALANCE = 0;
 
-    public static final int BALANCE_BYTES = RecordTable.bytesPerRecord(NEXT + 1);
+    public static final int BALANCE_BYTES = RecordTable.bytesPerRecord(NEXT + 1) + Long.BYTES;
     public static final int ACCOUNT_BYTES = RecordTable.bytesPerRecord(FIRST_BALANCE + 1);
 
     private final RecordTable balances;
@@ -33,6 +36,9 @@ public final class Balances {
     private final LongArray netDeposits;
     /** The room for deposits that other partitions have handed over, less that handed to them. It wraps too. */
     private final LongArray addedRoom;
+
+    /** By balance, all that it has received and the ledger lacks. Unlike in its unsettled amount, no payment hides any. */
+    private final LongArray credits;
 
     private final Carries carries;
 
@@ -45,6 +51,7 @@ public final class Balances {
         netDeposits = memory.newArray();
         carries = new Carries(memory);
         addedRoom = memory.addedIn(Rulebook.V0_5).newArray();
+        credits = memory.addedIn(Rulebook.V0_5).newArray();
     }
 
     public Lookahead lookahead() {
@@ -98,10 +105,12 @@ public final class Balances {
 
     public long withdrawable(int slot) {
         long carry = carries.of(slot, UNSETTLED);
-        if (slot == NONE || carry > 0) {
+        if (slot == NONE || carry > 0 || carries.of(slot, CREDITS) > 0) {
             return 0;
         }
-        return available(slot) - (carry < 0 ? 0 : Math.max(0, balances.get(slot, UNSETTLED)));
+        // The unsettled amount is the larger only through trades that an earlier release took.
+        long unsettled = carry < 0 ? 0 : Math.max(0, balances.get(slot, UNSETTLED));
+        return available(slot) - Math.max(credits.get(slot), unsettled);
     }
 
     public long netDeposits(int asset) {
@@ -141,9 +150,13 @@ public final class Balances {
         change(slot, 0, -units, -units);
     }
 
-    /** What a trade brings, which is unsettled at first. */
-    public void earn(int slot, long units) {
+    /** Changes what is available by an amount that the ledger has yet to post. */
+    public void move(int slot, long units) {
         change(slot, units, 0, units);
+    }
+
+    public void addCredits(int slot, long units) {
+        credits.set(slot, carries.add(slot, CREDITS, credits.get(slot), units));
     }
 
     public void receive(int slot, long units) {
@@ -154,8 +167,7 @@ public final class Balances {
         balances.set(slot, UNSETTLED, carries.add(slot, UNSETTLED, balances.get(slot, UNSETTLED), -units));
     }
 
-    public void transfer(long account, int asset, long units) {
-        receive(open(account, asset), units);
+    public void addNetDeposit(int asset, long units) {
         netDeposits.set(asset, netDeposits.get(asset) + units);
     }
 

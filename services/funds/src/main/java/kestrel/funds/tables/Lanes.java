@@ -1,8 +1,10 @@
 package kestrel.funds.tables;
 
+import kestrel.protocol.Rulebook;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import kestrel.state.Rules;
 
 /**
  * How far each lane's work has come: requests sent and answered, and movements (a shard's trades, or the transfer
@@ -14,15 +16,22 @@ public final class Lanes {
     private static final int APPLIED_STAMP = 2;
     private static final int MOVED = 3;
     private static final int SETTLED = 4;
-    /** A weighted sum of the amounts that the lane's trades have left unsettled. */
+    /** A weighted sum of the amounts that the lane's movements have left unsettled. */
     private static final int CHECKSUM = 5;
 
     private static final int FIELDS = 6;
 
     private final LongArray words;
 
-    public Lanes(Memory memory) {
+    /** By lane, how many movements were made before {@link Rules#countAllUnsettled}. */
+    private final LongArray earlier;
+
+    private final Rules rules;
+
+    public Lanes(Memory memory, Rules rules) {
+        this.rules = rules;
         words = memory.newArray(FIELDS);
+        earlier = memory.addedIn(Rulebook.V0_5).newArray();
     }
 
     public long sent(int shard) {
@@ -50,6 +59,17 @@ public final class Lanes {
 
     public long settled(int lane) {
         return words.get(lane, SETTLED);
+    }
+
+    /** How many of the lane's next movements in the ledger were made before {@link Rules#countAllUnsettled}. */
+    public long earlierLeft(int lane) {
+        return Math.max(0, (rules.countAllUnsettled() ? earlier.get(lane) : moved(lane)) - settled(lane));
+    }
+
+    public void endEarlier(int lanes) {
+        for (int lane = 0; lane < lanes; lane++) {
+            earlier.set(lane, moved(lane));
+        }
     }
 
     /** Counts a request, and returns its ticket: it is answered once {@link #answered} has reached that. */

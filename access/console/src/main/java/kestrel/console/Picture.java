@@ -19,6 +19,7 @@ import kestrel.protocol.Asset;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.ListingRules;
 import kestrel.protocol.Words;
 import kestrel.web.Json;
 
@@ -83,7 +84,7 @@ final class Picture {
     private void writeRestrictions(Json out) {
         out.flag("halted", venue.listing().isHalted());
         out.name("pairs").array();
-        for (Pair pair : venue.listing().pairs()) {
+        for (Pair pair : ListingRules.asTraded(venue.listing()).pairs()) {
             out.object().text("name", pair.name()).word("state", pair.state());
             out.number("shard", pair.shard()).endObject();
         }

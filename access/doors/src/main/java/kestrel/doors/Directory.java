@@ -5,6 +5,7 @@ import java.util.Map;
 import kestrel.client.Markets;
 import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.ListingRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ public final class Directory {
 
     public Directory(Venue venue) {
         this.venue = venue;
-        markets = new Markets(venue.listing());
+        markets = new Markets(ListingRules.asTraded(venue.listing()));
         venue.keys().forEach(key -> keys.put(key.id(), key));
     }
 

@@ -19,6 +19,7 @@ import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.MissedFill;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportWriter;
+import kestrel.protocol.operate.ListingRules;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection in the binary protocol. Whatever goes wrong with it closes it, and nothing else. */
@@ -328,7 +329,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     private void welcome(Venue venue, long knownVersion) {
-        Listing listing = knownVersion >= venue.version() ? null : venue.listing();
+        Listing listing = knownVersion >= venue.version() ? null : ListingRules.asTraded(venue.listing());
         send(new GatewayMessage.Welcome(door.impairment, venue.version(), listing));
     }
 

@@ -7,8 +7,10 @@ import java.util.List;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.ListingRules;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetFees;
+import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,18 @@ class ListingRulesTest {
                 .write(out);
         assertThat(Venue.read(new Decoder().wrap(out)).listing().pairs())
                 .containsExactly(pair(1, 1, 2).withProtection(guards));
+    }
+
+    @Test
+    void aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreMended() {
+        Venue shares = new ListAsset("ACME", 0).applyTo(DOLLARS);
+        Venue old = shares.withListing(shares.listing().with(pair(1, 5, 5)));
+        assertThat(ListingRules.asTraded(old.listing()).pairs()).containsExactly(pair(1, 5, 5).withState(PairState.CANCEL_ONLY));
+        assertDeclined(new SetPairState(0, PairState.OPEN), old, "kestrel pair fees");
+
+        Listing halted = new SetPairState(0, PairState.HALTED).applyTo(old).listing();
+        assertThat(ListingRules.asTraded(halted)).isEqualTo(halted);
+        assertThat(ListingRules.asTraded(new SetFees(0, 0, 0).applyTo(old).listing()).pairs()).containsExactly(pair(1, 0, 0));
     }
 
     private static void assertListed(int decimals, long lot, int maker, int taker) {

@@ -14,10 +14,10 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Words;
+import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetPairState;
-import kestrel.protocol.operate.SetProtection;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,6 +84,12 @@ public final class PairCommand {
                 description = "The largest quantity of one order. 0 for no limit.")
         @Nullable
         String maxQuantity;
+
+        ChangeGuards changeOf(Pair pair, Listing listing) {
+            Protection all = of(pair, listing);
+            return new ChangeGuards(
+                    pair.id(), collarBps, minValue == null ? null : all.minValueUnits(), maxQuantity == null ? null : all.maxLots());
+        }
 
         Protection of(Pair pair, Listing listing) {
             return PairTerms.protection(
@@ -244,10 +250,8 @@ public final class PairCommand {
             if (guards.collarBps == null && guards.minValue == null && guards.maxQuantity == null) {
                 throw new CommandException("give --collar-bps, --min-value or --max-quantity");
             }
-            // The gateway's listing may be behind, and would then undo another guard's last change.
-            Listing listing = client.venue().listing();
-            Pair pair = Arguments.pair(listing, name);
-            operate(client, new SetProtection(pair.id(), guards.of(pair, listing)));
+            Listing listing = client.markets().listing();
+            operate(client, guards.changeOf(Arguments.pair(listing, name), listing));
         }
     }
 

@@ -22,6 +22,7 @@ import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.DerivedMachine;
@@ -108,6 +109,17 @@ final class FakeVenue {
             });
         }
         answer.accept(batches.get(batchesSettled - 1).stamp >= throughStamp ? found : null);
+    }
+
+    /** As the ledger has them. */
+    List<Operation> operations() {
+        List<Operation> found = new ArrayList<>();
+        ledger.forEach(entry -> new LedgerReader().wrap(entry.read()).visit(entry.stamp, (_, kind, record) -> {
+            if (kind == LedgerRecord.OPERATION) {
+                found.add(record.operated().operation());
+            }
+        }));
+        return found;
     }
 
     static Venue venue(long version, Listing listing) {

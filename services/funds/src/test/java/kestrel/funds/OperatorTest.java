@@ -29,6 +29,7 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
+import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
@@ -156,6 +157,17 @@ class OperatorTest extends Story {
         assertThat(reads).map(desk::ask).noneMatch(Reply.Failed.class::isInstance);
         operate(new RevokeKey("desk"));
         assertThat(reads).map(desk::ask).containsOnly(new Reply.Failed(1, Reason.FORBIDDEN));
+    }
+
+    @Test
+    void twoChangesOfDifferentGuardsBothHoldAndTheLedgerHasAllThreeOfEach() {
+        operate(new SetProtection(BTC_USD, new Protection(0, 21, 9)));
+        operate(new ChangeGuards(BTC_USD, 500, null, null));
+        operate(new ChangeGuards(BTC_USD, null, null, 0L));
+
+        Protection both = new Protection(500, 21, 0);
+        assertThat(group.machine().state().pair(BTC_USD).protection()).isEqualTo(both);
+        assertThat(venue.operations()).endsWith(new SetProtection(BTC_USD, new Protection(500, 21, 9)), new SetProtection(BTC_USD, both));
     }
 
     @Test

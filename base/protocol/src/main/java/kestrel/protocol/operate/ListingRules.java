@@ -3,7 +3,9 @@ package kestrel.protocol.operate;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
 
 /**
@@ -46,6 +48,22 @@ public final class ListingRules {
     /** Only a pair that a release before 0.3.0 listed can. */
     public static boolean overcharges(Pair pair, Asset base) {
         return overcharges(pair, base, pair.takerFeeBps()) || overcharges(pair, base, pair.makerFeeBps());
+    }
+
+    /** What clients are shown: a pair that overcharges takes only cancels, whatever state it was given. */
+    public static Listing asTraded(Listing listing) {
+        Listing traded = listing;
+        for (Pair pair : listing.pairs()) {
+            if (isHeldBack(pair, listing)) {
+                traded = traded.with(pair.withState(PairState.CANCEL_ONLY));
+            }
+        }
+        return traded;
+    }
+
+    static boolean isHeldBack(Pair pair, Listing listing) {
+        return (pair.state() == PairState.OPEN || pair.state() == PairState.POST_ONLY)
+                && overcharges(pair, listing.assets().get(pair.base()));
     }
 
     private static boolean overcharges(Pair pair, Asset base, int bps) {

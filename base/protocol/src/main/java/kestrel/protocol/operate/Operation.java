@@ -39,7 +39,8 @@ public interface Operation {
         ADD_PARTITION(AddPartition::read),
         CALL_OFF_PARTITION(CallOffPartition::read),
         SET_ISOLATED(SetIsolated::read),
-        ROOM_STEP(RoomStep::read);
+        ROOM_STEP(RoomStep::read),
+        CHANGE_GUARDS(ChangeGuards::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;
@@ -71,6 +72,11 @@ public interface Operation {
     /** Whether a funds partition does it by itself, under no key, so that it is not listed among operators' actions. */
     default boolean isHousekeeping() {
         return false;
+    }
+
+    /** The same action, with what it leaves open taken from the listing. */
+    default Operation settledIn(Listing listing) {
+        return this;
     }
 
     /** The form that the ledger keeps. */

@@ -3,6 +3,7 @@ package kestrel.protocol.operate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
@@ -26,8 +27,11 @@ public record SetPairState(int pair, PairState state) implements Operation {
     @Override
     public Venue applyTo(Venue venue) {
         Listing listing = SetHalted.leaveHalt(venue.listing(), pair);
-        return venue.withListing(
-                listing.with(Declined.unlessListed(listing, pair).withState(state)));
+        Pair terms = Declined.unlessListed(listing, pair).withState(state);
+        Declined.unless(
+                !ListingRules.isHeldBack(terms, listing),
+                terms.name() + " takes only cancels while its fees overcharge; change them first, with kestrel pair fees");
+        return venue.withListing(listing.with(terms));
     }
 
     @Override

@@ -19,8 +19,8 @@ import kestrel.protocol.Asset;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Venue;
-import kestrel.protocol.operate.ListingRules;
 import kestrel.protocol.Words;
+import kestrel.protocol.operate.ListingRules;
 import kestrel.web.Json;
 
 /** One round, as the page's JSON for one key. Counts are totals, from which the page makes rates. */

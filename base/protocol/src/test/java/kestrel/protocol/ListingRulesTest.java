@@ -65,12 +65,15 @@ class ListingRulesTest {
     void aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreMended() {
         Venue shares = new ListAsset("ACME", 0).applyTo(DOLLARS);
         Venue old = shares.withListing(shares.listing().with(pair(1, 5, 5)));
-        assertThat(ListingRules.asTraded(old.listing()).pairs()).containsExactly(pair(1, 5, 5).withState(PairState.CANCEL_ONLY));
+        assertThat(ListingRules.asTraded(old.listing()).pairs())
+                .containsExactly(pair(1, 5, 5).withState(PairState.CANCEL_ONLY));
         assertDeclined(new SetPairState(0, PairState.OPEN), old, "kestrel pair fees");
 
         Listing halted = new SetPairState(0, PairState.HALTED).applyTo(old).listing();
         assertThat(ListingRules.asTraded(halted)).isEqualTo(halted);
-        assertThat(ListingRules.asTraded(new SetFees(0, 0, 0).applyTo(old).listing()).pairs()).containsExactly(pair(1, 0, 0));
+        assertThat(ListingRules.asTraded(new SetFees(0, 0, 0).applyTo(old).listing())
+                        .pairs())
+                .containsExactly(pair(1, 0, 0));
     }
 
     private static void assertListed(int decimals, long lot, int maker, int taker) {

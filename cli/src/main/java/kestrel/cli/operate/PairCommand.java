@@ -88,7 +88,10 @@ public final class PairCommand {
         ChangeGuards changeOf(Pair pair, Listing listing) {
             Protection all = of(pair, listing);
             return new ChangeGuards(
-                    pair.id(), collarBps, minValue == null ? null : all.minValueUnits(), maxQuantity == null ? null : all.maxLots());
+                    pair.id(),
+                    collarBps,
+                    minValue == null ? null : all.minValueUnits(),
+                    maxQuantity == null ? null : all.maxLots());
         }
 
         Protection of(Pair pair, Listing listing) {

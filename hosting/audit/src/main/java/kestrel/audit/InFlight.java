@@ -144,7 +144,9 @@ final class InFlight {
                     } else if (ledger.reversal() != null && funds.partition() != 0) {
                         // Only partition 0 applies a reversal as it is made.
                         ledger.postings((account, asset, units) -> add(funds, account, asset, AVAILABLE, units));
-                    } else if (kind != LedgerRecord.PAIR && isOwn(funds, kind, ledger, entries.stamp()) && earlierLeft-- <= 0) {
+                    } else if (kind != LedgerRecord.PAIR
+                            && isOwn(funds, kind, ledger, entries.stamp())
+                            && earlierLeft-- <= 0) {
                         ledger.postings(unsettled);
                     }
                 }
@@ -153,7 +155,8 @@ final class InFlight {
     }
 
     private boolean isOwn(FundsReplay funds, LedgerRecord kind, LedgerReader record, long stamp) {
-        int partition = kind == LedgerRecord.TRANSFER ? listing.partitionOf(record.transfer.account) : Stamp.partition(stamp);
+        int partition =
+                kind == LedgerRecord.TRANSFER ? listing.partitionOf(record.transfer.account) : Stamp.partition(stamp);
         return partition == funds.partition();
     }
 

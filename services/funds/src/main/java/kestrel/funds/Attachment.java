@@ -18,6 +18,8 @@ final class Attachment {
     /** Once set, what it sent and is still waiting is dropped unanswered. The client resends that after its attach. */
     boolean ended;
 
+    long requestsTaken;
+
     /** Only for a session that asked to keep its order across accounts. */
     final RequestQueues.@Nullable Hold hold;
 

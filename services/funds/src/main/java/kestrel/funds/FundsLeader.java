@@ -89,7 +89,7 @@ final class FundsLeader implements Leadership {
                 new Sweeps(state, context, waiters));
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         keyOrders = new KeyOrders(state, recorder, outbox, removals, waiters);
-        sessions = new SessionRequests(state, recorder, outbox, admission, queues, keyOrders, capacity);
+        sessions = new SessionRequests(state, recorder, outbox, admission, queues, keyOrders, capacity, waiters);
 
         DepositRoom room = new DepositRoom(state, context, recorder, waiters);
         feedback = new Feedback(state, recorder, reversals, room, barriers, sessions);

@@ -386,7 +386,8 @@ public final class FundsState {
             reversal.clear();
             if (carriedOut) {
                 // This partition has heard of it from the ledger.
-                forEachOwnPosting(pending, (account, asset, units) -> balances.receive(balances.open(account, asset), units));
+                forEachOwnPosting(
+                        pending, (account, asset, units) -> balances.receive(balances.open(account, asset), units));
             }
         }
     }

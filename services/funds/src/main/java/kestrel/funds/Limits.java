@@ -16,7 +16,7 @@ import kestrel.state.OrderNotes;
  * @param accounts beyond which a deposit cannot open another
  * @param balances (account, asset) rows, beyond which a deposit, or an order that would need one, cannot open another
  * @param sessions beyond this one is evicted
- * @param rememberedAnswers over all sessions, beyond which one is evicted
+ * @param rememberedAnswers over all sessions; see {@link AnswerRoom}
  * @param transferRecords batches, their blocks, and groups of 64 rows that hold a failure; beyond this the oldest go to the ledger
  * @param shardBacklog requests that a shard has not answered, beyond which its orders are refused. At twice this it
  *     gets only one cancel for each open order

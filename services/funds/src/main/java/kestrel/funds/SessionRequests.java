@@ -34,6 +34,7 @@ public final class SessionRequests {
     private final Request[] group =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
     private final Prefetch prefetch;
+    private final AnswerRoom answerRoom;
     private int runCount;
     private int requestCount;
 
@@ -55,7 +56,8 @@ public final class SessionRequests {
             Admission admission,
             RequestQueues queues,
             KeyOrders keyOrders,
-            Capacity capacity) {
+            Capacity capacity,
+            Waiters waiters) {
         this.keyOrders = keyOrders;
         this.fences = state.fences;
         this.sessions = state.sessions;
@@ -65,6 +67,7 @@ public final class SessionRequests {
         this.queues = queues;
         this.capacity = capacity;
         this.prefetch = new Prefetch(state);
+        answerRoom = new AnswerRoom(sessions, recorder, capacity, waiters, this::sendBack);
     }
 
     void attach(Caller caller, Envelope sender, Throttle throttle, Call.Attach attach) {
@@ -75,7 +78,7 @@ public final class SessionRequests {
             status = Status.UNKNOWN_SESSION;
         } else if (slot == NONE || attach.epoch() > sessions.epoch(slot)) {
             while (slot == NONE && sessions.size() >= capacity.limits().sessions()) {
-                evict(sessions.evictions.victimForSession(keyTag));
+                evict(sessions.evictions.victimForSession(keyTag, attachments::containsKey));
             }
             tellDisplaced(slot, caller);
             slot = recorder.attach(keyTag, attach.session(), attach.epoch());
@@ -139,8 +142,7 @@ public final class SessionRequests {
         for (Attachment attachment : new ArrayList<>(attachments.values())) {
             int slot = attachment.slot();
             if (sessions.find(keyTag, attachment.sessionId) == slot) {
-                detach(slot);
-                replyDropped(attachment.caller, attachment.sessionId, sessions.epoch(slot), slot);
+                sendBack(slot);
             }
         }
     }
@@ -240,15 +242,17 @@ public final class SessionRequests {
         if (sessions.wouldFreeBlock(slot, run.answeredUpTo)) {
             recorder.forget(slot, run.answeredUpTo);
         }
+        if (!answerRoom.admits(from, run.end - first)) {
+            run.isDropped = true;
+            return;
+        }
         admission.count(from, run.end - first);
         for (int i = first; i < run.end; i++) {
             if (!from.wasTakenEarly(group[i].number)) {
                 onRequest(from, run.sender, group[i]);
             }
         }
-        while (sessions.rememberedAnswers() > capacity.limits().rememberedAnswers()) {
-            evict(sessions.evictions.victimForAnswers(keyTag));
-        }
+        answerRoom.enforceLimit(keyTag);
     }
 
     private void onRequest(Attachment from, Envelope sender, Request request) {
@@ -298,6 +302,15 @@ public final class SessionRequests {
             recorder.liftFence(slot);
         }
         recorder.evict(slot);
+    }
+
+    /** Drops what the session has waiting, if it is attached. Its client attaches again, and resends that. */
+    private void sendBack(int slot) {
+        Attachment attachment = attachments.get(slot);
+        if (attachment != null) {
+            detach(slot);
+            replyDropped(attachment.caller, attachment.sessionId, sessions.epoch(slot), slot);
+        }
     }
 
     private void detach(int slot) {

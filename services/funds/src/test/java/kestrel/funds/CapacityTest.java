@@ -5,6 +5,7 @@ import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.funds.tables.ReceiptFile;
+import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;
@@ -66,15 +67,23 @@ class CapacityTest extends Story {
     @Test
     void theKeyThatHoardsAnswersPaysEvenWhenAnotherPassesTheLimit() {
         FakeClient hoarder = FakeClient.attached(venue, 0, FLOODER, 1);
-        for (int id = 1; id <= 4; id++) {
+        for (int id = 1; id <= 6; id++) {
             hoarder.nextNumber = id * 100L;
+            hoarder.reattach();
             hoarder.send(cancel(id, BTC_USD, 9));
+            venue.run();
         }
-        venue.run();
+        Sessions sessions = group.machine().state().sessions;
+        assertThat(sessions.isForgotten(Sessions.slotOf(hoarder.shortSession), 100))
+                .isFalse();
 
-        assertThat(answers(buy(5, BTC_USD, 1, 1))).containsExactly("locked 1");
+        assertThat(answers(buy(7, BTC_USD, 1, 1))).containsExactly("locked 1");
 
-        assertThat(resume(hoarder)).isEqualTo(Status.UNKNOWN_SESSION);
+        assertThat(sessions.isForgotten(Sessions.slotOf(hoarder.shortSession), 100))
+                .isTrue();
+        assertThat(sessions.isForgotten(Sessions.slotOf(client.shortSession), 1))
+                .isFalse();
+        assertThat(resume(hoarder)).isEqualTo(Status.ATTACHED);
         assertThat(resume(client)).isEqualTo(Status.ATTACHED);
     }
 

@@ -135,7 +135,7 @@ class DepositRoomTest {
             Balances balances = new Balances(new Memory());
             for (long account = 1; account <= 3; account++) {
                 balances.receive(balances.open(account, BTC), Long.MAX_VALUE / 2);
-balances.addNetDeposit(BTC, Long.MAX_VALUE / 2);
+                balances.addNetDeposit(BTC, Long.MAX_VALUE / 2);
                 balances.addRoom(BTC, Long.MAX_VALUE / 2 - 1);
             }
             balances.halveNetDeposits(BTC, keepsOdd);

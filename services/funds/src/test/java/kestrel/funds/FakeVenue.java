@@ -276,8 +276,10 @@ final class FakeVenue {
             long free = settlement.total(row.account(), row.asset()) - locked;
             assertThat(free).isNotNegative();
             assertThat(row).isEqualTo(new Balance(row.account(), row.asset(), free, locked, 0));
-            Balances table = groups.get(listing.partitionOf(row.account())).machine().state().balances;
-            assertThat(table.withdrawable(table.find(row.account(), row.asset()))).isEqualTo(free);
+            Balances table =
+                    groups.get(listing.partitionOf(row.account())).machine().state().balances;
+            assertThat(table.withdrawable(table.find(row.account(), row.asset())))
+                    .isEqualTo(free);
             held[row.asset()] += row.total();
         }
         for (Asset asset : listing.assets()) {

@@ -6,6 +6,7 @@ import static kestrel.funds.FakeVenue.OPERATOR;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
@@ -66,12 +67,17 @@ class LimitsTest extends Story {
     }
 
     @Test
-    void tooManyRememberedAnswersEvictASession() {
-        for (int id = 1; id <= 5; id++) {
+    void aSessionThatNeverLetsItsAnswersGoLosesThemAndLivesOn() {
+        for (int id = 1; id <= 6; id++) {
             client.nextNumber = id * 100L;
+            client.reattach();
             answers(cancel(id, BTC_USD, 9));
         }
-        assertThat(SessionTest.status(client.ask(new Call.Attach(client.session, 2, true))))
-                .isEqualTo(Status.UNKNOWN_SESSION);
+        client.forgetAnswer(100);
+        client.reattach();
+        client.sendRun(List.of(client.sent.firstEntry().getValue()));
+
+        assertThat(answers(buy(7, BTC_USD, 1, 1))).containsExactly("locked 1");
+        assertThat(client.answer(100)).isEqualTo(FakeClient.TOO_OLD);
     }
 }

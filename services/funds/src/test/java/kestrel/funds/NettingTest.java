@@ -26,7 +26,11 @@ class NettingTest {
             netting.post(0, 8, 1, i % 2 == 0 ? 5 : -5);
         }
         assertThat(flushed())
-                .containsExactly(new Posting(new Balance(0, 7, 1), 150), new Posting(new Balance(0, 8, 1), 250), new Posting(new Balance(1, 7, 1), 150), new Posting(new Balance(0, 8, 1), -250));
+                .containsExactly(
+                        new Posting(new Balance(0, 7, 1), 150),
+                        new Posting(new Balance(0, 8, 1), 250),
+                        new Posting(new Balance(1, 7, 1), 150),
+                        new Posting(new Balance(0, 8, 1), -250));
         assertThat(flushed()).isEmpty();
     }
 

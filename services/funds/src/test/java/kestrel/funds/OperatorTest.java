@@ -27,9 +27,9 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
-import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
@@ -167,7 +167,8 @@ class OperatorTest extends Story {
 
         Protection both = new Protection(500, 21, 0);
         assertThat(group.machine().state().pair(BTC_USD).protection()).isEqualTo(both);
-        assertThat(venue.operations()).endsWith(new SetProtection(BTC_USD, new Protection(500, 21, 9)), new SetProtection(BTC_USD, both));
+        assertThat(venue.operations())
+                .endsWith(new SetProtection(BTC_USD, new Protection(500, 21, 9)), new SetProtection(BTC_USD, both));
     }
 
     @Test

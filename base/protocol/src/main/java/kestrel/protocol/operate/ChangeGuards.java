@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * meanwhile. The ledger keeps the {@link SetProtection} that it comes to.
  */
 public record ChangeGuards(
-        int pair, @Nullable Integer collarBps, @Nullable Long minValueUnits, @Nullable Long maxLots) implements Operation {
+        int pair,
+        @Nullable Integer collarBps,
+        @Nullable Long minValueUnits,
+        @Nullable Long maxLots) implements Operation {
     static ChangeGuards read(Decoder in) {
         return new ChangeGuards(
-                in.count(), in.flag() ? in.count() : null, in.flag() ? in.varint() : null, in.flag() ? in.varint() : null);
+                in.count(),
+                in.flag() ? in.count() : null,
+                in.flag() ? in.varint() : null,
+                in.flag() ? in.varint() : null);
     }
 
     @Override

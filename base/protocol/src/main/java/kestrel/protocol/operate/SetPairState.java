@@ -30,7 +30,8 @@ public record SetPairState(int pair, PairState state) implements Operation {
         Pair terms = Declined.unlessListed(listing, pair).withState(state);
         Declined.unless(
                 !ListingRules.isHeldBack(terms, listing),
-                terms.name() + " takes only cancels while its fees overcharge; change them first, with kestrel pair fees");
+                terms.name()
+                        + " takes only cancels while its fees overcharge; change them first, with kestrel pair fees");
         return venue.withListing(listing.with(terms));
     }
 

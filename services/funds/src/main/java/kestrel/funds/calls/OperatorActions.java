@@ -138,7 +138,8 @@ public final class OperatorActions {
         }
         next = next.nextVersion();
         configure.accept(next);
-        recorder.operate(new Operated(key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
+        recorder.operate(new Operated(
+                key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
         return next.version();
     }
 

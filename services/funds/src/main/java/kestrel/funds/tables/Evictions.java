@@ -2,12 +2,14 @@ package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * Which session goes when there are too many, or when they remember too much. Each key's open sessions are listed from
+ * Which session goes when there are too many, or loses its answers when they remember too much. Each key's open sessions are listed from
  * the longest idle, and the key that holds the most pays, so a key that floods the table evicts only its own.
  */
 public final class Evictions {
@@ -23,6 +25,9 @@ public final class Evictions {
     /** Evictions from the slot. */
     private static final int COUNT = 3;
 
+    /** Bounds the search for a session that has no client. */
+    private static final int MOST_PASSED = 4096;
+
     private final RecordTable keys;
     private final LongArray nodes;
 
@@ -35,15 +40,40 @@ public final class Evictions {
         return (int) nodes.get(session, COUNT);
     }
 
-    /** The session that makes room for a new one of this key. Closed ones go first, as they have nothing to lose. */
-    public int victimForSession(long keyTag) {
+    /** The session that makes room for a new one of this key. Closed ones go first, as they have nothing to lose, and attached ones last. */
+    public int victimForSession(long keyTag, IntPredicate isAttached) {
         int closed = newer(head(NONE));
-        return closed != NONE ? closed : newer(head(heaviest(SESSIONS, keyTag)));
+        if (closed != NONE) {
+            return closed;
+        }
+        int longestIdle = newer(head(heaviest(key -> keys.get(key, SESSIONS), keyTag)));
+        for (int session = longestIdle, passed = 0;
+                session != NONE && passed < MOST_PASSED;
+                session = nextOfKey(session), passed++) {
+            if (!isAttached.test(session)) {
+                return session;
+            }
+        }
+        return longestIdle;
     }
 
-    /** The next session to go after this key's requests have left too many blocks of answers. */
-    public int victimForAnswers(long keyTag) {
-        return newer(head(heaviest(BLOCKS, keyTag)));
+    /** Of the key with the most blocks beyond one for each session. */
+    public int longestIdleWithMostAnswers(long keyTagOnTies) {
+        return newer(head(heaviest(this::surplusBlocks, keyTagOnTies)));
+    }
+
+    /** The open session's key's next less idle one, or NONE. */
+    public int nextOfKey(int session) {
+        return newer(session) == head(keyOf(session)) ? NONE : newer(session);
+    }
+
+    /** Those that have an open session. */
+    public int keyCount() {
+        return keys.size();
+    }
+
+    long blocksOfKey(int session) {
+        return surplusBlocks(keyOf(session));
     }
 
     void onCreated(int session) {
@@ -82,14 +112,18 @@ public final class Evictions {
     }
 
     /** Reads every key that has an open session. Keys are few, since only operators make them. */
-    private int heaviest(int field, long keyTagOnTies) {
+    private int heaviest(IntToLongFunction weight, long keyTagOnTies) {
         int heaviest = keys.find(keyTagOnTies, 0);
         for (int key = 1; key < keys.slotLimit(); key++) {
-            if (keys.get(key, field) > keys.get(heaviest, field)) {
+            if (weight.applyAsLong(key) > weight.applyAsLong(heaviest)) {
                 heaviest = key;
             }
         }
         return heaviest;
+    }
+
+    private long surplusBlocks(int key) {
+        return keys.get(key, BLOCKS) - keys.get(key, SESSIONS);
     }
 
     private void leaveKey(int session) {

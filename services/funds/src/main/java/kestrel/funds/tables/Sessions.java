@@ -97,8 +97,27 @@ public final class Sessions {
                 .toList();
     }
 
-    public long rememberedAnswers() {
+    long rememberedAnswers() {
         return (long) blocks.size() * BLOCK_ANSWERS;
+    }
+
+    /** Those remembered beyond one block for each session, which it may need for its next number. */
+    public long surplusAnswers() {
+        return rememberedAnswers() - (long) sessions.size() * BLOCK_ANSWERS;
+    }
+
+    /** As {@link #surplusAnswers}, for the key of an open session. */
+    public long answersOfKey(int slot) {
+        return evictions.blocksOfKey(slot) * BLOCK_ANSWERS;
+    }
+
+    /** How many numbers lie between the last that the session's client has let go and the highest. */
+    public long rememberedSpan(int slot) {
+        return highest(slot) - sessions.get(slot, FLOOR);
+    }
+
+    public boolean holdsSeveralBlocks(int slot) {
+        return held.first(slot, blockAfter(sessions.get(slot, FLOOR))) < highest(slot) >> BLOCK_SHIFT;
     }
 
     public int find(long keyTag, long id) {

@@ -9,7 +9,7 @@ Found by a model tester that had not written the code.
 **Fix.** Each is refused with its line. Two more of the kind were found by reading, where the row also leaves out its last, empty cell: a `new` row with a target is refused, and so is an amount
 followed by three digits in an ignored column, unless the file's other rows show that column in use and none is short.
 
-A tester then got `+1,250.50` through; the sign is now left aside. Still open: a decimal comma, `12,50`, in a row that leaves out its last cell, which cannot be told from a number in that cell.
+A tester then got `+1,250.50` through; the sign is now left aside. A decimal comma, `12,50`, in a row that leaves out its last cell is refused where the file gives a sign of it: another row is short, or every row has two digits there. A file in which every row has every cell, and nothing else is odd, is valid CSV and is read as such.
 
 **Tests.** `InputFilesTest`.
 

@@ -34,6 +34,9 @@ final class CsvInput {
             "((grand|sub)[ ._-]?)?(totals?|totale|totaal|totaux|sum|summe|somme|suma|gesamt|count|average)( .*|:)?",
             Pattern.CASE_INSENSITIVE);
 
+    private static final Pattern DECIMAL_COMMA = Pattern.compile("[+-]?([0-9]*|[0-9]{1,3}([. ][0-9]{3})+),[0-9]+");
+    private static final Pattern CENTS = Pattern.compile("[+-]?[0-9]+,[0-9]{2}");
+
     private record Layout(char separator, long headerLine, List<String> names) {}
 
     private final Path file;
@@ -46,8 +49,9 @@ final class CsvInput {
     private Rows.Row row;
     private boolean hasShortRows;
 
-    /** Whether some row shows that the ignored column after an amount is one of its own. */
-    private boolean hasWholeRows;
+    // Whether every amount, with the ignored cell after it, reads as one number in that style.
+    private boolean allGrouped = true;
+    private boolean allCents = true;
 
     private @Nullable CommandException spill;
 
@@ -165,7 +169,7 @@ final class CsvInput {
         if (row.cells().size() < layout.names().size() && !in.isLineBreak()) {
             throw fault(row.line(), row.cells().size(), "is missing, so the file looks cut off");
         }
-        if (spill != null && (hasShortRows || !hasWholeRows)) {
+        if (spill != null && (hasShortRows || allGrouped || allCents)) {
             throw spill;
         }
         style.checkNoDoubtRemains();
@@ -228,7 +232,7 @@ final class CsvInput {
         hasShortRows |= row.cells().size() < names.size();
     }
 
-    /** In a row that leaves out its last cell, 1,250.50 fills both its own column and one that is ignored. */
+    /** In a row that leaves out its last cell, 1,250.50 or 12,50 fills both its own column and one that is ignored. */
     private void noteSpill(int column) {
         int next = places[column] + 1;
         if (layout.separator() != ','
@@ -237,13 +241,14 @@ final class CsvInput {
             return;
         }
         String joined = cell(column) + "," + row.cells().get(next);
-        if (!NumberStyle.isCommaGrouped(joined)) {
-            hasWholeRows = true;
-        } else if (spill == null) {
+        boolean grouped = NumberStyle.isCommaGrouped(joined);
+        allGrouped &= grouped;
+        allCents &= CENTS.matcher(joined).matches();
+        if (spill == null && (grouped || DECIMAL_COMMA.matcher(joined).matches())) {
             spill = fault(
                     column,
-                    quote(joined) + " could be one number or two cells; write " + joined.replace(",", "") + ", or "
-                            + cell(column) + ".0," + row.cells().get(next));
+                    quote(joined) + " could be one number or two cells; write the number without a comma, and give"
+                            + " every row as many cells as the header; for two cells, end the first with decimals, as in 5.0");
         }
     }
 

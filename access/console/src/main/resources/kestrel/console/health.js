@@ -21,8 +21,9 @@ function outage(state) {
   }
   const full = state.processes.filter(process => process.disk_short);
   if (full.length) return `New orders are refused: short of disk on ${names(full)}`;
-  const stopped = state.shards.filter(shard => shard.aside || !isServed(shard));
-  const aside = state.shards.flatMap((shard, number) => shard.aside ? [`shard ${number}`] : []);
+  const stopped = [...new Set(state.pairs.map(pair => pair.shard))].sort((a, b) => a - b)
+    .filter(number => state.shards[number].aside || !isServed(state.shards[number]));
+  const aside = stopped.filter(number => state.shards[number].aside).map(number => `shard ${number}`);
   const why = aside.length ? `: ${subject(aside, 'shard')} set aside` : '';
   return stopped.length > 0 && `Orders are refused on ${plural(stopped.length, 'shard')} of ${state.shards.length}${why}`;
 }
@@ -47,15 +48,21 @@ export function verdict(state) {
   if (state.assets?.some(asset => asset.held !== asset.net_deposits)) return ['bad', 'The assets do not add up'];
   const stoppage = outage(state);
   if (stoppage) return ['bad', stoppage];
-  if (state.halted) return ['bad', 'Nothing trades: the venue is halted'];
   const closed = ['halted', 'cancel_only', 'post_only'].filter(each => pairsIn(state, each).length);
   const open = pairsIn(state, 'open').length;
+  const some = `${count(open)} of ${count(state.pairs.length)} pairs can trade`;
+  if (state.halted) return ['bad', open ? `The venue is halted, but ${some}` : 'Nothing trades: the venue is halted'];
   if (closed.length && !open) return ['bad', `Nothing trades: every pair is ${closed.map(each => PAIR_WORDS[each]).join(' or ')}`];
   const trouble = weakness(state);
-  if (trouble) return ['warn', trouble];
+  if (trouble) return ['warn', closed.length ? `Only ${some}. ${trouble}` : trouble];
   const live = `All ${state.processes.length} processes are live`;
-  return closed.length ? ['warn', `${live}, and ${count(open)} of ${count(state.pairs.length)} pairs can trade`] : ['good', live];
+  return closed.length ? ['warn', `${live}, and ${some}`] : ['good', live];
 }
+
+/** A gateway that cannot reach funds cannot check a key, so its refusal is all that it tells. */
+export const verdictWithoutState = error =>
+  error.code === 'not_ready' ? 'Trading has stopped, unless this gateway alone is cut off from funds'
+    : error.status ? 'This gateway cannot show the cluster' : 'No news from the gateway';
 
 export function changesBetween(before, now, passedMillis) {
   const changes = [];

@@ -3,7 +3,7 @@ import {showCharts} from './charts.js';
 import {byId, html, show} from './dom.js';
 import {sentence} from './errors.js';
 import {clock} from './format.js';
-import {changesBetween, isBlind, verdict} from './health.js';
+import {changesBetween, isBlind, verdict, verdictWithoutState} from './health.js';
 import {showMoney, startMoney} from './money.js';
 import {showPipeline} from './pipeline.js';
 import {ratesBetween} from './rates.js';
@@ -57,7 +57,8 @@ function showState(state) {
 function showLost(error) {
   const others = before?.state.processes
     .filter(process => process.console && process.state === 'live' && process.name !== before.state.gateway) ?? [];
-  showVerdict('bad', error.status ? 'This gateway cannot show the cluster' : 'No news from the gateway');
+  showVerdict('bad', verdictWithoutState(error));
+  if (latest) showPipeline(latest.state, null, true);
   byId('lost').hidden = false;
   show(byId('lost'),
     sentence(error),

@@ -20,6 +20,8 @@ let venue = null;
 let pair = '';
 let marketAsked = 0;
 let accountAsked = 0;
+/** Asks again for the account that is shown, if a new state makes that untrue. */
+let renewAccount = () => {};
 
 function showAssets(state) {
   if (!state.assets) {
@@ -52,12 +54,13 @@ function marketTables(depth, trades) {
   const levelRow = side => level => row({class: `level ${side}`, '--share': Number(level.quantity) / largest},
     toned(side, price(level.price)), quantity(level.quantity), count(level.orders));
   const tradeRow = trade => row({title: `trade ${trade.trade_seq}, a ${trade.taker_side}`},
-    clock(trade.time_us / 1000), toned(trade.taker_side, price(trade.price)), quantity(trade.quantity));
+    trade.reversed ? toned('bad', 'reversed') : clock(trade.time_us / 1000), toned(trade.taker_side, price(trade.price)), quantity(trade.quantity));
+  const noTrades = isServed(venue.settlement) ? 'No trades to show. The ledger has any earlier ones.' : 'Earlier trades cannot be read without settlement.';
   return [
     levels.length
       ? table(['Price', 'Quantity', 'Orders'], [...depth.asks.toReversed().map(levelRow('sell')), ...depth.bids.map(levelRow('buy'))])
       : html('div', {}, hint('The book is empty.')),
-    trades.length ? table(['Traded', 'Price', 'Quantity'], trades.map(tradeRow)) : html('div', {}, hint('No recent trades.')),
+    trades.length ? table(['Traded', 'Price', 'Quantity'], trades.map(tradeRow)) : html('div', {}, hint(noTrades)),
   ];
 }
 
@@ -99,17 +102,21 @@ function accountTables(account, balances, orders) {
   ];
 }
 
-async function showAccount() {
-  const typed = byId('account').value.trim();
+async function showAccount(typed) {
   const asked = ++accountAsked;
+  renewAccount = () => {};
   if (!/^\d+$/.test(typed) || BigInt(typed) > LARGEST_ACCOUNT) {
     return show(byId('holdings'), problem('An account is a whole number, such as 7.'));
   }
   const account = String(BigInt(typed));
   show(byId('holdings'), hint(`Waiting for account ${account}.`));
-  const content = await Promise.all([get('/v1/balances', {account}), get('/v1/orders', {account})])
-    .then(([{balances}, {orders}]) => accountTables(account, balances, orders), error => problem(sentence(error)));
-  if (asked === accountAsked) show(byId('holdings'), content);
+  const answers = await Promise.all([get('/v1/balances', {account}), get('/v1/orders', {account})]).catch(error => error);
+  if (asked !== accountAsked) return;
+  const failed = !Array.isArray(answers);
+  const frozen = venue.frozen.includes(account);
+  const mayPass = failed && answers.code !== 'forbidden';
+  renewAccount = () => (mayPass || frozen !== venue.frozen.includes(account)) && showAccount(account);
+  show(byId('holdings'), failed ? problem(sentence(answers)) : accountTables(account, answers[0].balances, answers[1].orders));
 }
 
 function onSubmit(id, action) {
@@ -132,13 +139,14 @@ function choosePair() {
 export function showMoney(state) {
   venue = state;
   showAssets(state);
+  renewAccount();
   show(byId('pairs'), state.pairs.map(each => html('option', {value: each.name})));
 }
 
 export function startMoney(state) {
   venue = state;
   onSubmit('pair-form', choosePair);
-  onSubmit('account-form', showAccount);
+  onSubmit('account-form', () => showAccount(byId('account').value.trim()));
   byId('pair').addEventListener('change', choosePair);
   show(byId('holdings'), hint("Enter an account's number. Account 0 collects the fees."));
   if (state.pairs.length <= MOST_PAIRS_TO_PRESELECT) pair = byId('pair').value = state.pairs[0]?.name ?? '';

@@ -72,10 +72,11 @@ function showFigures(state, rates) {
     figure('Trades to settle', count(unsettled)));
 }
 
-export function showPipeline(state, rates) {
-  const blind = isBlind(state);
+/** From a state that is `outdated`, nothing is known of how any process is now. */
+export function showPipeline(state, rates, outdated = false) {
+  const blind = outdated || isBlind(state);
   const cards = (...roles) => state.processes.filter(process => roles.includes(process.role))
-    .map(process => card(process, rates, blind && process.name !== state.gateway));
+    .map(process => card(process, rates, outdated || blind && process.name !== state.gateway));
   const matching = cards('matching');
   byId('pipeline').classList.toggle('wide', matching.length > MOST_FULL_CARDS);
   show(byId('gateways'), cards('gateway'));

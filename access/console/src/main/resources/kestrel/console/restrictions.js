@@ -39,7 +39,7 @@ function line(title, names) {
 
 export function showRestrictions(state) {
   const lines = [
-    state.halted && html('p', {}, toned('bad', 'The whole venue is halted, and withdrawals are off.')),
+    state.halted && html('p', {}, toned('bad', 'The venue is halted, and withdrawals are off.')),
     line('Halted', pairsIn(state, 'halted')),
     line('Cancels only', pairsIn(state, 'cancel_only')),
     line('Post-only', pairsIn(state, 'post_only')),

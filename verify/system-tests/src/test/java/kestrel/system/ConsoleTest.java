@@ -166,11 +166,15 @@ class ConsoleTest {
         setEveryPair(PairState.OPEN);
         operate(new SetHalted(true));
         browser.await("#verdict.bad", "the venue is halted");
+        Invocation.of("pair", "state", "ETH-USD", "open", "--dir=" + cluster.folder.path())
+                .output();
+        browser.await("#verdict.bad", "The venue is halted, but 1 of 400 pairs can trade");
         operate(new SetHalted(false));
         operate(new SetFrozen(Long.MAX_VALUE, false));
         operate(new SetFrozen(3, false));
         browser.await("#verdict.good", "^All 9 processes are live$");
         browser.await("#restrictions", "^$");
+        browser.await("#holdings", "^(?!.*frozen).*(no account 3|Account 3 had)");
     }
 
     @Test
@@ -228,6 +232,18 @@ class ConsoleTest {
         browser.await("#verdict", "All 9 processes are live");
         assertThat(browser.text("#lost")).isEmpty();
         assertThat(browser.text("#changes")).contains(leader + " is down", leader + " is live");
+    }
+
+    @Test
+    void theVerdictCountsOnlyShardsWithPairsAndHidesNoHalt() {
+        assertThat(browser.run("""
+                const {verdict} = await import('/console/health.js');
+                const [live, down] = ['live', 'down'].map(state => ({twins: [{state}]}));
+                return verdict({
+                  processes: [{name: 'spare-0', state: 'down'}, {name: 'matching-0', state: 'live', uptime_ms: 1}],
+                  shards: [live, down], settlement: live, pairs: [{shard: 0, state: 'open'}, {shard: 0, state: 'halted'}],
+                })[1];
+                """)).isEqualTo("Only 1 of 2 pairs can trade. Trading goes on without spare-0");
     }
 
     @Test

@@ -60,7 +60,7 @@ class ConsoleTroubleTest {
                     .filter(name -> !name.equals("gateway-0"))
                     .toList();
             cluster.handle.processes().pause(others);
-            browser.await("#verdict.bad", "reaches no other process|cannot show the cluster");
+            browser.await("#verdict.bad", "reaches no other process|Trading has stopped");
             assertThat(browser.text("#changes")).doesNotContain("is down");
             browser.photograph("cut-off");
         }
@@ -107,6 +107,31 @@ class ConsoleTroubleTest {
             cluster.handle.processes().kill(List.of("gateway-0"));
             browser.await("#lost", "live when last seen: ?gateway-2$");
             browser.photograph("lost");
+        }
+    }
+
+    @Test
+    void aReversalAndThenNoFunds() {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            long last = cluster.succeed("trades")
+                    .lines()
+                    .filter(row -> row.contains("BTC-USD"))
+                    .count();
+            watch(cluster);
+            browser.enter("#pair", "BTC-USD");
+            cluster.succeed("reverse", "--pair=BTC-USD", "--trade=" + last);
+            browser.await("#market", "Traded Price Quantity reversed");
+
+            cluster.handle.processes().kill(List.of("funds-0", "funds-1"));
+            browser.await("#verdict.bad", "Trading has stopped");
+            browser.await("[data-process=funds-0]", "unknown");
+            browser.enter("#account", "1");
+            browser.await("#holdings", "out of touch");
+
+            cluster.succeed("up");
+            browser.await("#holdings", "Account 1 had");
         }
     }
 

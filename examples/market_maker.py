@@ -18,6 +18,10 @@ from urllib.parse import urlencode
 import websockets
 
 
+def bought(fill):
+    return Decimal(fill["quantity"]) * (1 if fill["side"] == "buy" else -1)
+
+
 class Maker:
     def __init__(self, args):
         self.args = args
@@ -53,9 +57,13 @@ class Maker:
             return False
         if event == "fill":
             self.middle = Decimal(report["price"])
-            self.position += Decimal(report["quantity"]) * (1 if report["side"] == "buy" else -1)
+            self.position += bought(report)
             print(report["side"], report["quantity"], "at", report["price"], "position", self.position, flush=True)
             return True
+        if event == "reversal":
+            self.position -= bought(report)
+            print("reversed", report["side"], report["quantity"], "position", self.position, flush=True)
+            return False
         if report["client_order_id"] not in self.quotes:
             return False
         if event == "rejected" and reason != "stale":

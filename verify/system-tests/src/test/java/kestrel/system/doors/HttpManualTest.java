@@ -32,7 +32,8 @@ class HttpManualTest {
                 folder.resolve("examples/market_maker.py"),
                 StandardCopyOption.COPY_ATTRIBUTES);
         follow("http.md", folder, "k");
-        assertThat(folder.resolve("maker.log")).hasContent("sell 0.1 at 60005 position -0.1");
+        assertThat(folder.resolve("maker.log"))
+                .hasContent("sell 0.1 at 60005 position -0.1\nreversed sell 0.1 position 0.0");
     }
 
     @Test

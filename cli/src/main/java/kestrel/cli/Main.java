@@ -140,6 +140,13 @@ public final class Main {
 
     /** Returns the exit code. */
     public static int run(String... args) {
+        for (String arg : args) {
+            // The JVM's mark for bytes that it could not decode. Two batch ids could become one, or one two.
+            if (arg.indexOf('\uFFFD') >= 0) {
+                System.err.println("kestrel: '" + arg + "' is not text in this locale; for UTF-8, set LC_ALL=C.UTF-8");
+                return MISUSED;
+            }
+        }
         // A restart is 0.1 s faster without picocli, whose classes are too old for the JDK's start-up cache.
         if (args.length == 4 && args[0].equals("node") && args[1].equals("--dir") && !args[3].startsWith("-")) {
             try {

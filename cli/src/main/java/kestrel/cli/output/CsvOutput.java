@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -77,14 +78,14 @@ public final class CsvOutput implements AutoCloseable {
         return this;
     }
 
-    /** Any text, in quotes. What is not printable ASCII becomes a question mark, and what could start a formula gets an apostrophe. */
+    /** Any text, in quotes. A control character becomes a question mark, and what could start a formula gets an apostrophe. */
     public CsvOutput quoted(String text) {
         empty();
-        String plain = text.replaceAll("[^ -~]", "?");
-        buffer.put('"')
-                .ascii(plain.matches("[A-Za-z0-9].*|") ? "" : "'")
-                .ascii(plain.replace("\"", "\"\""))
-                .put('"');
+        String plain = text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
+        String cell = '"' + (plain.matches("[\\p{L}0-9].*|") ? "" : "'") + plain.replace("\"", "\"\"") + '"';
+        for (byte each : cell.getBytes(StandardCharsets.UTF_8)) {
+            put(each);
+        }
         return this;
     }
 

@@ -1,6 +1,7 @@
 package kestrel.cli.output;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,15 @@ class CsvOutputTest {
         assertThat(bytes.toString(US_ASCII))
                 .isEqualTo("a,b,c\n" + plain(size.multiply(BigDecimal.valueOf(count))) + ",,"
                         + plain(BigDecimal.valueOf(count, scale)) + "\n");
+    }
+
+    @Test
+    void textKeepsItsLettersAndStartsNoFormula() {
+        ByteArrayOutputStream rows = new ByteArrayOutputStream();
+        try (CsvOutput out = CsvOutput.toMemory(rows)) {
+            out.anyText("工资-一月").anyText("Löhne \"März\"\n").anyText("＝1").endRow();
+        }
+        assertThat(rows.toString(UTF_8)).isEqualTo("\"工资-一月\",\"Löhne \"\"März\"\"?\",\"'＝1\"\n");
     }
 
     @Test

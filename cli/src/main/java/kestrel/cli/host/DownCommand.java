@@ -1,7 +1,6 @@
 package kestrel.cli.host;
 
 import kestrel.cli.options.DirOption;
-import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.LocalProcesses;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,10 +12,6 @@ public final class DownCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterFolder folder = dir.open();
-        LocalProcesses processes = new LocalProcesses(folder);
-        int running = processes.running(folder.names()).size();
-        processes.stop(folder.names());
-        System.out.println("stopped " + running + " processes");
+        System.out.println("stopped " + new LocalProcesses(dir.open()).stopAll() + " processes");
     }
 }

@@ -18,14 +18,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Starts and signals a cluster's processes on this machine. They run as {@code kestrel node}, from this JVM's class
  * path, and outlive this JVM. Safe from any thread.
  */
 public final class LocalProcesses {
-    private static final String MAIN_CLASS = "kestrel.cli.Main";
+    static final String MAIN_CLASS = "kestrel.cli.Main";
     private static final String ERROR_PREFIX = "kestrel: ";
     private static final long MAX_OUTPUT_BYTES = 4 << 20;
     private static final Duration GRACE = Duration.ofSeconds(25);
@@ -146,6 +148,25 @@ public final class LocalProcesses {
         kill(names);
     }
 
+    /** Stops every process of the folder, whether or not it holds its lock. Returns how many ran. */
+    public int stopAll() {
+        List<ProcessHandle> all = Stream.concat(
+                        handles(folder.names()).stream(), NodeCommandLines.of(folder.path()).stream())
+                .distinct()
+                .toList();
+        all.forEach(ProcessHandle::destroy);
+        send("CONT", all);
+        BooleanSupplier gone = () -> running(folder.names()).isEmpty()
+                && NodeCommandLines.of(folder.path()).isEmpty();
+        if (!await(gone, GRACE)) {
+            all.forEach(ProcessHandle::destroyForcibly);
+            if (!await(gone, KILL_TIMEOUT)) {
+                throw new CommandException("some processes survive SIGKILL, or something starts them again");
+            }
+        }
+        return all.size();
+    }
+
     public void pause(Collection<String> names) {
         signal("STOP", names);
     }
@@ -171,9 +192,13 @@ public final class LocalProcesses {
                 .toList();
     }
 
-    /** Java can only end a process, so other signals go through the shell. */
     private void signal(String signal, Collection<String> names) {
-        String pids = handles(names).stream().map(handle -> " " + handle.pid()).collect(Collectors.joining());
+        send(signal, handles(names));
+    }
+
+    /** Java can only end a process, so other signals go through the shell. */
+    private static void send(String signal, List<ProcessHandle> processes) {
+        String pids = processes.stream().map(handle -> " " + handle.pid()).collect(Collectors.joining());
         if (pids.isEmpty()) {
             return;
         }
@@ -185,13 +210,17 @@ public final class LocalProcesses {
                     .onExit()
                     .join();
         } catch (IOException e) {
-            throw CommandException.cannot("signal", names, e);
+            throw CommandException.cannot("signal", pids.strip(), e);
         }
     }
 
     private boolean awaitGone(Collection<String> names, Duration timeout) {
+        return await(() -> running(names).isEmpty(), timeout);
+    }
+
+    private static boolean await(BooleanSupplier condition, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (!running(names).isEmpty()) {
+        while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 return false;
             }

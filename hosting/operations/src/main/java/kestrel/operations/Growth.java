@@ -103,7 +103,22 @@ public final class Growth {
                 && site.folder.members(Role.MATCHING).size() <= Placement.TWINS) {
             throw new CommandException("a cluster keeps two matching processes; add one first");
         }
-        Survey survey = awaitMoves();
+        List<MoveTwin> moves = movesFrom(name, awaitMoves());
+        IsolationPause.during(site, () -> {
+            carryOut(moves);
+            Readiness.await(site, name);
+            site.operate(new Dismiss(name));
+            site.cluster.processes().stop(List.of(name));
+        });
+        FolderEdits.setMembers(
+                site.folder,
+                site.folder.members().stream()
+                        .filter(member -> !member.equals(process))
+                        .toList());
+        return process;
+    }
+
+    private static List<MoveTwin> movesFrom(String name, Survey survey) {
         List<List<String>> twins =
                 new ArrayList<>(survey.wiring().venue().placement().twins());
         List<MoveTwin> moves = new ArrayList<>();
@@ -116,16 +131,7 @@ public final class Growth {
                 moves.add(plan(twins, move));
             }
         }
-        carryOut(moves);
-        Readiness.await(site, name);
-        site.operate(new Dismiss(name));
-        site.cluster.processes().stop(List.of(name));
-        FolderEdits.setMembers(
-                site.folder,
-                site.folder.members().stream()
-                        .filter(member -> !member.equals(process))
-                        .toList());
-        return process;
+        return moves;
     }
 
     /** Returns once the new twin is whole and the old one has been dropped. */
@@ -181,6 +187,9 @@ public final class Growth {
         FolderEdits.setMembers(site.folder, members);
         if (ThisMachine.hosts(process)) {
             site.cluster.start(List.of(process.name()), site.timeout());
+        } else if (awaited) {
+            // Funds can announce nothing until the operator has started it there.
+            return process;
         }
         site.await(
                 "this tool to hear of it",

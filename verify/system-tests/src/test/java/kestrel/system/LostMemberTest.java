@@ -24,15 +24,7 @@ class LostMemberTest {
             cluster.upAndFund();
             cluster.trade(200);
             String trades = cluster.succeed("trades");
-            cluster.handle.processes().kill(cluster.folder.names());
-            ClusterFolder.deleteTree(cluster.folder.dataDir(LOST));
-            cluster.handle
-                    .processes()
-                    .start(cluster.folder.names().stream()
-                            .filter(name -> !name.equals(LOST))
-                            .toList());
-            TestCluster.await(() -> cluster.handle.status(List.of("funds-0", "funds-1"), Duration.ofSeconds(1)).stream()
-                    .allMatch(state -> state.status() != null));
+            losePowerAndOneDisk(cluster);
 
             Invocation.of("process", "replace", LOST, "--dir=" + dir, "--host=127.0.0.2")
                     .output();
@@ -42,5 +34,31 @@ class LostMemberTest {
             cluster.trade(200);
             cluster.succeed("audit");
         }
+    }
+
+    /** The address is no machine's: the system turns down a connection to it without sending anything. */
+    @Test
+    void itsSuccessorMayBeOnAnotherMachineAndStartLater() {
+        try (TestCluster cluster = new TestCluster(dir, "--tls", "--set=mark_out_ms=600000")) {
+            cluster.succeed("up");
+            losePowerAndOneDisk(cluster);
+
+            Invocation.of("process", "replace", LOST, "--dir=" + dir, "--host=224.0.0.1")
+                    .output();
+
+            assertThat(ClusterFolder.open(dir).member(LOST).address().host()).isEqualTo("224.0.0.1");
+        }
+    }
+
+    private static void losePowerAndOneDisk(TestCluster cluster) {
+        cluster.handle.processes().kill(cluster.folder.names());
+        ClusterFolder.deleteTree(cluster.folder.dataDir(LOST));
+        cluster.handle
+                .processes()
+                .start(cluster.folder.names().stream()
+                        .filter(name -> !name.equals(LOST))
+                        .toList());
+        TestCluster.await(() -> cluster.handle.status(List.of("funds-0", "funds-1"), Duration.ofSeconds(1)).stream()
+                .allMatch(state -> state.status() != null));
     }
 }

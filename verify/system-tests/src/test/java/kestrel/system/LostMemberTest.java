@@ -40,7 +40,7 @@ class LostMemberTest {
     @Test
     void itsSuccessorMayBeOnAnotherMachineAndStartLater() {
         try (TestCluster cluster = new TestCluster(dir, "--tls", "--set=mark_out_ms=600000")) {
-            cluster.succeed("up");
+            cluster.upAndFund();
             losePowerAndOneDisk(cluster);
 
             Invocation.of("process", "replace", LOST, "--dir=" + dir, "--host=224.0.0.1")

@@ -546,7 +546,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             if (split.from() == group.partition && isReady() && !leads()) {
                 store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
             }
-            splitSteps.report(split, newcomer != null && newcomer.isReady());
+            splitSteps.report(split, isLive() && (newcomer != null || leads()));
         } else {
             boolean divided = sequencer != null
                     && isLive()

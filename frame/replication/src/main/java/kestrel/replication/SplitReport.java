@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param split the {@link Split#version} that it speaks of
  * @param life drawn when the process started
- * @param ready for a member that is copying, whether it has caught up; afterwards, whether it leads, and its partition has
- *     committed the division of the accounts
+ * @param ready for a member that is copying, whether it has caught up; for any other, whether it leads, and after the
+ *     copying also whether its partition has committed the division of the accounts
  * @param start where the new partition's own log starts, if the member knows
  */
 record SplitReport(

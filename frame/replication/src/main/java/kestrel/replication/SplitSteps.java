@@ -136,7 +136,13 @@ final class SplitSteps {
                 lives.add(last.report.life());
             }
         }
-        return lives.size() < split.members().size()
+        // A fork cannot be undone, and its accounts are refused until every partition has committed it.
+        boolean allLed = IntStream.range(0, split.partition())
+                .allMatch(partition -> heard.values().stream()
+                        .anyMatch(last -> last.report.partition() == partition
+                                && last.report.ready()
+                                && nowNanos - last.atNanos < FRESH_NANOS));
+        return lives.size() < split.members().size() || !allLed
                 ? null
                 : venue.withPlacement(venue.placement().with(split.forking(lives)));
     }

@@ -13,6 +13,7 @@ import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.spec.Wiring;
@@ -86,6 +87,21 @@ class GrowthTest {
 
         assertThat(market.venue().placement().enrolled()).isEmpty();
         assertThat(market.refusals).isEmpty();
+    }
+
+    @Test
+    void theForkWaitsWhileAnotherPartitionIsDown() {
+        Market market = new Market(2);
+        List<Machine> added = market.addPartition(0);
+        added.getLast().stop(false, Duration.ofSeconds(2));
+        market.cluster.machines.stream()
+                .filter(machine -> machine.process.role() == Role.FUNDS && machine.process.partition() == 1)
+                .limit(2)
+                .forEach(member -> member.stop(false, Duration.ofSeconds(6)));
+        market.pass(5);
+        assertThat(market.isAt(Split.Stage.COPYING)).isTrue();
+
+        market.within(10, () -> market.isAt(Split.Stage.DONE));
     }
 
     @Test

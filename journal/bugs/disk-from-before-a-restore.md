@@ -24,6 +24,7 @@ On a venue that an earlier release restored, two such funds disks outvote the th
 A second model tester copied a restored folder over an old one, and put an old `log/` and `snapshots/` under an admitted one. The mark then vouched for old files.
 So `restore` marks nothing, and a restored funds member is examined at every start until it has a snapshot from since the restore. An old `log/` and `snapshots/` alone
 still pass under a twin's admitted folder, on a venue that an earlier release restored, or if the old cluster ran on past the restore.
+[A tag in each file](old-files-pass-in-a-restored-folder.md) later took the place of that examination.
 The first version also stopped at a stray file in `log/`, which `OddHostTest` found.
 
 **Tests.** `OtherHistoryTest`, for both kinds of venue, and `TestimonyTest`.

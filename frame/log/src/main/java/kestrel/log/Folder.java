@@ -4,10 +4,23 @@ import java.util.List;
 import java.util.regex.Pattern;
 import kestrel.platform.Disk;
 
-/** Where one kind of a cluster's files are kept. */
-public record Folder(Disk disk, String path, long clusterId) {
+/**
+ * Where one kind of a cluster's files are kept.
+ *
+ * @param historyTag goes into each new file; see {@link HistoryTags}
+ */
+public record Folder(Disk disk, String path, long clusterId, int historyTag) {
     private static final Pattern OWN_NAME =
             Pattern.compile("00[0-9]{18}\\.(segment|spare|snapshot)|[a-z]+\\.(partial|ready)");
+
+    public Folder(Disk disk, String path, long clusterId) {
+        this(disk, path, clusterId, HistoryTags.NONE);
+    }
+
+    /** A folder inside this one. */
+    public Folder in(String name) {
+        return new Folder(disk, file(name), clusterId, historyTag);
+    }
 
     public String file(String name) {
         return path.isEmpty() ? name : path + "/" + name;

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import kestrel.platform.DiskFile;
 import kestrel.platform.Worker;
 import kestrel.protocol.MalformedException;
@@ -49,6 +50,13 @@ public final class Snapshots {
             }
         }
         kept = List.copyOf(found);
+    }
+
+    /** Every file in a folder that a start may load. */
+    static Stream<String> paths(Folder folder) {
+        return Stream.concat(
+                folder.numbers(SUFFIX).stream().map(number -> folder.numbered(number, SUFFIX)),
+                Stream.of(folder.file(REPLACEMENT)));
     }
 
     /** Oldest first. */

@@ -9,7 +9,7 @@ import kestrel.protocol.Encoder;
  * makes them at a time.
  */
 public final class TailCopy {
-    private static final String NAME = "tail";
+    public static final String NAME = "tail";
     private static final int MOST_BYTES = 256 * 1024;
 
     private final Folder folder;

@@ -37,7 +37,7 @@ public final class Host {
     private static final int URGENT_SCRUB_SECONDS = 5;
 
     private final Mesh mesh;
-    private final Disk disk;
+    private final Folder data;
     private final Upstreams upstreams;
     private final StreamServer streamServer;
     private final Map<String, Source> sources = new TreeMap<>();
@@ -65,8 +65,12 @@ public final class Host {
     private boolean stalled;
 
     public Host(Mesh mesh, Disk disk) {
+        this(mesh, new Folder(disk, "", mesh.spec().id()));
+    }
+
+    public Host(Mesh mesh, Folder data) {
         this.mesh = mesh;
-        this.disk = disk;
+        this.data = data;
         upstreams = new Upstreams(mesh);
         stageMarks = new StageMarks(mesh);
         Tuning tuning = mesh.spec().tuning();
@@ -107,7 +111,7 @@ public final class Host {
     }
 
     public Folder folder(String path) {
-        return new Folder(disk, path, mesh.spec().id());
+        return data.in(path);
     }
 
     public void add(String service, Source source) {

@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -10,9 +9,7 @@ import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.Restored;
 import kestrel.log.Segments;
-import kestrel.log.SnapshotFile;
 import kestrel.log.Snapshots;
-import kestrel.protocol.MalformedException;
 import kestrel.protocol.Venue;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
@@ -20,23 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The venue that a funds member's files lead to, found without opening its log for writing. */
 public final class StoredVenue {
-    private static final String SUFFIX = ".snapshot";
     private static final int BLOCK_BYTES = 1 << 20;
 
     private StoredVenue() {}
-
-    /** That of the newest snapshot, or zero. */
-    public static long newestStamp(Folder snapshots) {
-        List<Long> numbers = snapshots.numbers(SUFFIX);
-        try {
-            return numbers.isEmpty()
-                    ? 0
-                    : SnapshotFile.header(snapshots, snapshots.numbered(numbers.getLast(), SUFFIX))
-                            .stamp();
-        } catch (MalformedException | UncheckedIOException _) {
-            return 0;
-        }
-    }
 
     /** Null if they lead to none. This blocks, for as long as a start takes. */
     public static @Nullable Venue read(

@@ -6,10 +6,10 @@ import java.util.function.Supplier;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
-import kestrel.platform.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** A process's {@link Services}, which start only once {@link Provenance} has admitted their data folder. */
@@ -19,11 +19,11 @@ final class GuardedServices implements Agent {
     private final Supplier<Services> start;
     private @Nullable Services services;
 
-    GuardedServices(Mesh mesh, Disk disk, long filedHistory, Supplier<Services> start) {
+    GuardedServices(Mesh mesh, Leaders leaders, DataFolder data, Supplier<Services> start) {
         this.mesh = mesh;
         this.start = start;
-        provenance = new Provenance(
-                mesh, disk, filedHistory, () -> services == null ? Testimony.PENDING : services.testimony());
+        provenance =
+                new Provenance(mesh, leaders, data, () -> services == null ? Testimony.PENDING : services.testimony());
         services = provenance.isAdmitted() ? start.get() : null;
     }
 

@@ -83,8 +83,9 @@ public final class Node implements Agent {
             sync = () -> {};
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of(), condition.sickness());
         } else {
+            DataFolder data = new DataFolder(spec, history, disk);
             GuardedServices services = new GuardedServices(
-                    mesh, disk, history, () -> new Services(mesh, leaders, condition, disk, archiveDisk, quirks));
+                    mesh, leaders, data, () -> new Services(mesh, leaders, condition, data.top, archiveDisk, quirks));
             role = services;
             reporter = services::report;
             sources = services::sources;
@@ -112,7 +113,13 @@ public final class Node implements Agent {
         int partition = spec.process(name).partition();
         Folder folder = new Folder(disk, Store.logPath(ServiceNames.funds(partition)), spec.id());
         Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
-        Provenance.mark(spec, disk);
+        adopt(spec, History.UNKNOWN, disk);
+    }
+
+    /** For a data folder that has just been given the files of a cluster's own history. It blocks until that is durable. */
+    public static void adopt(ClusterSpec spec, long history, Disk disk) {
+        DataFolder data = new DataFolder(spec, history, disk);
+        data.adopt(data.readTags());
     }
 
     /** The logs that this process holds, for the simulator to compare with their other copies. */

@@ -1,18 +1,18 @@
 package kestrel.node;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import kestrel.log.Folder;
-import kestrel.log.RecordFile;
-import kestrel.log.Segments;
+import kestrel.log.HistoryTags;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -21,63 +21,58 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Agent;
-import kestrel.platform.Disk;
-import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
-import kestrel.protocol.Key;
-import kestrel.protocol.Stamp;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.replication.StoredVenue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a data folder of another history out. A restore keeps the cluster's id, so files from before it look like the
- * cluster's own, and may have the later term and the longer log.
+ * Keeps files of another history out. A restore keeps the cluster's id, so files from before it look like the cluster's own,
+ * and may have the later term and the longer log.
  *
- * <p>A restore does change the secret, and a folder is marked with the secret under which it was admitted. Any other folder
- * serves nobody until its history is known to be the venue's: by the cluster file, or else by the members of partition 0.
+ * <p>So each file has its history's tag. Files without it may be from before an upgrade or a new secret, unless the cluster file
+ * names a history. Their folder serves nobody until the members of partition 0 have shown its history to be the venue's.
  */
 final class Provenance implements Agent {
-    private static final String MARK = "admitted";
-
     /** How long a member of partition 0 may take to start, before the other two decide without it. */
     private static final long PATIENCE_NANOS = 5_000_000_000L;
 
     private final Mesh mesh;
-    private final Disk disk;
-    private final long filedHistory;
+    private final Leaders leaders;
+    private final DataFolder data;
+    private final HistoryTags tags;
+    private final boolean wasAdopted;
     private final Supplier<Testimony> whenAdmitted;
-    private final Map<String, Testimony> heard = new HashMap<>();
+    private final Map<String, Testimony> members = new TreeMap<>();
+    private final Map<String, Testimony> others = new TreeMap<>();
     private final Set<String> asked = new HashSet<>();
     private Testimony own = Testimony.PENDING;
+    private @Nullable Placement stored;
     private boolean admitted;
     private long askAt;
     private long patientUntil;
     private long noteAt;
 
-    /**
-     * @param filedHistory what the cluster file says, or {@link History#UNKNOWN}
-     * @param whenAdmitted what the process's services know
-     */
-    Provenance(Mesh mesh, Disk disk, long filedHistory, Supplier<Testimony> whenAdmitted) {
+    /** @param whenAdmitted what the process's services know */
+    Provenance(Mesh mesh, Leaders leaders, DataFolder data, Supplier<Testimony> whenAdmitted) {
         this.mesh = mesh;
-        this.disk = disk;
-        this.filedHistory = filedHistory;
+        this.leaders = leaders;
+        this.data = data;
         this.whenAdmitted = whenAdmitted;
         mesh.onCall(
                 MessageType.ASK_HISTORY,
                 (_, answer) -> answer.accept(testimony().write()));
-        Decoder mark = RecordFile.read(folder(""), MARK);
-        admitted = mark != null && mark.text().equals(markOf(mesh.spec())) && !mayPredateRestore();
-        if (!admitted) {
+        tags = data.readTags();
+        wasAdopted = data.filedHistory != History.UNKNOWN || data.wasAdopted();
+        if (wasAdopted && tags.strangers().isEmpty()) {
+            admitted = true;
+        } else if (data.filedHistory != History.UNKNOWN || (wasAdopted && !tags.areStrangersUntagged())) {
+            throw refusalOfStrangers();
+        } else {
             examine();
         }
-    }
-
-    /** For a folder that has just been given the cluster's own history. It blocks until that is durable. */
-    static void mark(ClusterSpec spec, Disk disk) {
-        RecordFile.replace(new Folder(disk, "", spec.id()), MARK, new Encoder().text(markOf(spec)));
     }
 
     boolean isAdmitted() {
@@ -89,58 +84,70 @@ final class Provenance implements Agent {
         if (admitted || own.equals(Testimony.PENDING)) {
             return IDLE;
         }
+        boolean votes = mesh.spec().members(0).contains(mesh.self());
         if (nowNanos >= askAt) {
             askAt = Upkeep.nextTick(nowNanos);
-            mesh.spec().members(0).forEach(this::ask);
+            mesh.spec().members(0).forEach(member -> ask(member, members));
+            if (members.size() < ClusterSpec.MEMBERS && nowNanos >= patientUntil - PATIENCE_NANOS / 2) {
+                lookFurther(votes);
+            }
         }
-        long verdict = Testimony.verdict(List.copyOf(heard.values()), nowNanos >= patientUntil);
+        List<Testimony> heard = List.copyOf(members.values());
+        long verdict =
+                votes ? Testimony.verdict(heard, others.values(), nowNanos >= patientUntil) : Testimony.admitted(heard);
         if (verdict != History.UNKNOWN) {
             judge(verdict);
         } else if (nowNanos >= noteAt) {
             noteAt = nowNanos + PATIENCE_NANOS;
-            mesh.platform()
-                    .note("its data is of history " + own.history() + ", and it waits for two of "
-                            + mesh.spec().members(0) + " to agree on the venue's. Start them if they are down");
+            mesh.platform().note("its data is of history " + own.history() + ", and " + describeWait());
         }
         return askAt;
+    }
+
+    /** A silent member may have moved since the cluster file was written, or be the one that knows of a restore. */
+    private void lookFurther(boolean votes) {
+        if (stored != null) {
+            leaders.presume(stored);
+        }
+        if (votes) {
+            mesh.spec().processes().stream()
+                    .filter(process -> process.role() != Role.GATEWAY)
+                    .map(ProcessSpec::name)
+                    .filter(name -> !mesh.spec().members(0).contains(name))
+                    .forEach(name -> ask(name, others));
+        }
+    }
+
+    private String describeWait() {
+        Map<String, Testimony> differing = new TreeMap<>(members);
+        differing.putAll(others);
+        differing.values().removeIf(one -> one.history() == History.UNKNOWN || one.history() == own.history());
+        return differing.isEmpty()
+                ? "it waits for two of " + mesh.spec().members(0)
+                        + " to agree on the venue's. Start them if they are down"
+                : "that of " + differing.keySet() + " is not. A restore begins a higher one. Move away the data folders"
+                        + " that are not the venue's, and start their processes again";
     }
 
     private Testimony testimony() {
         return admitted && own.kind() != Testimony.Kind.SURE ? whenAdmitted.get() : own;
     }
 
-    /** Old files can be put beside the mark. A funds snapshot that was taken since the restore shows that they were not. */
-    private boolean mayPredateRestore() {
-        ProcessSpec self = mesh.spec().process(mesh.self());
-        return filedHistory != History.UNKNOWN
-                && self.role() == Role.FUNDS
-                && Stamp.micros(StoredVenue.newestStamp(
-                                folder(Store.snapshotPath(ServiceNames.funds(self.partition())))))
-                        < History.begunMicros(filedHistory) + 1_000_000;
-    }
-
     private void examine() {
-        List<String> services =
-                disk.list("log").stream().filter(ServiceNames::isService).toList();
-        for (String service : services) {
-            Segments segments = new Segments(folder(Store.logPath(service)));
-            // This stops the process if the files are another cluster's.
-            segments.starts().stream().limit(1).forEach(segments::startCursor);
-        }
         ProcessSpec self = mesh.spec().process(mesh.self());
         if (self.role() != Role.FUNDS) {
-            onExamined(Twins.savedVenue(folder("")));
-        } else if (services.isEmpty() && disk.list("snapshots").isEmpty()) {
-            onExamined(null);
-        } else {
+            onExamined(Twins.savedVenue(data.top));
+        } else if (data.holdsServices()) {
             examineFunds(self.partition());
+        } else {
+            onExamined(null);
         }
     }
 
     private void examineFunds(int partition) {
         String service = ServiceNames.funds(partition);
-        Folder snapshots = folder(Store.snapshotPath(service));
-        Folder log = folder(Store.logPath(service));
+        Folder snapshots = data.top.in(Store.snapshotPath(service));
+        Folder log = data.top.in(Store.logPath(service));
         List<String> damage = new ArrayList<>();
         mesh.platform()
                 .newWorker("provenance")
@@ -155,28 +162,30 @@ final class Provenance implements Agent {
 
     /** Files that lead to no venue are empty, or from a backup, or of no use without another copy's snapshot. */
     private void onExamined(@Nullable Venue venue) {
+        // Files from before an upgrade may come back, but nothing tells them from files from before a restore.
+        if (wasAdopted && (venue == null || venue.listing().history() != History.FIRST)) {
+            throw refusalOfStrangers();
+        }
         if (venue == null) {
             admit();
             return;
         }
         own = new Testimony(Testimony.Kind.CLAIMED, venue.listing().history());
+        stored = venue.placement();
         patientUntil = mesh.platform().nanos() + PATIENCE_NANOS;
         noteAt = patientUntil + Upkeep.TICK_NANOS;
-        if (filedHistory != History.UNKNOWN) {
-            judge(filedHistory);
-        }
     }
 
-    private void ask(String member) {
-        if (member.equals(mesh.self())) {
-            heard.put(member, own);
-        } else if (asked.add(member)) {
-            mesh.link(member).call(MessageType.ASK_HISTORY, new Encoder(0), answer -> {
-                asked.remove(member);
+    private void ask(String process, Map<String, Testimony> heard) {
+        if (process.equals(mesh.self())) {
+            heard.put(process, own);
+        } else if (asked.add(process)) {
+            mesh.link(process).call(MessageType.ASK_HISTORY, new Encoder(0), answer -> {
+                asked.remove(process);
                 if (answer == null) {
-                    heard.remove(member, Testimony.PENDING);
+                    heard.remove(process, Testimony.PENDING);
                 } else {
-                    heard.put(member, Testimony.read(answer));
+                    heard.put(process, Testimony.read(answer));
                 }
             });
         }
@@ -184,24 +193,23 @@ final class Provenance implements Agent {
 
     private void judge(long history) {
         if (history != own.history()) {
-            throw new ConfigurationException("the data folder of " + mesh.self() + " belongs to another history, "
-                    + own.history() + ", and the venue is in history " + history
-                    + "; move the data folder away and start the process again");
+            throw refusal(", " + own.history() + ", and the venue is in history " + history);
         }
         own = new Testimony(Testimony.Kind.SURE, history);
         admit();
     }
 
     private void admit() {
-        mark(mesh.spec(), disk);
+        data.adopt(tags);
         admitted = true;
     }
 
-    private Folder folder(String path) {
-        return new Folder(disk, path, mesh.spec().id());
+    private ConfigurationException refusalOfStrangers() {
+        return refusal(", or at least its " + tags.strangers().getFirst() + " does");
     }
 
-    private static String markOf(ClusterSpec spec) {
-        return Key.hash(MARK + " " + spec.secret());
+    private ConfigurationException refusal(String detail) {
+        return new ConfigurationException("the data folder of " + mesh.self() + " belongs to another history" + detail
+                + "; move the data folder away and start the process again");
     }
 }

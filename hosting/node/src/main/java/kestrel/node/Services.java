@@ -55,11 +55,11 @@ final class Services implements Agent {
     private long healthAt;
     private boolean notedLive;
 
-    Services(Mesh mesh, Leaders leaders, Condition condition, Disk disk, Disk archiveDisk, Quirks quirks) {
-        this.disk = disk;
+    Services(Mesh mesh, Leaders leaders, Condition condition, Folder data, Disk archiveDisk, Quirks quirks) {
+        disk = data.disk();
         this.leaders = leaders;
         this.condition = condition;
-        host = new Host(mesh, disk);
+        host = new Host(mesh, data);
         condition.watchDisk(host);
         errands = new BatchErrands(new BatchFinder(mesh, leaders));
         ProcessSpec process = mesh.spec().process(mesh.self());

@@ -1,13 +1,15 @@
 package kestrel.node;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 
-/** What a funds member says when it is asked which history the venue is in. */
+/** What a process says when it is asked which history the venue is in. */
 record Testimony(Kind kind, long history) {
     static final Testimony PENDING = new Testimony(Kind.PENDING, History.UNKNOWN);
     static final Testimony NONE = new Testimony(Kind.NONE, History.UNKNOWN);
@@ -24,15 +26,16 @@ record Testimony(Kind kind, long history) {
 
     /**
      * The history that the members of one partition establish, or {@link History#UNKNOWN}. One disk may be bad, so two that
-     * agree are enough, and so is one beside a disk that is lost.
+     * agree are enough, and so is one beside a disk that is lost. But a claim of a later history is never outvoted: only the
+     * operator can tell two disks from before a restore from one disk of a trial restore.
      *
+     * @param others what processes outside the partition have said
      * @param withoutSilent whether a member that has not been heard has had time enough
      */
-    static long verdict(List<Testimony> heard, boolean withoutSilent) {
-        for (Testimony one : heard) {
-            if (one.kind == Kind.SURE) {
-                return one.history;
-            }
+    static long verdict(List<Testimony> heard, Collection<Testimony> others, boolean withoutSilent) {
+        long admitted = admitted(heard);
+        if (admitted != History.UNKNOWN) {
+            return admitted;
         }
         if (heard.contains(PENDING) || heard.size() < ClusterSpec.MEMBERS - (withoutSilent ? 1 : 0)) {
             return History.UNKNOWN;
@@ -42,7 +45,18 @@ record Testimony(Kind kind, long history) {
         return claims.stream()
                 .filter(claim -> 2 * Collections.frequency(claims, claim) > claims.size())
                 .mapToLong(Testimony::history)
+                .filter(history ->
+                        Stream.concat(heard.stream(), others.stream()).noneMatch(one -> one.history > history))
                 .findAny()
+                .orElse(History.UNKNOWN);
+    }
+
+    /** The history of a member that has been admitted, or {@link History#UNKNOWN}. */
+    static long admitted(List<Testimony> heard) {
+        return heard.stream()
+                .filter(one -> one.kind == Kind.SURE)
+                .mapToLong(Testimony::history)
+                .findFirst()
                 .orElse(History.UNKNOWN);
     }
 

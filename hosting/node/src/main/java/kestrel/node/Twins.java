@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The derived services that the placement gives this process. It starts and deletes them as the placement changes. */
 final class Twins implements Agent {
-    private static final String VENUE_FILE = "venue";
+    static final String VENUE_FILE = "venue";
 
     private final Host host;
     private final Leaders leaders;

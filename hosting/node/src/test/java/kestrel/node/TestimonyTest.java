@@ -13,29 +13,41 @@ class TestimonyTest {
     private static final Testimony RESTORED = new Testimony(Testimony.Kind.CLAIMED, 7);
 
     @Test
-    void twoOutvoteOneWhicheverHistoryIsTheLater() {
-        assertThat(Testimony.verdict(List.of(OLD, RESTORED, RESTORED), false)).isEqualTo(7);
-        assertThat(Testimony.verdict(List.of(OLD, RESTORED, OLD), false)).isZero();
+    void twoOutvoteOneOfAnEarlierHistory() {
+        assertThat(verdict(List.of(OLD, RESTORED, RESTORED), false)).isEqualTo(7);
+    }
+
+    @Test
+    void nobodyOutvotesALaterHistory() {
+        assertThat(verdict(List.of(OLD, RESTORED, OLD), true)).isEqualTo(UNKNOWN);
+        assertThat(Testimony.verdict(List.of(OLD, OLD), List.of(NONE, RESTORED), true))
+                .isEqualTo(UNKNOWN);
+        assertThat(Testimony.verdict(List.of(RESTORED, RESTORED), List.of(OLD, PENDING), true))
+                .isEqualTo(7);
     }
 
     @Test
     void oneThatHasBeenAdmittedOutweighsTwoThatHaveNot() {
-        assertThat(Testimony.verdict(List.of(OLD, OLD, new Testimony(Testimony.Kind.SURE, 7)), false))
+        assertThat(verdict(List.of(OLD, OLD, new Testimony(Testimony.Kind.SURE, 7)), false))
                 .isEqualTo(7);
     }
 
     @Test
     void aMemberThatIsStillReadingIsAwaitedForGoodAndASilentOneForAWhile() {
-        assertThat(Testimony.verdict(List.of(OLD, OLD, PENDING), true)).isEqualTo(UNKNOWN);
-        assertThat(Testimony.verdict(List.of(OLD, OLD), false)).isEqualTo(UNKNOWN);
-        assertThat(Testimony.verdict(List.of(OLD, OLD), true)).isZero();
+        assertThat(verdict(List.of(OLD, OLD, PENDING), true)).isEqualTo(UNKNOWN);
+        assertThat(verdict(List.of(OLD, OLD), false)).isEqualTo(UNKNOWN);
+        assertThat(verdict(List.of(OLD, OLD), true)).isZero();
     }
 
     @Test
     void nobodyVouchesForItselfButBesideALostDisk() {
-        assertThat(Testimony.verdict(List.of(OLD), true)).isEqualTo(UNKNOWN);
-        assertThat(Testimony.verdict(List.of(OLD, RESTORED), true)).isEqualTo(UNKNOWN);
-        assertThat(Testimony.verdict(List.of(OLD, RESTORED, NONE), true)).isEqualTo(UNKNOWN);
-        assertThat(Testimony.verdict(List.of(RESTORED, NONE), true)).isEqualTo(7);
+        assertThat(verdict(List.of(OLD), true)).isEqualTo(UNKNOWN);
+        assertThat(verdict(List.of(OLD, RESTORED), true)).isEqualTo(UNKNOWN);
+        assertThat(verdict(List.of(OLD, RESTORED, NONE), true)).isEqualTo(UNKNOWN);
+        assertThat(verdict(List.of(RESTORED, NONE), true)).isEqualTo(7);
+    }
+
+    private static long verdict(List<Testimony> members, boolean withoutSilent) {
+        return Testimony.verdict(members, List.of(), withoutSilent);
     }
 }

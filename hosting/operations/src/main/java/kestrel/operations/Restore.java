@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import kestrel.cluster.Placer;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
+import kestrel.node.Node;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.ServiceNames;
@@ -149,6 +151,10 @@ public final class Restore {
                 copy(backup, wiring.service(index), folder.dataDir(twin), from);
             }
         }
+        folder.names().stream()
+                .map(folder::dataDir)
+                .filter(Files::exists)
+                .forEach(data -> Node.adopt(spec, history, new FolderDisk(data)));
         DurableFiles.syncTree(folder.path());
     }
 

@@ -55,15 +55,7 @@ class OtherHistoryTest {
         }
 
         try (TestCluster restored = new TestCluster(ClusterFolder.open(dir))) {
-            List<Map<Path, Integer>> disks = contentsOfStrangers(restored.folder);
-            restored.handle.processes().start(restored.folder.names());
-            for (String name : STRANGERS) {
-                TestCluster.await(
-                        () -> restored.handle.processes().exitCause(name).isPresent() || isLive(restored, name));
-                assertThat(restored.handle.processes().exitCause(name).orElse("it is live"))
-                        .contains("belongs to another history");
-            }
-            assertThat(contentsOfStrangers(restored.folder)).isEqualTo(disks);
+            requireRefusal(restored);
 
             STRANGERS.forEach(name -> ClusterFolder.deleteTree(restored.folder.dataDir(name)));
             restored.succeed("up");
@@ -96,6 +88,73 @@ class OtherHistoryTest {
 
             assertThat(restored.run("up").err()).contains("belongs to another history");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldLogsAndSnapshotsInAdmittedFoldersAreRefused(boolean restoredByAnEarlierRelease) throws IOException {
+        Path dir = files.resolve("restored");
+        ClusterFolder old;
+        try (TestCluster before = new TestCluster(files.resolve("old"))) {
+            old = before.folder;
+            before.upAndFund();
+            before.trade(10);
+            before.succeed("backup", "--to=" + files.resolve("backup"));
+            Invocation.in(dir, "restore", "--from=" + files.resolve("backup"), "--no-archive")
+                    .output();
+            before.trade(200);
+            before.succeed("down");
+        }
+        if (restoredByAnEarlierRelease) {
+            forgetTheRestore(ClusterFolder.open(dir));
+        }
+
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(dir))) {
+            restored.succeed("up");
+            restored.succeed("down");
+            for (String name : STRANGERS) {
+                for (String part : List.of("log", "snapshots")) {
+                    Path place = restored.folder.dataDir(name).resolve(part);
+                    ClusterFolder.deleteTree(Files.createDirectories(place));
+                    Files.move(Files.createDirectories(old.dataDir(name).resolve(part)), place);
+                }
+            }
+            requireRefusal(restored);
+        }
+    }
+
+    @Test
+    void aRestoredMemberMendsALogThatIsDamagedBeforeTheRestoresEntries() throws IOException {
+        Path dir = files.resolve("restored");
+        long backedUp;
+        try (TestCluster before = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=3600000")) {
+            before.upAndFund();
+            before.succeed("backup", "--to=" + files.resolve("backup"));
+            backedUp = before.logOf("funds-0", "funds-0").end();
+            before.trade(500);
+            before.succeed("down");
+        }
+        Invocation.in(dir, "restore", "--from=" + files.resolve("backup")).output();
+        Path segment = ClusterFolder.open(dir).dataDir("funds-1").resolve("log/funds-0/" + "0".repeat(20) + ".segment");
+        byte[] bytes = Files.readAllBytes(segment);
+        bytes[(int) backedUp + 1000] ^= 1;
+        Files.write(segment, bytes);
+
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(dir))) {
+            restored.succeed("up");
+            TestCluster.await(() -> restored.run("audit").code() == 0);
+        }
+    }
+
+    private static void requireRefusal(TestCluster restored) throws IOException {
+        List<Map<Path, Integer>> disks = contentsOfStrangers(restored.folder);
+        restored.handle.processes().start(restored.folder.names());
+        for (String name : STRANGERS) {
+            TestCluster.await(() -> restored.handle.processes().exitCause(name).isPresent() || isLive(restored, name));
+            assertThat(restored.handle.processes().exitCause(name).orElse("it is live"))
+                    .contains("belongs to another history");
+        }
+        assertThat(contentsOfStrangers(restored.folder)).isEqualTo(disks);
     }
 
     private static boolean isLive(TestCluster cluster, String name) {

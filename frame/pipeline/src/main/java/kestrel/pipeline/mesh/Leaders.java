@@ -135,6 +135,13 @@ public final class Leaders {
         }
     }
 
+    /** Until a venue is known, processes are dialled where a placement says, which may be newer than the cluster file. */
+    public void presume(Placement placement) {
+        if (venue == null) {
+            enrol(placement);
+        }
+    }
+
     /** Those that the latest venue has not settled. */
     public List<Relocation> relocations() {
         return relocations;

@@ -1,0 +1,68 @@
+package kestrel.node;
+
+import java.util.HexFormat;
+import java.util.List;
+import kestrel.log.Folder;
+import kestrel.log.HistoryTags;
+import kestrel.log.RecordFile;
+import kestrel.log.TailCopy;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.platform.Disk;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
+import kestrel.protocol.Key;
+
+/**
+ * A process's files, and the tag that those of the venue's history have. It comes from the history that the cluster file names.
+ * Restores before 0.5.0 named none, but each made a new secret, so otherwise it comes from that. Every call blocks.
+ */
+final class DataFolder {
+    private static final String MARK = "admitted";
+
+    /** What the cluster file says, or {@link History#UNKNOWN}. */
+    final long filedHistory;
+
+    final Folder top;
+
+    DataFolder(ClusterSpec spec, long filedHistory, Disk disk) {
+        this.filedHistory = filedHistory;
+        long era = filedHistory != History.UNKNOWN
+                ? filedHistory
+                : HexFormat.fromHexDigitsToLong(Key.hash(MARK + " " + spec.secret()), 0, 2 * Long.BYTES);
+        top = new Folder(disk, "", spec.id(), HistoryTags.of(era));
+    }
+
+    /** Of every file that holds entries or state. This stops the process if one is another cluster's. */
+    HistoryTags readTags() {
+        HistoryTags tags = new HistoryTags(top);
+        services("log").forEach(service -> tags.readLog(Store.logPath(service)));
+        services("snapshots").forEach(service -> tags.readSnapshots(Store.snapshotPath(service)));
+        services("marks")
+                .forEach(service ->
+                        tags.readRecordFile(top.in(Store.marksPath(service)).file(TailCopy.NAME)));
+        tags.readRecordFile(Twins.VENUE_FILE);
+        return tags;
+    }
+
+    boolean holdsServices() {
+        return !services("log").isEmpty() || !services("snapshots").isEmpty();
+    }
+
+    /** Whether all its files have once had the tag, so that any without it has been put there since. */
+    boolean wasAdopted() {
+        Decoder mark = RecordFile.read(top, MARK);
+        return mark != null && mark.i32() == top.historyTag();
+    }
+
+    void adopt(HistoryTags tags) {
+        tags.adopt();
+        RecordFile.replace(top, MARK, new Encoder().i32(top.historyTag()));
+    }
+
+    private List<String> services(String folder) {
+        return top.disk().list(folder).stream().filter(ServiceNames::isService).toList();
+    }
+}

@@ -154,7 +154,7 @@ public final class StatusCommand implements Runnable {
         into.put("name", service.service())
                 .put("live", service.live())
                 .put("whole", service.whole())
-                .put("hole", service.wholeness().isHole() ? service.wholeness().describe() : null)
+                .put("hole", service.wholeness().isHole() ? service.wholeness().describe(service.service()) : null)
                 .put("dead_end", service.deadEnd().isEmpty() ? null : service.deadEnd())
                 .put("log_start", service.start())
                 .put("log_end", service.end())

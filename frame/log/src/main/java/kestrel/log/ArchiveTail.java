@@ -70,10 +70,6 @@ public final class ArchiveTail {
         }
     }
 
-    public boolean isEmpty() {
-        return archive.segments().starts().isEmpty();
-    }
-
     /** Fills a block with entries from a position, if any can be read. The caller checks the chain before them. */
     public boolean read(long position, long limit, int wantedBytes, Block into) {
         if (listed == null || !listed.read(position, limit, wantedBytes, into) || into.isEmpty()) {

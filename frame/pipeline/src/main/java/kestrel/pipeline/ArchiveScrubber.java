@@ -1,32 +1,36 @@
 package kestrel.pipeline;
 
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
-import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.ArchiveMender.Gap;
+import kestrel.pipeline.ArchiveMender.Outcome;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import kestrel.platform.Worker;
-import kestrel.protocol.Decoder;
-import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an archive from its start in the background, and takes what is missing or damaged from the other copies. Without a
- * shared folder, this is how a new twin comes to hold the ledger from before its time.
+ * shared folder, this is how a new twin comes to hold the ledger from before its time. It passes over what no copy has, and
+ * keeps asking for that.
  */
 final class ArchiveScrubber {
     private static final int READ_BYTES = 256 * 1024;
     private static final long RETRY_NANOS = 1_000_000_000;
     /** An archive only grows, so passes are spaced to take at most a tenth of the time. */
     private static final int REST_PER_WORK = 9;
+
+    private record Loss(Cursor first, Outcome.Lost lost) {}
 
     private final Host host;
     private final Store<?> store;
@@ -35,9 +39,10 @@ final class ArchiveScrubber {
     private final Worker worker;
     private final Runnable onGap;
     private final Block block = new Block(0);
-    private final Block fetched = new Block(0);
+    private final ArchiveMender mender;
     private final long intervalNanos;
-    private final long segmentBytes;
+    /** The gaps that no copy can fill, by their first positions. */
+    private final TreeMap<Long, Loss> losses = new TreeMap<>();
 
     /** How far the pass has verified. */
     private Cursor cursor = Cursor.START;
@@ -45,9 +50,10 @@ final class ArchiveScrubber {
     private @Nullable Segments files;
 
     private long verified;
-    private int attempts;
+    private long lastRetried;
     private boolean busy;
     private boolean gapNoted;
+    private boolean mending;
     private boolean unreachable;
     private boolean suspected;
     private boolean urgent;
@@ -63,19 +69,22 @@ final class ArchiveScrubber {
         this.worker = worker;
         this.onGap = onGap;
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
-        segmentBytes = host.tuning().get(Setting.SEGMENT_BYTES);
+        mender = new ArchiveMender(host, store, archive, guard, host.tuning().get(Setting.SEGMENT_BYTES));
     }
 
     boolean hasGap() {
         return gapNoted;
     }
 
-    /** Whether the archive has a gap, or could not be reached when it was last tried. */
+    /** Whether the archive has a gap that another copy may fill, or could not be reached when it was last tried. */
     boolean isLacking() {
-        return gapNoted || unreachable;
+        return mending
+                || unreachable
+                || !losses.values().stream()
+                        .allMatch(loss -> loss.lost().witnesses().containsAll(store.peers()));
     }
 
-    /** How far the archive has been read back from its start, with no gap found since. */
+    /** How far the archive has been read back from its start, with no gap found since but those that no copy can fill. */
     long verified() {
         return verified;
     }
@@ -87,6 +96,12 @@ final class ArchiveScrubber {
     /** A read failed, so check the archive again soon. */
     void suspect() {
         suspected = true;
+    }
+
+    /** The same, unless the place is known to be lost. */
+    void suspect(long position) {
+        Map.Entry<Long, Loss> loss = losses.floorEntry(position);
+        suspected |= loss == null || position >= loss.getValue().lost().next().position();
     }
 
     /** The archive should hold all that lies before {@code end}. */
@@ -105,8 +120,14 @@ final class ArchiveScrubber {
             return Agent.IDLE;
         }
         cursor = cursor.position() < origin.position() ? origin : cursor;
+        verified = Math.max(verified, origin.position());
+        for (Loss loss = losses.get(cursor.position()); loss != null; loss = losses.get(cursor.position())) {
+            cursor = loss.lost().next();
+            verified = Math.max(verified, cursor.position());
+        }
         if (cursor.position() >= end) {
             finishPass(nowNanos);
+            retryLoss(end);
             return Agent.IDLE;
         }
         passStartedAt = passStartedAt < 0 ? nowNanos : passStartedAt;
@@ -119,11 +140,16 @@ final class ArchiveScrubber {
                 verified = Math.max(verified, cursor.position());
                 resume(host.bookScrub(
                         cursor.position() - from.position(),
-                        urgent || suspected || gapNoted ? Long.MAX_VALUE : first ? end : 0));
+                        urgent || suspected || mending ? Long.MAX_VALUE : first ? end : 0));
             } else {
                 verified = Math.min(verified, from.position());
                 noteGap();
-                fetch(gap, from);
+                mender.mend(gap, Set.of(), outcome -> {
+                    if (outcome instanceof Outcome.Lost lost) {
+                        losses.put(from.position(), new Loss(from, lost));
+                    }
+                    resume(outcome instanceof Outcome.Failed ? host.platform().nanos() + RETRY_NANOS : 0);
+                });
             }
         });
         return Agent.IDLE;
@@ -131,7 +157,8 @@ final class ArchiveScrubber {
 
     private void finishPass(long nowNanos) {
         unreachable = false;
-        if (gapNoted) {
+        mending = false;
+        if (gapNoted && losses.isEmpty()) {
             gapNoted = false;
             host.platform().note("the archive is whole again");
         }
@@ -141,14 +168,39 @@ final class ArchiveScrubber {
         passStartedAt = -1;
     }
 
-    /**
-     * What cannot be read from {@code first} on, if anything.
-     *
-     * @param end where the next file starts
-     * @param enough how far a patch must reach to count. It hides the rest of a damaged file, so it must cover that.
-     */
-    private record Gap(Cursor first, long end, long enough) {}
+    /** A file may have been put back, here or with another copy, and a new copy has yet to be asked. */
+    private void retryLoss(long end) {
+        if (losses.isEmpty()) {
+            return;
+        }
+        Loss loss = Objects.requireNonNullElse(losses.higherEntry(lastRetried), losses.firstEntry())
+                .getValue();
+        lastRetried = loss.first().position();
+        busy = true;
+        onWorker(() -> check(loss.first(), end), gap -> {
+            if (gap.first().equals(loss.first())) {
+                mender.mend(gap, loss.lost().witnesses(), outcome -> onRetried(loss, outcome));
+            } else {
+                onRetried(loss, new Outcome.Mended());
+            }
+        });
+    }
 
+    private void onRetried(Loss loss, Outcome outcome) {
+        long position = loss.first().position();
+        if (outcome instanceof Outcome.Lost lost
+                && lost.next().equals(loss.lost().next())) {
+            losses.put(position, new Loss(loss.first(), lost));
+        } else if (!(outcome instanceof Outcome.Failed)) {
+            losses.remove(position);
+            cursor = cursor.position() > position ? loss.first() : cursor;
+            verified = Math.min(verified, position);
+            mending = true;
+        }
+        retryLater();
+    }
+
+    /** The gap starts after {@code from} if entries can be read there. */
     private Gap check(Cursor from, long end) {
         if (files == null || !files.readAfter(from, end, READ_BYTES, block)) {
             files = archive.segments();
@@ -156,7 +208,7 @@ final class ArchiveScrubber {
                 Long next = files.starts().higher(from.position());
                 long fileEnd = archive.fileEnd(from.position());
                 long gapEnd = Math.min(next == null ? Long.MAX_VALUE : next, Math.max(end, fileEnd));
-                return new Gap(from, gapEnd, Math.max(from.position() + segmentBytes, fileEnd));
+                return new Gap(from, gapEnd, fileEnd);
             }
         }
         guard.onRead();
@@ -164,57 +216,16 @@ final class ArchiveScrubber {
     }
 
     private void noteGap() {
-        if (!gapNoted) {
+        if (!mending) {
+            mending = true;
             gapNoted = true;
             onGap.run();
             host.platform()
                     .note("the archive is damaged or missing at position " + cursor.position() + "; copying it from "
                             + store.peers()
                             + ". If that does not end, put the segment back from a backup. If all are missing, "
-                            + guard.remedy());
+                            + ArchiveVisits.REMEDY);
         }
-    }
-
-    private void fetch(Gap gap, Cursor next) {
-        List<String> peers = store.peers();
-        if (peers.isEmpty()) {
-            retryLater();
-            return;
-        }
-        Encoder question = new Encoder().text(store.service()).varint(gap.end());
-        next.write(question);
-        host.mesh()
-                .link(peers.get(attempts % peers.size()))
-                .call(MessageType.READ_ARCHIVED, question, answer -> onAnswer(gap, answer));
-    }
-
-    private void onAnswer(Gap gap, @Nullable Decoder answer) {
-        if (answer == null || !answer.hasRemaining()) {
-            attempts++;
-            retryLater();
-            return;
-        }
-        Block entries = fetched.read(answer);
-        boolean last = entries.end() >= gap.end() || entries.end() >= gap.enough();
-        onWorker(
-                () -> {
-                    if (!guard.mayWrite(0)) {
-                        throw new UncheckedIOException(new IOException("the archive's storage is away"));
-                    }
-                    archive.patch(gap.first(), entries);
-                    if (last) {
-                        archive.keep(gap.first());
-                        files = null;
-                    }
-                    return entries.endCursor();
-                },
-                reached -> {
-                    if (last) {
-                        resume(0);
-                    } else {
-                        fetch(gap, reached);
-                    }
-                });
     }
 
     /** An archive that cannot be reached is tried again later. The archiver tells the operator. */

@@ -1,7 +1,10 @@
 package kestrel.pipeline;
 
+import static kestrel.pipeline.ArchiveVisits.AWAY;
+
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.log.Archive;
@@ -18,6 +21,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
 import kestrel.platform.Worker;
+import org.jspecify.annotations.Nullable;
 
 /** Moves a log's sealed segments to an archive. The log is trimmed only as far as that has got. */
 final class Archiver {
@@ -27,7 +31,6 @@ final class Archiver {
     private static final int PIECE_BYTES = 64 * 1024;
 
     private static final long STRETCH_BYTES = 16 << 20;
-    private static final String AWAY = "it lacks what it had; ";
 
     private final Platform platform;
     private final Store<?> store;
@@ -47,7 +50,8 @@ final class Archiver {
         platform = host.platform();
         this.store = store;
         this.archive = archive;
-        guard = new ArchiveGuard(archive, hadMark, store.service().equals(ServiceNames.SETTLEMENT));
+        guard = new ArchiveGuard(
+                archive, host.archiveVisits, hadMark, store.service().equals(ServiceNames.SETTLEMENT));
         worker = host.archiveWorker();
         // What was read back before may be gone, so the log keeps what it has until that has been read back again.
         scrubber = new ArchiveScrubber(host, store, archive, guard, worker, () -> archived = 0);
@@ -73,7 +77,10 @@ final class Archiver {
         if (away || scrubber.isLacking()) {
             return Wholeness.ARCHIVE_HOLE;
         }
-        return scrubber.verified() >= log.start() ? Wholeness.WHOLE : Wholeness.ARCHIVE_UNCHECKED;
+        if (scrubber.verified() < log.start()) {
+            return Wholeness.ARCHIVE_UNCHECKED;
+        }
+        return scrubber.hasGap() ? Wholeness.ARCHIVE_LOSS : Wholeness.WHOLE;
     }
 
     long archived() {
@@ -113,7 +120,7 @@ final class Archiver {
                                 ? "the archive works again"
                                 : "cannot archive the " + store.service()
                                         + " log, which stays here until the archive works; restore it before this disk fills: "
-                                        + failure + (away ? guard.remedy() : ""));
+                                        + failure + (away ? ArchiveVisits.REMEDY : ""));
             }
             failing = !failure.isEmpty();
         });
@@ -162,7 +169,7 @@ final class Archiver {
     void read(Cursor cursor, long limit, int wantedBytes, Block into, Consumer<Boolean> done) {
         attempt(() -> archive.readAfter(cursor, limit, wantedBytes, into), found -> {
             if (!found) {
-                scrubber.suspect();
+                scrubber.suspect(cursor.position());
             }
             done.accept(found);
         });
@@ -174,6 +181,20 @@ final class Archiver {
                 () -> archive.segments().read(position, Long.MAX_VALUE, options.blockBytes(), into)
                         && into.narrow(position, options),
                 done);
+    }
+
+    /** What this copy has beyond a cursor, if its archive is there and surely lacks the entries at that; otherwise null. */
+    void lookPast(Cursor cursor, Log log, Consumer<@Nullable Remains> done) {
+        AtomicReference<@Nullable Remains> remains = new AtomicReference<>();
+        attempt(
+                () -> {
+                    Segments files = archive.segments();
+                    remains.set(Remains.after(cursor.position(), files, log.segments()));
+                    return !files.readAfter(cursor, Long.MAX_VALUE, PIECE_BYTES, scratch)
+                            && archive.exists()
+                            && guard.mayWrite(0);
+                },
+                lacks -> done.accept(lacks ? remains.get() : null));
     }
 
     void isThere(Consumer<Boolean> done) {
@@ -194,7 +215,7 @@ final class Archiver {
         if (end == start) {
             return true;
         }
-        return guard.mayWrite(start) && archive.store(own, start, end, scratch);
+        return guard.mayWrite(start) && archive.store(own, start, end, scratch) && guard.onStored(0);
     }
 
     private void attempt(BooleanSupplier task, Consumer<Boolean> done) {
@@ -218,11 +239,7 @@ final class Archiver {
             if (!archive.store(log.segments(), start, end, scratch)) {
                 return "the segment at " + start + " does not verify";
             }
-            if (!guard.mayAdd(start)) {
-                return AWAY;
-            }
-            guard.onStored(end);
-            return "";
+            return guard.mayAdd(start) && guard.onStored(end) ? "" : AWAY;
         } catch (UncheckedIOException e) {
             return String.valueOf(e.getMessage());
         }

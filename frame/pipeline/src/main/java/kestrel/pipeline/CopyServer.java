@@ -21,6 +21,7 @@ import kestrel.protocol.Encoder;
 final class CopyServer {
     static final int BLOCK = 1;
     static final int TRIMMED = 2;
+    private static final int LACKING = 3;
     private static final int PIECE_BYTES = 1 << 20;
     /** How long a snapshot waits for the question for its next piece, while newer ones take its place. */
     private static final long LOAN_NANOS = 10_000_000_000L;
@@ -96,9 +97,25 @@ final class CopyServer {
         readForArchive(source.store(), from, limit, entries, found -> {
             Encoder out = newAnswer();
             if (found) {
-                entries.write(from.position(), entries.end(), out);
+                entries.write(from.position(), entries.end(), out.u8(BLOCK));
+                send(out, answer);
+            } else {
+                tellIfLacking(source.store(), from, out, answer);
             }
             unusedBlocks.push(entries);
+        });
+    }
+
+    private void tellIfLacking(Store<?> store, Cursor from, Encoder out, Consumer<Encoder> answer) {
+        Log log = store.log();
+        if (store.archiver == null || log == null || !store.wholeness().hasLog()) {
+            send(out, answer);
+            return;
+        }
+        store.archiver.lookPast(from, log, remains -> {
+            if (remains != null) {
+                remains.write(out.u8(LACKING));
+            }
             send(out, answer);
         });
     }

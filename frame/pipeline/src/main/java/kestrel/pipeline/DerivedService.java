@@ -96,11 +96,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     /** Takes a retired twin as one more copy to repair from. Returns true if this twin has no need of it. */
     public boolean onOffer(String process) {
+        // It may have what all the others lack.
+        retiredPeers.add(process);
         boolean whole = isLive() && store.isWhole();
         if (whole) {
             retiredPeers.clear();
-        } else {
-            retiredPeers.add(process);
         }
         return whole;
     }

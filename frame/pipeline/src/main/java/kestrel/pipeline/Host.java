@@ -49,6 +49,7 @@ public final class Host {
     private final Throttle routineScrubPace;
     private final Throttle urgentScrubPace;
     final long[] denials = new long[Reason.values().length];
+    public final ArchiveVisits archiveVisits;
     public final StageMarks stageMarks;
     public final Worker writeWorker;
     final Worker upkeepWorker;
@@ -64,11 +65,17 @@ public final class Host {
     private boolean shortOfDisk;
     private boolean stalled;
 
+    /** With the archive on the same disk. */
     public Host(Mesh mesh, Disk disk) {
-        this(mesh, new Folder(disk, "", mesh.spec().id()));
+        this(
+                mesh,
+                new Folder(disk, "", mesh.spec().id()),
+                new Folder(disk, "archive", mesh.spec().id()));
     }
 
-    public Host(Mesh mesh, Folder data) {
+    /** @param archived the archive's folder for the log that this process may keep there */
+    public Host(Mesh mesh, Folder data, Folder archived) {
+        archiveVisits = new ArchiveVisits(data, archived, mesh.self());
         this.mesh = mesh;
         this.data = data;
         upstreams = new Upstreams(mesh);
@@ -223,6 +230,11 @@ public final class Host {
             loaders.add(platform().newWorker("loader-" + loaders.size()));
         }
         return loaders.get(loads++ % loaders.size());
+    }
+
+    /** Call it once, at the process's start. */
+    public void visitArchive() {
+        archiveWorker().submit(archiveVisits::onStart, () -> {});
     }
 
     Worker archiveWorker() {

@@ -117,6 +117,11 @@ public final class Store<M extends StateMachine> {
             done.accept("");
         }
 
+        /** Whether that is whole, for a log that is. */
+        default Wholeness shippedWholeness(Log log) {
+            return Wholeness.WHOLE;
+        }
+
         /** The log is not trimmed past this, whatever its consumers say. */
         default long neededFrom() {
             return Long.MAX_VALUE;
@@ -171,7 +176,7 @@ public final class Store<M extends StateMachine> {
         schedule = new SnapshotSchedule(host);
         Folder marks = host.folder(marksPath(service));
         startMark = new Mark(marks, ".start");
-        archivedMark = new Mark(marks, ".archived");
+        archivedMark = new Mark(marks, ArchiveVisits.MARK);
         tail = new TailCopy(marks, options);
         taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, tail, this::tellNotes);
         retention = new Retention(host, service, owner, graceNanos);
@@ -506,7 +511,12 @@ public final class Store<M extends StateMachine> {
 
     /** Whether this copy could do without the others. */
     public boolean isWhole() {
-        return wholeness() == Wholeness.WHOLE;
+        return wholeness().isWhole();
+    }
+
+    /** Whether what consumers cannot read now may yet be mended. */
+    public boolean isMending() {
+        return isArchived() ? !isWhole() : !wholeness().hasLog();
     }
 
     public Wholeness wholeness() {
@@ -516,8 +526,7 @@ public final class Store<M extends StateMachine> {
         if (!scrubber.isWhole() || !schedule.hasFirst()) {
             return scrubber.hasHole() ? Wholeness.LOG_HOLE : Wholeness.LOG_UNCHECKED;
         }
-        // An archive of the funds log may have been turned on late, and then lacks its start for good.
-        return archiver != null && isArchived() ? archiver.wholeness(log) : Wholeness.WHOLE;
+        return archiver != null ? archiver.wholeness(log) : owner.shippedWholeness(log);
     }
 
     /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */

@@ -10,12 +10,15 @@ import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
+import kestrel.platform.Disk;
 import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated world with room for three processes that hold logs, and for tools that consume them. */
 public final class Rig {
@@ -52,9 +55,18 @@ public final class Rig {
 
     /** Starts a process that holds a copy of a tape, and lets it open its files. */
     public Tape tape(String process, String service) {
+        return tape(process, service, null);
+    }
+
+    /** The same, for a ledger with an archive. */
+    Tape twin(String process, Disk archive) {
+        return tape(process, ServiceNames.SETTLEMENT, archive);
+    }
+
+    private Tape tape(String process, String service, @Nullable Disk archive) {
         Tape tape = world.host(process)
                 .start(platform -> new Tape(
-                        new Mesh(platform, tuned, process), world.host(process).disk(), service));
+                        new Mesh(platform, tuned, process), world.host(process).disk(), service, archive));
         await(() -> tape.store().log() != null || tape.store().needsSnapshot());
         return tape;
     }

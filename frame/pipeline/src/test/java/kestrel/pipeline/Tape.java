@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import kestrel.log.Archive;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
@@ -57,12 +59,25 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     long neededOnceKnown = Long.MAX_VALUE;
     private long needed = Long.MAX_VALUE;
 
-    Tape(Mesh mesh, Disk disk, String service) {
+    Tape(Mesh mesh, Disk disk, String service, @Nullable Disk archiveDisk) {
         this.mesh = mesh;
         mesh.listen();
-        host = new Host(mesh, disk);
+        Archive archive = null;
+        if (archiveDisk == null) {
+            host = new Host(mesh, disk);
+        } else {
+            Folder ledger = new Folder(archiveDisk, "ledger", mesh.spec().id());
+            host = new Host(mesh, new Folder(disk, "", mesh.spec().id()), ledger);
+            host.visitArchive();
+            archive = new Archive(ledger, mesh.self());
+        }
         store = new Store<>(
-                host, service, new LogOptions(512, 512, 0), service.equals(GRACED) ? 30_000_000_000L : 0, null, this);
+                host,
+                service,
+                new LogOptions(512, 512, 0),
+                service.equals(GRACED) ? 30_000_000_000L : 0,
+                archive,
+                this);
         host.add(service, this);
     }
 

@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -9,12 +10,12 @@ import kestrel.log.ArchiveTail;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
-import kestrel.log.Mark;
 import kestrel.log.Segments;
+import kestrel.pipeline.ArchiveVisits;
 import kestrel.pipeline.Host;
-import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import kestrel.platform.Worker;
@@ -35,7 +36,12 @@ final class LogShipper {
     /** Less than {@code down} waits before it kills. */
     private static final long STOP_NANOS = 15_000_000_000L;
 
-    private record Shipped(@Nullable Cursor reached, String problem) {}
+    /** A visit costs a sync of the data folder, which the log's own can wait behind. */
+    private static final long VISIT_NANOS = 10_000_000_000L;
+
+    private record Shipped(@Nullable Cursor reached, String problem) {
+        static final Shipped AWAY = new Shipped(null, ArchiveVisits.AWAY + ArchiveVisits.REMEDY);
+    }
 
     private final Host host;
     private final ArchiveTail archive;
@@ -43,11 +49,10 @@ final class LogShipper {
     private final boolean keepsAll;
     private final Block scratch = new Block(256 * 1024);
 
-    /** Some position that this member has shipped, which follows the last backup if any does. */
-    private final Mark shippedMark;
-
     private final Worker worker;
     private final ShippedScrubber scrubber;
+    /** Those who asked while it was failing, and wait for the next try. */
+    private final List<Consumer<String>> auditors = new ArrayList<>();
     /** Where the latest backups end, oldest first. */
     private List<Long> backups = List.of();
 
@@ -56,15 +61,15 @@ final class LogShipper {
     /** Only the worker uses it. */
     private long droppedBefore;
 
+    private long visitAt;
     private boolean busy;
     private boolean failing;
 
-    LogShipper(Host host, ArchiveTail archive, String service, List<String> peers) {
+    LogShipper(Host host, ArchiveTail archive, List<String> peers) {
         this.host = host;
         this.archive = archive;
-        shippedMark = new Mark(host.folder(Store.marksPath(service)), ".shipped");
         worker = host.platform().newWorker("shipper");
-        scrubber = new ShippedScrubber(host, archive, worker, peers, this::isAway);
+        scrubber = new ShippedScrubber(host, archive, worker, peers);
         paceNanos = archive.growsInPlace() ? FOLDER_PACE_NANOS : BUCKET_PACE_NANOS;
         keepsAll = host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) != 0;
     }
@@ -88,10 +93,28 @@ final class LogShipper {
         return roomy || keepsAll || backups.isEmpty() ? next() : Math.max(next(), backups.getLast());
     }
 
+    /** Whether the log and the archive together have all that follows the last backup. */
+    Wholeness wholeness(Log log, long settled) {
+        if (backups.isEmpty() || backups.getLast() >= settled) {
+            return Wholeness.WHOLE;
+        }
+        if (failing || scrubber.hasGap()) {
+            return Wholeness.ARCHIVE_HOLE;
+        }
+        return scrubber.hasReadFrom(backups.getLast()) && !isOvertaken(log)
+                ? Wholeness.WHOLE
+                : Wholeness.ARCHIVE_UNCHECKED;
+    }
+
+    /** As when the log has been begun afresh from another member's snapshot. */
+    private boolean isOvertaken(Log log) {
+        return !backups.isEmpty() && log.start() > Math.max(next(), backups.getLast());
+    }
+
     /** Reads all that follows the last backup in the archive, and describes where that fails; an empty text means nowhere. */
     void verify(Consumer<String> done) {
         if (failing) {
-            done.accept("it cannot be written to");
+            auditors.add(done);
         } else if (backups.isEmpty() || shipped == null) {
             done.accept("");
         } else {
@@ -112,13 +135,20 @@ final class LogShipper {
     }
 
     private void shipIfDue(long nowNanos, Log log, long settled) {
-        if (busy || nowNanos < dueAt || next() >= settled) {
+        if (busy || (auditors.isEmpty() && (nowNanos < dueAt || next() >= settled))) {
             return;
         }
         busy = true;
+        List<Consumer<String>> asking = List.copyOf(auditors);
+        auditors.clear();
+        boolean leavesGap = isOvertaken(log);
         worker.submit(plan(log, settled), result -> {
             busy = false;
             onShipped(result);
+            if (leavesGap) {
+                scrubber.suspect();
+            }
+            asking.forEach(failing ? auditor -> auditor.accept("it cannot be written to") : this::verify);
             // Members that share an archive take turns by chance, and each finds most of its work done.
             long pause = paceNanos / 2 + host.platform().random().nextLong(paceNanos / 2);
             dueAt = host.platform().nanos() + (failing || next() >= settled ? pause : 0);
@@ -151,33 +181,28 @@ final class LogShipper {
         long end =
                 Math.min(settled, Objects.requireNonNullElse(segments.starts().higher(segment), settled));
         Cursor known = shipped != null && shipped.position() >= segment ? shipped : null;
-        long lastBackup = keepsAll || backups.isEmpty() ? 0 : backups.getLast();
+        long nowNanos = host.platform().nanos();
+        boolean visits = failing || known == null || known.position() == segment || nowNanos >= visitAt;
+        visitAt = visits ? nowNanos + VISIT_NANOS : visitAt;
         List<Long> kept = keepsAll ? List.of() : backups;
         return () -> {
             try {
-                boolean hasShipped = shippedMark.get().orElse(0) > lastBackup;
-                if (isAway(lastBackup)) {
-                    return new Shipped(
-                            null, "it is empty, so its storage is away; bring that back, or take a new backup");
+                if (!host.archiveVisits.isThere()) {
+                    return Shipped.AWAY;
                 }
                 if (!makeRoom(kept)) {
                     return new Shipped(null, "its device is nearly full; free space, or take a new backup");
                 }
                 Cursor from = known != null ? known : segments.startCursor(segment);
                 Cursor reached = from == null ? null : archive.extend(segments, from, end, scratch);
-                if (!hasShipped && reached != null && reached.position() > Math.max(lastBackup, position)) {
-                    shippedMark.set(reached.position());
+                if (!(visits && reached != null ? host.archiveVisits.onUse() : host.archiveVisits.isThere())) {
+                    return Shipped.AWAY;
                 }
                 return new Shipped(reached, "the log after position " + position + " does not read back");
             } catch (UncheckedIOException e) {
                 return new Shipped(null, String.valueOf(e.getMessage()));
             }
         };
-    }
-
-    /** Storage that is not mounted looks like an empty folder. This blocks. */
-    private boolean isAway(long lastBackup) {
-        return shippedMark.get().orElse(0) > lastBackup && archive.isEmpty();
     }
 
     /** What follows the older backup is kept too, in case the newer is lost, unless space is short. */

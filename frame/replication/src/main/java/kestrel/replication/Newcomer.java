@@ -147,7 +147,7 @@ final class Newcomer {
         long nowNanos = group.host.platform().nanos();
         if (nowNanos >= tickAt) {
             tickAt = nowNanos + Upkeep.TICK_NANOS / 2;
-            ready = hasKeptUp(source, state, nowNanos) && store.isWhole();
+            ready = hasKeptUp(source, state, nowNanos) && store.wholeness().hasLog();
             source.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
         }
         return isAtFork(log, state) ? begin(split, log) : Outcome.WAITS;

@@ -16,6 +16,7 @@ import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
@@ -111,7 +112,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 group.peers.stream().map(Group.Peer::link).toList(),
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
         announcer = new Announcer(host.mesh(), leaders);
-        shipper = new LogShipper(host, archiveTail, ServiceNames.funds(partition), peers());
+        shipper = new LogShipper(host, archiveTail, peers());
         Tuning tuning = host.tuning();
         int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
         // Spares count against the budget, and trimming does not free them.
@@ -442,6 +443,14 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     @Override
     public void verifyShipped(Consumer<String> done) {
         shipper.verify(done);
+    }
+
+    @Override
+    public Wholeness shippedWholeness(Log opened) {
+        if (newcomer != null) {
+            return Wholeness.WHOLE;
+        }
+        return consumers() == null ? Wholeness.ARCHIVE_UNCHECKED : shipper.wholeness(opened, store.settled());
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import kestrel.log.ArchiveTail;
 import kestrel.log.Block;
 import kestrel.log.Log;
@@ -37,9 +36,6 @@ final class ShippedScrubber {
     private final ArchiveTail archive;
     private final Worker worker;
     private final List<String> peers;
-    /** Is given the last backup, on the worker. */
-    private final LongPredicate isAway;
-
     private final Block block = new Block(0);
     private final List<Consumer<String>> auditors = new ArrayList<>();
 
@@ -55,9 +51,10 @@ final class ShippedScrubber {
     private boolean busy;
     private boolean restart;
     private boolean hasGap;
+    /** The backup from which a pass has read it all. */
+    private long readFrom = -1;
 
-    ShippedScrubber(Host host, ArchiveTail archive, Worker worker, List<String> peers, LongPredicate isAway) {
-        this.isAway = isAway;
+    ShippedScrubber(Host host, ArchiveTail archive, Worker worker, List<String> peers) {
         this.host = host;
         this.archive = archive;
         this.worker = worker;
@@ -66,6 +63,16 @@ final class ShippedScrubber {
 
     boolean hasGap() {
         return hasGap;
+    }
+
+    boolean hasReadFrom(long lastBackup) {
+        return readFrom == lastBackup;
+    }
+
+    /** Entries have been left out of the archive. */
+    void suspect() {
+        readFrom = -1;
+        restart = true;
     }
 
     /** Reads it all now, and describes where that fails; an empty text means nowhere. */
@@ -78,7 +85,7 @@ final class ShippedScrubber {
     void giveUp(String problem) {
         restart = false;
         tellAuditors(problem);
-        restart = true;
+        suspect();
     }
 
     /** The archive should hold all from {@code lastBackup} to {@code shipped}. */
@@ -135,7 +142,8 @@ final class ShippedScrubber {
         position = block.end();
         chain = OptionalInt.of(block.chainAt(position));
         busy = false;
-        dueAt = host.bookScrub(bytes, hasGap || !auditors.isEmpty() ? Long.MAX_VALUE : 0);
+        long awaitedBytes = hasReadFrom(backup) ? 0 : passEnd - backup;
+        dueAt = host.bookScrub(bytes, hasGap || !auditors.isEmpty() ? Long.MAX_VALUE : awaitedBytes);
     }
 
     private void finishPass(long nowNanos) {
@@ -144,6 +152,7 @@ final class ShippedScrubber {
             host.platform().note("the archived funds log is whole again");
         }
         tellAuditors("");
+        readFrom = backup;
         passEnd = -1;
         dueAt = nowNanos
                 + Math.max(host.tuning().nanos(Setting.SCRUB_INTERVAL_MS), REST_PER_WORK * (nowNanos - passStartedAt));
@@ -186,10 +195,9 @@ final class ShippedScrubber {
 
     private void write() {
         long at = position;
-        long lastBackup = backup;
         attempt(
                 () -> {
-                    if (isAway.test(lastBackup)) {
+                    if (!host.archiveVisits.isThere()) {
                         return false;
                     }
                     archive.mend(block);

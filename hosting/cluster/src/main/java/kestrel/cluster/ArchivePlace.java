@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -115,16 +116,28 @@ public final class ArchivePlace {
         Disk local = new FolderDisk(folder);
         BucketDisk bucket = disk(spec);
         int copied = 0;
-        for (String log : local.list("")) {
-            if (log.equals("ledger") || ServiceNames.isService(log)) {
-                Segments from = new Segments(new Folder(local, log, clusterId));
-                Archive to = new Archive(new Folder(bucket, log, clusterId), "upload-" + UUID.randomUUID());
-                for (long start : from.starts()) {
-                    copied += upload(from, start, to, !log.equals("ledger")) ? 1 : 0;
-                }
+        for (String log : logsIn(local)) {
+            Segments from = new Segments(new Folder(local, log, clusterId));
+            Archive to = new Archive(new Folder(bucket, log, clusterId), "upload-" + UUID.randomUUID());
+            for (long start : from.starts()) {
+                copied += upload(from, start, to, !log.equals("ledger")) ? 1 : 0;
             }
         }
         return copied;
+    }
+
+    public boolean hasSegmentsInFolder() {
+        Disk local = new FolderDisk(folder);
+        return logsIn(local).stream()
+                .anyMatch(log -> !new Segments(new Folder(local, log, clusterId))
+                        .starts()
+                        .isEmpty());
+    }
+
+    private static List<String> logsIn(Disk archive) {
+        return archive.list("").stream()
+                .filter(name -> name.equals("ledger") || ServiceNames.isService(name))
+                .toList();
     }
 
     /** Entries are compared, and not names, since the funds log's last file grows after it has been copied. */

@@ -71,7 +71,7 @@ public record ProcessState(
                 : status.services().stream()
                         .filter(service -> service.wholeness().isHole())
                         .map(service -> service.service() + " on " + name() + " "
-                                + service.wholeness().describe())
+                                + service.wholeness().describe(service.service()))
                         .toList();
     }
 

@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.runtime.FolderDisk;
@@ -18,6 +21,8 @@ public final class VolatileStorage {
     private static final Set<String> FILE_SYSTEMS = Set.of("tmpfs", "devtmpfs", "ramfs", "rootfs");
     private static final String DEVICES = "/dev/z?ram[0-9]+";
 
+    private static final int ARCHIVE_PATIENCE_SECONDS = 3;
+
     private VolatileStorage() {}
 
     /**
@@ -26,11 +31,14 @@ public final class VolatileStorage {
      * @throws CommandException if any other cluster's would
      */
     public static Optional<String> check(ClusterFolder folder, List<ProcessSpec> processes) {
-        Optional<String> found = processes.stream()
+        List<ProcessSpec> keepers = processes.stream()
                 .filter(process -> process.role() != Role.GATEWAY)
+                .toList();
+        Optional<String> found = keepers.stream()
                 .flatMap(process -> places(folder, process.name()).stream())
                 .flatMap(place -> describe(place).stream())
-                .findFirst();
+                .findFirst()
+                .or(() -> keepers.isEmpty() ? Optional.empty() : describeArchive(folder));
         if (found.isPresent() && !folder.file().test()) {
             throw new CommandException(found.get() + "; move it to a disk. Only a test cluster starts there");
         }
@@ -49,10 +57,21 @@ public final class VolatileStorage {
                             .filter(service -> Files.isSymbolicLink(service) || isMount(service))
                             .forEach(places::add);
         }
-        if (new ArchivePlace(folder).bucket().isEmpty()) {
-            places.add(folder.archiveDir());
-        }
         return places;
+    }
+
+    private static Optional<String> describeArchive(ClusterFolder folder) {
+        return new ArchivePlace(folder).bucket().isPresent()
+                ? Optional.empty()
+                : unlessItHangs(() -> describe(folder.archiveDir()));
+    }
+
+    /** A network's file system blocks while its server is away. Memory does not, and trading needs no archive. */
+    static Optional<String> unlessItHangs(Supplier<Optional<String>> look) {
+        return CompletableFuture.supplyAsync(
+                        look, Thread.ofPlatform().name("archive-check").daemon()::start)
+                .completeOnTimeout(Optional.empty(), ARCHIVE_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     /** Cheaper than asking for its file system, which reads the whole mount table. */

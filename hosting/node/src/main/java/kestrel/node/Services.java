@@ -59,14 +59,18 @@ final class Services implements Agent {
         disk = data.disk();
         this.leaders = leaders;
         this.condition = condition;
-        host = new Host(mesh, data);
-        condition.watchDisk(host);
-        errands = new BatchErrands(new BatchFinder(mesh, leaders));
         ProcessSpec process = mesh.spec().process(mesh.self());
         int partition = process.partition();
-        if (process.role() == Role.FUNDS) {
-            Folder archived = new Folder(
-                    archiveDisk, ServiceNames.funds(partition), mesh.spec().id());
+        boolean funds = process.role() == Role.FUNDS;
+        Folder archived = new Folder(
+                archiveDisk,
+                funds ? ServiceNames.funds(partition) : "ledger",
+                mesh.spec().id());
+        host = new Host(mesh, data, archived);
+        host.visitArchive();
+        condition.watchDisk(host);
+        errands = new BatchErrands(new BatchFinder(mesh, leaders));
+        if (funds) {
             Archive archive =
                     host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) == 0 ? null : new Archive(archived, mesh.self());
             replica = new Replica(
@@ -83,7 +87,7 @@ final class Services implements Agent {
             twins = new Twins(
                     host,
                     leaders,
-                    new Archive(new Folder(archiveDisk, "ledger", mesh.spec().id()), mesh.self()),
+                    new Archive(archived, mesh.self()),
                     new Folder(archiveDisk, "ledger-index", mesh.spec().id()),
                     quirks);
         }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import kestrel.audit.Survey;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ProcessState;
+import kestrel.cluster.ThisMachine;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Vital;
@@ -56,10 +57,17 @@ public final class Readiness {
     /** Fails, with the reason, if the site's time runs out first. */
     public static void await(Site site, String name) {
         ProcessSpec process = site.folder.member(name);
-        // No part of a bucket goes with a process.
-        Predicate<Wholeness> enough =
-                new ArchivePlace(site.folder).bucket().isPresent() ? Wholeness::hasLog : Wholeness.WHOLE::equals;
+        Predicate<Wholeness> enough = enoughToLose(site, process);
         await(site, name, readiness -> readiness.obstacle(process).or(() -> readiness.dataObstacle(process, enough)));
+    }
+
+    /** No part of a bucket goes with a process. But its host's folder may have what has yet to be moved there, unknown to any process. */
+    private static Predicate<Wholeness> enoughToLose(Site site, ProcessSpec process) {
+        ArchivePlace place = new ArchivePlace(site.folder);
+        if (place.bucket().isEmpty()) {
+            return Wholeness::isWhole;
+        }
+        return ThisMachine.hosts(process) && !place.hasSegmentsInFolder() ? Wholeness::hasLog : Wholeness.WHOLE::equals;
     }
 
     /** As {@link #await}, for a process that keeps its disk and its archive. One that does not serve may be what the others wait for, and a restart may be what brings an archive back. */
@@ -111,7 +119,7 @@ public final class Readiness {
                             .isEmpty()) {
                 flaws.add(service + " on " + holder + " "
                         + copy.filter(ServiceStatus::live)
-                                .map(status -> status.wholeness().describe())
+                                .map(status -> status.wholeness().describe(service))
                                 .orElse("is not live"));
             }
         }

@@ -212,6 +212,30 @@ class BucketArchiveTest {
         }
     }
 
+    @Test
+    void aTwinMayNotGoWhileItsFolderHasWhatTheBucketLacks() throws IOException {
+        try (TestCluster cluster = new TestCluster(
+                scratch.resolve("moving"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=200")) {
+            cluster.upAndFund();
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "moving").output();
+            while (cluster.logOf("settlement-1", "settlement").start() == 0
+                    || cluster.logOf("settlement-0", "settlement").start() == 0) {
+                cluster.trade(1000);
+            }
+            cluster.succeed("down");
+            cluster.succeed("up");
+
+            TestCluster.await(() -> {
+                Invocation asked = cluster.run("ready-to-stop", "settlement-0", "--timeout=0.2");
+                assertThat(asked.err()).contains("in vain");
+                return asked.err().contains("cannot read part of the ledger");
+            });
+
+            cluster.succeed("archive");
+            cluster.succeed("ready-to-stop", "settlement-0");
+        }
+    }
+
     private Invocation useBucket(TestCluster cluster, String bucket, String secret) throws IOException {
         return useBucket(cluster, bucket, secret, "venue");
     }

@@ -83,6 +83,7 @@ class WholeCopiesTest {
                 cluster.trade(1000);
             }
             assertThat(cluster.succeed("status")).contains(HOLE);
+            cluster.succeed("ready-to-stop", "settlement-0");
         }
     }
 
@@ -105,6 +106,39 @@ class WholeCopiesTest {
             TestCluster.await(() -> cluster.run("audit").code() == 0);
             cluster.succeed("down");
             assertThat(Invocation.ofLine(restore).err())
+                    .contains("the rest is from")
+                    .doesNotContain("a gap");
+        }
+    }
+
+    @Test
+    void aBackupDoesNotMakeAnUnmountedArchivePassForTheStorage(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir.resolve("k"))) {
+            cluster.upAndFund();
+            cluster.succeed("backup", "--to=" + dir.resolve("monday"));
+            cluster.trade(100);
+            cluster.succeed("down");
+            Path storage = Files.move(cluster.folder.archiveDir(), dir.resolve("storage"));
+            Path mountPoint = Files.createDirectory(cluster.folder.archiveDir());
+
+            cluster.succeed("up");
+            cluster.succeed("backup", "--to=" + dir.resolve("tuesday"));
+            cluster.trade(100);
+            TestCluster.await(() -> {
+                Invocation asked = cluster.run("ready-to-stop", "funds-0", "--timeout=0.2");
+                assertThat(asked.err()).contains("in vain");
+                return asked.err().contains("cannot read part of the funds log in its archive");
+            });
+            cluster.succeed("down");
+            assertThat(mountPoint.resolve("funds-0")).doesNotExist();
+
+            cluster.deleteArchiveFolder();
+            Files.move(storage, mountPoint);
+            cluster.succeed("up");
+            cluster.succeed("ready-to-stop", "funds-0");
+            cluster.succeed("down");
+            assertThat(Invocation.ofLine("restore --from " + dir.resolve("tuesday"))
+                            .err())
                     .contains("the rest is from")
                     .doesNotContain("a gap");
         }

@@ -32,7 +32,7 @@ public record ServiceStatus(
         String deadEnd,
         List<Snapshots.Kept> snapshots) {
     public boolean whole() {
-        return wholeness == Wholeness.WHOLE;
+        return wholeness.isWhole();
     }
 
     /** What a member holds that has lost its log, and has not recovered, vouches for nothing. So no tool may count on it. */

@@ -1,12 +1,14 @@
 package kestrel.pipeline.health;
 
-/** Whether a copy of a service could do without the others. No copy is let go until another is {@link #WHOLE}. */
+import kestrel.pipeline.spec.ServiceNames;
+
+/** Whether a copy of a service could do without the others. No copy is let go until another {@link #isWhole}. */
 public enum Wholeness {
     LOG_HOLE("lacks part of its log, and is mending it from the other copies; keep them"),
     LOG_UNCHECKED("has yet to check its log and take a snapshot"),
-    ARCHIVE_HOLE(
-            "cannot read part of the ledger in its archive; keep the other twins, and check the archive's storage"),
+    ARCHIVE_HOLE("cannot read part of %s in its archive; keep the other copies, and check the archive's storage"),
     ARCHIVE_UNCHECKED("has yet to read its archive through"),
+    ARCHIVE_LOSS("cannot read part of %s in its archive, and no other copy has it; put it back from a backup"),
     WHOLE("is whole");
 
     private final String words;
@@ -20,12 +22,17 @@ public enum Wholeness {
         return this != LOG_HOLE && this != LOG_UNCHECKED;
     }
 
+    /** Whether it has all that any copy has. */
+    public boolean isWhole() {
+        return this == WHOLE || this == ARCHIVE_LOSS;
+    }
+
     public boolean isHole() {
-        return this == LOG_HOLE || this == ARCHIVE_HOLE;
+        return this == LOG_HOLE || this == ARCHIVE_HOLE || this == ARCHIVE_LOSS;
     }
 
     /** The rest of a sentence about a copy. */
-    public String describe() {
-        return words;
+    public String describe(String service) {
+        return words.formatted(service.equals(ServiceNames.SETTLEMENT) ? "the ledger" : "the funds log");
     }
 }

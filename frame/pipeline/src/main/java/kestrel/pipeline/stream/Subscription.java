@@ -318,7 +318,7 @@ final class Subscription {
     }
 
     private void endUnread() {
-        StreamEnd failure = source.store().isWhole() ? StreamEnd.UNREADABLE : StreamEnd.REPAIRING;
+        StreamEnd failure = source.store().isMending() ? StreamEnd.REPAIRING : StreamEnd.UNREADABLE;
         end(isTrimmed() ? StreamEnd.TRIMMED : failure);
     }
 

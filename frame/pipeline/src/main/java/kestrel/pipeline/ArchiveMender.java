@@ -1,0 +1,195 @@
+package kestrel.pipeline;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import kestrel.log.Archive;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one gap of an archive at a time from the other copies, or learns that none of them has its entries. */
+final class ArchiveMender {
+    private static final int READ_BYTES = 256 * 1024;
+
+    /**
+     * What cannot be read from {@code first} on.
+     *
+     * @param end where the next file starts
+     * @param fileEnd where the damaged file ends. A patch hides the rest of that file, so it must cover it
+     */
+    record Gap(Cursor first, long end, long fileEnd) {}
+
+    sealed interface Outcome {
+        record Mended() implements Outcome {}
+
+        record Failed() implements Outcome {}
+
+        /** No copy has anything more of the gap than this one, and one of them has what follows {@code next}. */
+        record Lost(Cursor next, Set<String> witnesses) implements Outcome {}
+    }
+
+    private final Host host;
+    private final Store<?> store;
+    private final Archive archive;
+    private final ArchiveGuard guard;
+    private final long segmentBytes;
+    private final Block block = new Block(0);
+    private String helper = "";
+
+    ArchiveMender(Host host, Store<?> store, Archive archive, ArchiveGuard guard, long segmentBytes) {
+        this.host = host;
+        this.store = store;
+        this.archive = archive;
+        this.guard = guard;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /** @param witnesses those who have said before that they lack it. Their word stands while they are silent. */
+    void mend(Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
+        new Attempt(gap, witnesses, done).askAll();
+    }
+
+    private final class Attempt {
+        private final Gap gap;
+        private final Set<String> witnesses;
+        private final Consumer<Outcome> done;
+        private final ArrayDeque<String> unasked = new ArrayDeque<>();
+        /** How far the patch reaches. */
+        private Cursor at;
+
+        private @Nullable Cursor next;
+
+        Attempt(Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
+            this.gap = gap;
+            this.witnesses = new HashSet<>(witnesses);
+            this.done = done;
+            at = gap.first();
+        }
+
+        void askAll() {
+            unasked.clear();
+            for (String peer : store.peers()) {
+                if (peer.equals(helper)) {
+                    unasked.addFirst(peer);
+                } else {
+                    unasked.addLast(peer);
+                }
+            }
+            askNext();
+        }
+
+        private void askNext() {
+            String peer = unasked.poll();
+            if (peer == null) {
+                giveUp();
+                return;
+            }
+            Encoder question = new Encoder().text(store.service()).varint(gap.end());
+            at.write(question);
+            host.mesh().link(peer).call(MessageType.READ_ARCHIVED, question, answer -> onAnswer(peer, answer));
+        }
+
+        private void onAnswer(String peer, @Nullable Decoder answer) {
+            if (answer == null || !answer.hasRemaining()) {
+                askNext();
+            } else if (answer.u8() == CopyServer.BLOCK) {
+                helper = peer;
+                block.read(answer);
+                onWorker(() -> patch() ? true : null, _ -> goOn());
+            } else {
+                Remains theirs = Remains.read(answer);
+                // What follows the damage in their file is not given up, although only a person could make use of it.
+                if (theirs.fileEnd() <= Math.max(at.position(), gap.fileEnd())) {
+                    witnesses.add(peer);
+                    next = earlier(theirs.next());
+                } else {
+                    witnesses.remove(peer);
+                }
+                askNext();
+            }
+        }
+
+        private boolean patch() {
+            if (!guard.mayWrite(0)) {
+                return false;
+            }
+            archive.patch(gap.first(), block);
+            return true;
+        }
+
+        /** The rest of a damaged file can be read again once the chain is known, and the others may lack some of it. */
+        private void goOn() {
+            at = block.endCursor();
+            witnesses.clear();
+            next = null;
+            long enough = Math.max(gap.first().position() + segmentBytes, gap.fileEnd());
+            if (at.position() >= Math.min(gap.end(), enough)) {
+                keep();
+            } else if (at.position() >= gap.fileEnd()) {
+                askAll();
+            } else {
+                Cursor from = at;
+                onWorker(() -> archive.readAfter(from, gap.end(), READ_BYTES, block) && patch(), own -> {
+                    if (own) {
+                        goOn();
+                    } else {
+                        askAll();
+                    }
+                });
+            }
+        }
+
+        private void keep() {
+            onWorker(
+                    () -> {
+                        archive.keep(gap.first());
+                        return new Outcome.Mended();
+                    },
+                    done);
+        }
+
+        private void giveUp() {
+            Log log = store.log();
+            boolean begun = !at.equals(gap.first());
+            if (log == null || !witnesses.containsAll(store.peers()) || (begun && at.position() < gap.fileEnd())) {
+                done.accept(new Outcome.Failed());
+            } else if (begun) {
+                keep();
+            } else {
+                Segments own = log.segments();
+                long position = at.position();
+                onWorker(
+                        () -> guard.mayWrite(0) ? Remains.after(position, archive.segments(), own) : null,
+                        remains -> done.accept(new Outcome.Lost(earlier(remains.next()), witnesses)));
+            }
+        }
+
+        private Cursor earlier(Cursor other) {
+            return next == null || other.position() < next.position() ? other : next;
+        }
+
+        /** The attempt fails if the task gives null, or if the archive cannot be reached. */
+        private <T> void onWorker(Supplier<@Nullable T> task, Consumer<? super T> then) {
+            host.archiveWorker()
+                    .submit(
+                            () -> {
+                                try {
+                                    return Optional.ofNullable(task.get());
+                                } catch (UncheckedIOException _) {
+                                    return Optional.<T>empty();
+                                }
+                            },
+                            result -> result.ifPresentOrElse(then, () -> done.accept(new Outcome.Failed())));
+        }
+    }
+}

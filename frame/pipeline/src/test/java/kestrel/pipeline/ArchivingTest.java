@@ -1,0 +1,205 @@
+package kestrel.pipeline;
+
+import static java.util.stream.LongStream.rangeClosed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import kestrel.log.Cursor;
+import kestrel.log.Segments;
+import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.stream.StreamSpec;
+import kestrel.pipeline.stream.Upstream;
+import kestrel.simworld.SimDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two twins of a ledger, whose consumer needs nothing, with an archive each or one between them. */
+class ArchivingTest {
+    private static final List<String> NAMES = List.of("a", "b");
+
+    private final Rig rig = new Rig(1);
+    private final SimDisk ofA = rig.world.host("a").disk("archive");
+    private SimDisk ofB = rig.world.host("b").disk("archive");
+    private final Upstream stream =
+            rig.tool(() -> {}).open(StreamSpec.prompt(ServiceNames.SETTLEMENT), NAMES, Cursor.START);
+    private List<Tape> twins = List.of();
+    private long lastStamp;
+
+    @Test
+    void twinsThatHaveNeverArchivedKeepTheirLogsWhileTheStorageIsUnmounted() {
+        start(true);
+        SimDisk.Image storage = ofA.image();
+        ofA.wipe();
+
+        record();
+        assertThat(twins).allMatch(twin -> twin.status().start() == 0);
+        assertThat(ofA.list("")).isEmpty();
+
+        ofA.restore(storage);
+        awaitTrimming();
+    }
+
+    @Test
+    void anOlderCopyUnderTheMountPointIsNotTakenForTheArchive() {
+        start(true);
+        record();
+        awaitTrimming();
+        stop();
+        SimDisk.Image older = ofA.image();
+        start(true);
+        SimDisk.Image storage = ofA.image();
+        ofA.restore(older);
+        List<String> held = ofA.files("ledger");
+        long trimmed = twins.getFirst().status().start();
+
+        record();
+        assertThat(ofA.files("ledger")).isEqualTo(held);
+        assertThat(twins.getFirst().status().start()).isEqualTo(trimmed);
+        assertThat(twins).allMatch(twin -> twin.status().wholeness() == Wholeness.ARCHIVE_HOLE);
+
+        ofA.restore(storage);
+        awaitTrimming();
+    }
+
+    @Test
+    void storageThatIsLostIsReplacedOnceTheMarksAreDeleted() {
+        start(false);
+        record();
+        awaitTrimming();
+        ofA.wipe();
+        record();
+        assertThat(ofA.list("")).isEmpty();
+
+        SimDisk data = rig.world.host("a").disk();
+        List.of("marks/archive", "marks/settlement").stream()
+                .flatMap(folder -> data.files(folder).stream())
+                .filter(file -> file.endsWith(ArchiveVisits.MARK))
+                .forEach(data::delete);
+
+        awaitTrimming();
+        assertThat(ofA.files("ledger")).contains(ofB.files("ledger").getFirst());
+    }
+
+    @Test
+    void aTwinThatFirstStartedOnTheMountPointTakesTheStorageThatHasTheLedger() {
+        start(false);
+        stop();
+        Tape b = rig.twin("b", ofB);
+        b.record(rangeClosed(1, 200));
+        rig.await(() -> ofB.files("ledger").size() > 2);
+        stop();
+        rig.twin("a", ofB).record(rangeClosed(1, 200));
+        rig.runMillis(1000);
+
+        assertThat(ofB.files("visits/a")).isNotEmpty();
+    }
+
+    @Test
+    void archivesThatAreDamagedAtDifferentPlacesOfOneFileMendEachOther() {
+        start(false);
+        record();
+        awaitTrimming();
+        stop();
+        String file = ofA.files("ledger").get(1);
+        ofA.flipBit(file, Segments.HEADER_BYTES + 100, 0);
+        ofB.flipBit(file, Segments.HEADER_BYTES + 400, 0);
+
+        start(false);
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatNoCopyHasLeavesThemWholeUntilItIsPutBackWithOne(boolean shared) {
+        start(shared);
+        record();
+        awaitTrimming();
+        stop();
+        List<String> files = ofA.files("ledger");
+        String lost = files.get(1);
+        byte[] bytes = ofA.readAll(lost);
+        ofA.delete(lost);
+        ofB.delete(lost);
+        if (!shared) {
+            ofB.delete(files.get(2));
+            ofB.delete(files.get(4));
+        }
+        Map<String, Integer> sizes = sizes(ofA);
+
+        start(shared);
+        awaitAll(Wholeness.ARCHIVE_LOSS);
+        assertThat(twins).allMatch(twin -> twin.status().whole());
+        assertThat(sizes(ofB)).isEqualTo(sizes);
+
+        ofA.create(lost).write(0, bytes, 0, bytes.length);
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @Test
+    void aGapIsNotGivenUpOnTheWordOfATwinWhoseStorageIsAway() {
+        start(false);
+        record();
+        awaitTrimming();
+        stop();
+        ofA.delete(ofA.files("ledger").get(1));
+        SimDisk.Image storage = ofB.image();
+        ofB.wipe();
+
+        start(false);
+        assertThat(twins).noneMatch(twin -> twin.status().whole());
+
+        ofB.restore(storage);
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @Test
+    void aTwinThatLacksTheRestOfADamagedFileIsNotWhole() {
+        start(false);
+        record();
+        awaitTrimming();
+        stop();
+        String file = ofA.files("ledger").get(1);
+        ofA.flipBit(file, Segments.HEADER_BYTES + 100, 0);
+        ofB.delete(file);
+
+        start(false);
+        assertThat(twins.getLast().status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
+    }
+
+    private void start(boolean shared) {
+        ofB = shared ? ofA : ofB;
+        twins = List.of(rig.twin("a", ofA), rig.twin("b", ofB));
+        rig.runMillis(5000);
+    }
+
+    private void stop() {
+        NAMES.forEach(name -> rig.world.host(name).kill());
+    }
+
+    private void record() {
+        twins.forEach(twin -> twin.record(rangeClosed(lastStamp + 1, lastStamp + 200)));
+        lastStamp += 200;
+        rig.runMillis(500);
+        stream.pin(Tape.CONSUMER, twins.getFirst().visible());
+        rig.runMillis(5000);
+    }
+
+    private void awaitTrimming() {
+        rig.await(() -> twins.stream()
+                .allMatch(twin -> twin.status().start() > twin.visible() - 1024
+                        && twin.status().wholeness() == Wholeness.WHOLE));
+    }
+
+    private void awaitAll(Wholeness wanted) {
+        rig.await(() -> twins.stream().allMatch(twin -> twin.status().wholeness() == wanted));
+    }
+
+    private static Map<String, Integer> sizes(SimDisk archive) {
+        return archive.files("ledger").stream()
+                .collect(Collectors.toMap(file -> file, file -> archive.readAll(file).length));
+    }
+}

@@ -83,7 +83,8 @@ class AuditTest {
         try (TestVenue venue = new TestVenue(path, ARCHIVING, true);
                 RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
             tradeUntilLogsAreTrimmed(venue, cluster);
-            Path obstacle = Files.createFile(Files.createDirectories(venue.archiveDir("matching-0")).resolve("ledger"));
+            Path obstacle = Files.createFile(
+                    Files.createDirectories(venue.archiveDir("matching-0")).resolve("ledger"));
             int settlement = venue.placement().settlementIndex();
             venue.operate(new MoveTwin(settlement, "settlement-0", "matching-0"));
             TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()

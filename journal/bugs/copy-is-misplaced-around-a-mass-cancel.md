@@ -34,6 +34,7 @@ So each doubt needs an answer that is true in both histories.
 `Precedence` gives each request a source, a stamp and a bound by the venue's clock. Stamps are compared only within a source: `MsgSeqNum` for a FIX session, dates for a key.
 Across sources, the copy's lower bound must be after the other's acceptance. The FIX door no longer dates first sendings, or breaks ties.
 Ids are only ever a second sign, and none once funds has seen that they come from two counters. A mass cancel that the leader has refused leaves what its key placed afterwards.
+The first form of that also spared an earlier order that had been refused with it and resent. Now only an unmarked order counts, whose id is above all that were refused.
 
 **Not taken.** A new final reason, at once: it is false for a later copy, and clients of 0.4.0 cannot decode it. Ignoring ids altogether: a firm that dates each order as it
 makes it could not quote for 5 s after each of its own mass cancels. So one wrong placing remains possible, in which two statements of one key are false together: its

@@ -16,4 +16,9 @@ its key would break the promise that any key may send a copy.
 **Cost.** One SHA-256 block for each row, on the leader. A small batch takes two of `held_batches` where it took one. A client of the binary protocol whose chunks
 are not whole blocks can repeat them only with the key that first sent them. Rows that an earlier release decided have no digest, and are still taken on trust.
 
+**Why that stays.** Of such a batch, funds has only the digest that its sender claimed, its count of rows and its failures. That state is the same whether the rows were honest or forged.
+A repeat's rows cannot be held to the claimed digest, which the protocol leaves to the sender, and would show only that the repeat is honest. The rows are in the ledger alone, which has no index by reference.
+To call every such repeat `too_old` would take the answer from every honest reference, and leave unfinished batches unfinishable. A repeat moves nothing, and no forgery can be made since the
+upgrade. One from before shows in `kestrel ledger`, as a reference with other rows than its owner sent.
+
 **Tests.** `RepeatedBatchTest`. All four cases fail without the comparison.

@@ -16,3 +16,6 @@ would be simpler, but a clock that is a little fast would then get a lost order 
 refused one, lifts the fence as before.
 
 **Tests.** `ProxyTest.aFirmThatDatesEveryOrderTradesOnOnceItHasHeard` and `aDateThatAFastClockCouldHaveGivenOnAnEarlierConnectionMarksACopy`.
+
+**Why the cost stays.** An order that was lost on the earlier connection, from a clock that is ahead, has the same bytes as a new one from a right clock. Arrivals
+show only that a clock is at least so far ahead, and never that it is no further. The first must not be placed, so both are refused, which is true of both.

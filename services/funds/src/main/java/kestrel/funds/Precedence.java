@@ -44,19 +44,19 @@ final class Precedence {
     /** Those of the orders that a mass cancel's first copy would have taken, as far as that is known. */
     int[] scopeOf(Attachment from, Request massCancel, int[] orders) {
         return massCancel.options.once() && massCancel.resent
-                ? refusals.withoutLaterOrders(from.throttle.keyTag, massCancel, orders)
+                ? refusals.withoutLaterOrders(from, massCancel, orders)
                 : orders;
     }
 
     void onRefused(Attachment from, Request request) {
         if (request.options.once() && request.action != Action.CANCEL) {
-            refusals.add(from.throttle.keyTag, request);
+            refusals.add(from, request);
         }
     }
 
     void onAccepted(Attachment from, Request request, int subject) {
         if (request.action == Action.NEW) {
-            refusals.onOrderAccepted(from.throttle.keyTag, request);
+            refusals.onOrderAccepted(from, request);
         } else if (request.action == Action.REPLACE && request.options.once() && subject != RecordTable.NONE) {
             recorder.noteReplace(subject, accepted(from, request, 0), isNewest(request));
         }

@@ -6,6 +6,7 @@ import kestrel.protocol.Request;
 import kestrel.state.RecordTable;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * What this leader has lately refused of the requests marked once. A refusal shows where the request belongs in funds' own
@@ -14,28 +15,38 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class Refusals {
     private static final int MAX_ENTRIES = 1 << 16;
 
+    /** With the ids of the orders that its key has surely first sent since. */
+    private record MassCancel(long id, int session, long number, LongHashSet later) {}
+
     private final FundsState state;
     /** By account. */
     private final Long2LongHashMap highestIds = new Long2LongHashMap(0);
     /** By account and id, for first copies: what they had come after. */
     private final Long2LongHashMap versions = new Long2LongHashMap(0);
-    /** By account and key: a refused mass cancel and every order since, each with its place in their order, by id. */
-    private final Long2ObjectHashMap<Long2LongHashMap> places = new Long2ObjectHashMap<>();
+    /** The latest, by account and key. */
+    private final Long2ObjectHashMap<MassCancel> massCancels = new Long2ObjectHashMap<>();
 
-    private int lastPlace;
+    private int massCancelEntries;
 
     Refusals(FundsState state) {
         this.state = state;
     }
 
-    void add(long keyTag, Request request) {
+    void add(Attachment from, Request request) {
         if (request.action == Action.MASS_CANCEL) {
-            Long2LongHashMap known =
-                    places.computeIfAbsent(keyOf(request.account, keyTag), _ -> new Long2LongHashMap(0));
-            if (!known.containsKey(request.clientOrderId)) {
-                place(known, request);
+            long key = keyOf(request.account, from.throttle.keyTag);
+            MassCancel known = massCancels.get(key);
+            if (known == null || known.id != request.clientOrderId) {
+                massCancels.put(
+                        key,
+                        new MassCancel(request.clientOrderId, from.shortNumber, request.number, new LongHashSet()));
+                countEntry();
             }
             return;
+        }
+        if (highestIds.size() >= MAX_ENTRIES) {
+            // They rely on the ids that are about to be forgotten.
+            massCancels.clear();
         }
         put(highestIds, request.account, Math.max(highestIds.get(request.account), request.clientOrderId));
         long version = request.resent ? 0 : versionFor(request);
@@ -44,22 +55,28 @@ final class Refusals {
         }
     }
 
-    void onOrderAccepted(long keyTag, Request order) {
-        Long2LongHashMap known = places.isEmpty() ? null : places.get(keyOf(order.account, keyTag));
-        if (known != null) {
-            place(known, order);
+    /** An order that is resent, tried again, or has waited in its session's line may be from before the mass cancel. */
+    void onOrderAccepted(Attachment from, Request order) {
+        MassCancel known = massCancels.isEmpty() ? null : massCancels.get(keyOf(order.account, from.throttle.keyTag));
+        if (known != null
+                && order.options.once()
+                && !order.resent
+                && order.clientOrderId > highestIds.get(order.account)
+                && (from.shortNumber != known.session || order.number > known.number)) {
+            known.later.add(order.clientOrderId);
+            countEntry();
         }
     }
 
-    /** Leaves out the orders that the key has placed since an earlier copy of this mass cancel was refused. */
-    int[] withoutLaterOrders(long keyTag, Request massCancel, int[] orders) {
-        Long2LongHashMap known = places.get(keyOf(massCancel.account, keyTag));
-        if (known == null || !known.containsKey(massCancel.clientOrderId)) {
+    /** Leaves out the orders that the key has first sent since an earlier copy of this mass cancel was refused. */
+    int[] withoutLaterOrders(Attachment from, Request massCancel, int[] orders) {
+        MassCancel known = massCancels.get(keyOf(massCancel.account, from.throttle.keyTag));
+        if (known == null || known.id != massCancel.clientOrderId) {
             return orders;
         }
-        long place = known.get(massCancel.clientOrderId);
         return Arrays.stream(orders)
-                .filter(order -> state.orders.isRemoving(order) || known.get(state.orders.clientOrderId(order)) < place)
+                .filter(order ->
+                        state.orders.isRemoving(order) || !known.later.contains(state.orders.clientOrderId(order)))
                 .toArray();
     }
 
@@ -79,11 +96,10 @@ final class Refusals {
         return state.receipts.successors.versionFor(request, target);
     }
 
-    private void place(Long2LongHashMap known, Request request) {
-        known.put(request.clientOrderId, ++lastPlace);
-        if (lastPlace == MAX_ENTRIES) {
-            places.clear();
-            lastPlace = 0;
+    private void countEntry() {
+        if (++massCancelEntries == MAX_ENTRIES) {
+            massCancels.clear();
+            massCancelEntries = 0;
         }
     }
 

@@ -117,7 +117,8 @@ final class RepeatCheck {
      */
     @Nullable
     Reason holdBack(Attachment from, Request request) {
-        if (!request.options.once() || !request.resent) {
+        // A paused partition refuses all, and what it noted now would not reach the one that is being split off.
+        if (!request.options.once() || !request.resent || state.isPaused()) {
             return null;
         }
         Receipt mark = receipts.lookUp(-request.account, request.clientOrderId);

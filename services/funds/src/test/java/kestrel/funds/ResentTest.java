@@ -144,9 +144,9 @@ class ResentTest extends Story {
         group.pressure = Reason.DISK_FULL;
         assertThat(answers(massCancel(2, BTC_USD))).containsExactly("disk_full");
         group.pressure = null;
-        answers(buy(1, BTC_USD, 1, 1));
+        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
         FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, ANN, ANN), 5)
-                .send(buy(3, BTC_USD, 1, 1));
+                .send(buy(3, BTC_USD, 1, 1).with(ONCE));
         venue.run();
         assertThat(answers(resent(massCancel(2, BTC_USD), UNDATED))).containsExactly("locked 1");
         assertThat(openIds()).containsExactly(1L);
@@ -155,6 +155,18 @@ class ResentTest extends Story {
         assertThat(openIds())
                 .as("a date alone spares nothing, as its clock may be behind")
                 .isEmpty();
+    }
+
+    @Test
+    void butItTakesThoseThatWereFirstSentBeforeIt() {
+        group.pressure = Reason.DISK_FULL;
+        assertThat(answers(buy(1, BTC_USD, 1, 1).with(ONCE), massCancel(4, BTC_USD)))
+                .containsOnly("disk_full");
+        group.pressure = null;
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1).with(ONCE), order(2, UNDATED), resent(massCancel(4, BTC_USD), UNDATED)))
+                .containsExactly("locked 1", "locked 1", "locked 2");
+        assertThat(openIds()).isEmpty();
     }
 
     @Test

@@ -11,6 +11,8 @@
 No rule can mend the second case without the firm's help. One firm lost the answer `false` and sends the call again; another got it, placed orders, and renews.
 The venue receives the same from both, and owes the first `false` and the second `true`.
 
+A first try asked about pauses as the call was served, and failed on real processes: a door's thread that had to start first came too late. A connection is now judged as it is accepted, and bytes as they are read.
+
 A call can still be overtaken unseen in the network, as any HTTP request can.
 
 **Not taken.** Dating each call by the venue's clock would also cover a stalled link to funds. It takes a second round trip, and a slow reply would make a prompt call look late.

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class Doors implements AutoCloseable {
     /** Threads for a door whose connections are independent of each other. */
     public static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
+
+    private static final AttributeKey<Long> WAITING_SINCE = AttributeKey.valueOf("waiting since");
 
     record Running(LoopThread thread, DoorLoop loop) {}
 
@@ -168,10 +171,20 @@ public final class Doors implements AutoCloseable {
         return memory;
     }
 
-    /** How long something that is read now may have lain in its socket. */
-    public long waitedNanos() {
+    /** How long what is now read from the channel may have lain in its socket. Its first request may be from before it was accepted. */
+    public long waitedNanos(Channel channel, boolean isFirstRequest) {
         long nowNanos = acceptor.loop.platform().nanos();
-        return nowNanos - pauses.earliestArrivalNanos(nowNanos);
+        Long beforeAccept = isFirstRequest ? channel.attr(WAITING_SINCE).get() : null;
+        return nowNanos - (beforeAccept != null ? beforeAccept : pauses.earliestArrivalNanos(nowNanos));
+    }
+
+    /** A door's thread may be slow to come to a connection that has waited through a pause. */
+    void onAccepted(Channel channel) {
+        long nowNanos = acceptor.loop.platform().nanos();
+        long earliestNanos = pauses.earliestArrivalNanos(nowNanos);
+        if (earliestNanos < nowNanos) {
+            channel.attr(WAITING_SINCE).set(earliestNanos);
+        }
     }
 
     public Site site() {

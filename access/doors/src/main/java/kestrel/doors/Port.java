@@ -95,6 +95,7 @@ final class Port extends ChannelInboundHandlerAdapter {
             return;
         }
         try {
+            doors.onAccepted(channel);
             deal(channel);
         } catch (RuntimeException | Error e) {
             channel.unsafe().closeForcibly();

@@ -40,7 +40,7 @@ final class Api {
                         exchange.login(),
                         exchange::client,
                         "",
-                        exchange.connection::waitedNanos),
+                        shift.nanos() - exchange.arrivedNanos),
                 body -> {
                     Json out = shift.json().object();
                     body.accept(shift.markets(), out);

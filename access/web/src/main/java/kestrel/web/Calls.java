@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import kestrel.client.AccountOrders;
 import kestrel.client.Client;
@@ -47,7 +46,7 @@ final class Calls {
             Login login,
             Supplier<Client> client,
             String defaultTimer,
-            LongSupplier waitedNanos) {
+            long waitedNanos) {
         long account = fields.has(Field.ACCOUNT) ? fields.count(Field.ACCOUNT) : 0;
         Markets listed = shift.markets();
         int pair = fields.has(Field.PAIR) ? listed.pairOrCode(fields.text(Field.PAIR)) : Request.ALL_PAIRS;
@@ -92,7 +91,7 @@ final class Calls {
                                 name(fields.text(Field.TIMER, defaultTimer)),
                                 timeout(fields),
                                 token(fields, shift),
-                                waitedNanos.getAsLong())
+                                waitedNanos)
                         .thenApply(Calls::timer);
             case CANCEL_ON_DISCONNECT ->
                 client.get()

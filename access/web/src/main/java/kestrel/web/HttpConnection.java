@@ -58,6 +58,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     private long readingSinceNanos;
     private long changedNanos;
     private long answeredNanos = NOT_STARTED;
+    private long arrivedNanos;
     /** Of the request that is being read. */
     private int headerLines;
 
@@ -97,10 +98,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         });
     }
 
-    /** How long the request that is being served may have lain unread. A client sends it only once the one before is answered. */
-    long waitedNanos() {
-        long waited = shift.loop.doors().waitedNanos();
-        return answeredNanos == NOT_STARTED ? waited : Math.min(waited, shift.nanos() - answeredNanos);
+    /** The earliest time at which the bytes that were last read can have come. */
+    long arrivedNanos() {
+        return arrivedNanos;
     }
 
     /** The key that the connection counts for, if it has shown one. */
@@ -165,7 +165,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         }
         serving = null;
         changedNanos = shift.nanos();
-        answeredNanos = waiting.isEmpty() ? changedNanos : answeredNanos;
+        answeredNanos = changedNanos;
         footprint.onWrite(response.content().readableBytes());
         if (closing) {
             stopListening();
@@ -372,6 +372,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
                 return;
             }
             readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
+            boolean isFirst = answeredNanos == NOT_STARTED;
+            arrivedNanos = shift.nanos() - shift.loop.doors().waitedNanos(channel, isFirst);
+            // A client sends a request only once the one before is answered, unless it pipelines.
+            arrivedNanos = isFirst ? arrivedNanos : Math.max(arrivedNanos, answeredNanos);
             context.fireChannelRead(bytes);
         }
     }

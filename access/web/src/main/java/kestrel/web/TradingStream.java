@@ -313,7 +313,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         takenBytes += bytes;
         CompletableFuture<Calls.Body> answer;
         try {
-            answer = Calls.make(operation, fields, shift, socket.login, () -> client, session, () -> 0);
+            answer = Calls.make(operation, fields, shift, socket.login, () -> client, session, 0);
         } catch (RuntimeException e) {
             giveBack(bytes);
             throw e;

@@ -128,6 +128,13 @@ final class Inbound {
         char type = message.type();
         boolean resetsOwn = type == FIX44MsgTypes.SequenceReset && !isSet(message, FIX44Tags.GapFillFlag);
         boolean resetsBoth = type == FIX44MsgTypes.Logon && isSet(message, FIX44Tags.ResetSeqNumFlag);
+        // QuickFIX/J can end a resend with a gap fill of nothing, and then gives its next message the same number.
+        if (type == FIX44MsgTypes.SequenceReset
+                && !resetsOwn
+                && isSet(message, FIX44Tags.PossDupFlag)
+                && Fields.parse(message.asSent(FIX44Tags.NewSeqNo)) == seq) {
+            return;
+        }
         boolean inTurn = seq == expected && !resetsOwn && !resetsBoth;
         expected += inTurn ? 1 : 0;
         try {

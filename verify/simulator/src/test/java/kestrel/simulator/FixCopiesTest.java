@@ -88,6 +88,12 @@ class FixCopiesTest extends FixScene {
     }
 
     @Test
+    void aResendThatEndsWithAGapFillOfNothingLeavesItsNumberToTheNextOrder() {
+        ann.write(ann.nextOut, "35=4|43=Y|123=Y|36=" + ann.nextOut);
+        ann.send(buy("a", 1, 1, 10)).expectOnly("150=0|11=a");
+    }
+
+    @Test
     void aMassCancelThatHasBegunIsCompleted() {
         ScriptedFirm firm = limited(firm("SLOW"), 5).logOn(0, "");
         for (int account = 10; account < 24; account++) {

@@ -196,7 +196,7 @@ final class ScriptedFirm {
         return requireNonNull(requireNonNull(line).link);
     }
 
-    private void write(long seq, String fields) {
+    void write(long seq, String fields) {
         byte[] bytes = FixEngine.frame(fields, firm, target, seq, time(Duration.ZERO), 0);
         Connection link = link();
         host.post(() -> {

@@ -166,7 +166,7 @@ final class FundsLeader implements Leadership {
                             caller,
                             envelope,
                             chunk.callId(),
-                            () -> transfers.submit(caller, envelope, chunk, () -> false));
+                            () -> transfers.submit(caller, envelope, chunk, () -> sessions.hasLostItsSession(caller)));
                 case Call.SessionTransfers(long session, Call.Transfers chunk) ->
                     limited(
                             caller,

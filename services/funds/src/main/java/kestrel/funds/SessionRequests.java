@@ -3,6 +3,8 @@ package kestrel.funds;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import kestrel.funds.calls.KeyOrders;
 import kestrel.funds.tables.Sessions;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Attaches, fences and evicts sessions, and lets through only the requests of each one's latest attach. */
 public final class SessionRequests {
+    private static final int MAX_LOSERS = 1 << 14;
+
     private final Sessions sessions;
     private final Fences fences;
     private final KeyOrders keyOrders;
@@ -29,6 +33,9 @@ public final class SessionRequests {
     private final RequestQueues queues;
     private final Capacity capacity;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
+    /** The connections that have lately lost a session to another. */
+    private final SequencedSet<Caller> losers = new LinkedHashSet<>();
+
     private final RequestRun reader = new RequestRun();
     private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
     private final Request[] group =
@@ -81,6 +88,7 @@ public final class SessionRequests {
                 evict(sessions.evictions.victimForSession(keyTag, attachments::containsKey));
             }
             tellDisplaced(slot, caller);
+            losers.remove(caller);
             slot = recorder.attach(keyTag, attach.session(), attach.epoch());
             keyOrders.onAttached(slot, keyTag);
             detach(slot);
@@ -89,6 +97,7 @@ public final class SessionRequests {
             tellOfFence(slot);
         } else if (attachment(slot, caller.origin(), caller.connection(), attach.epoch()) == null) {
             status = Status.STALE_EPOCH;
+            noteLoser(caller);
         }
         reply(caller, attach.session(), attach.epoch(), slot, status);
     }
@@ -108,6 +117,11 @@ public final class SessionRequests {
     public boolean isDisplaced(Caller caller, long sessionId) {
         int slot = sessionId == 0 ? NONE : sessions.find(caller.keyTag(), sessionId);
         return slot != NONE && attachment(slot, caller.origin(), caller.connection(), sessions.epoch(slot)) == null;
+    }
+
+    /** The same for a call that cannot name a session: whether its connection has lost one, and has no other. */
+    boolean hasLostItsSession(Caller caller) {
+        return losers.contains(caller) && attachments.values().stream().noneMatch(each -> each.caller.equals(caller));
     }
 
     /** For a timer that has fired. See {@link Fences}. */
@@ -218,6 +232,7 @@ public final class SessionRequests {
     }
 
     void onOriginClosed(int origin) {
+        losers.removeIf(caller -> caller.origin() == origin);
         for (var each = attachments.values().iterator(); each.hasNext(); ) {
             Attachment attachment = each.next();
             if (attachment.caller.origin() == origin) {
@@ -286,6 +301,14 @@ public final class SessionRequests {
         Attachment earlier = attachments.get(slot);
         if (earlier != null && !earlier.caller.isAt(successor.origin(), successor.connection())) {
             reply(earlier.caller, earlier.sessionId, sessions.epoch(slot), slot, Status.STALE_EPOCH);
+            noteLoser(earlier.caller);
+        }
+    }
+
+    private void noteLoser(Caller caller) {
+        losers.addLast(caller);
+        if (losers.size() > MAX_LOSERS) {
+            losers.removeFirst();
         }
     }
 

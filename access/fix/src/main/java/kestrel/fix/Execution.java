@@ -239,7 +239,9 @@ final class Execution {
         if (order.price() != 0) {
             wire.put(FIX44Tags.Price, order.price(), tick);
         }
-        boolean ended = status == OrdStatusValues.Canceled || status == OrdStatusValues.Expired;
+        boolean ended = status == OrdStatusValues.Canceled
+                || status == OrdStatusValues.Expired
+                || status == OrdStatusValues.Calculated;
         wire.put(FIX44Tags.LeavesQty, ended ? 0 : order.total() - order.filled(), lot)
                 .put(FIX44Tags.CumQty, order.filled(), lot);
         wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);

@@ -410,9 +410,11 @@ final class OrderEntry {
     }
 
     void deny(Ticket ticket, Reason reason) {
-        rejects.deny(ticket, reason);
-        release(ticket, reason == Reason.DUPLICATE_ID);
-        finish(ticket, true);
+        undecided.add(ticket);
+        rejects.deny(ticket, reason, () -> {
+            release(ticket, reason == Reason.DUPLICATE_ID);
+            finish(ticket, true);
+        });
     }
 
     /** A ClOrdID that another request had first goes back to what it meant. */

@@ -1,5 +1,6 @@
 package kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.state.RecordTable.NONE;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
@@ -18,16 +19,22 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Words;
+import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to requests that had no effect. Each one's Text starts with the venue's word for the reason. */
 final class Rejects {
     private static final String NO_ORDER = "NONE";
 
+    /** The standard's OrdStatus for an unknown order. */
+    private static final char NOT_KNOWN = OrdStatusValues.Rejected;
+
     private final SessionContext context;
     private final MessageStore store;
+    private final Inquiries inquiries;
 
-    Rejects(SessionContext context, MessageStore store) {
+    Rejects(SessionContext context, MessageStore store, Inquiries inquiries) {
+        this.inquiries = inquiries;
         this.context = context;
         this.store = store;
     }
@@ -50,8 +57,25 @@ final class Rejects {
         store.targets.remove(requestId);
     }
 
+    /** {@code done} runs once the answer is stored, which for a cancel or replace may be in a later turn. */
+    void deny(Ticket ticket, Reason reason, Runnable done) {
+        if (!ticket.is(FIX44MsgTypes.OrderCancelRequest) && !ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)) {
+            deny(ticket, reason);
+            done.run();
+        } else if (statusOf(ticket) != NOT_KNOWN) {
+            denyChange(ticket, reason, null);
+            done.run();
+        } else {
+            inquiries.ask(ticket.account, ticket.target, fate -> {
+                denyChange(ticket, reason, fate);
+                done.run();
+            });
+        }
+    }
+
+    /** For any request but a cancel or replace. */
     void deny(Ticket ticket, Reason reason) {
-        String text = Words.of(reason) + (reason.retryable() ? " retry=Y" : "");
+        String text = textOf(reason);
         if (ticket.is(FIX44MsgTypes.NewOrderSingle) && reason == Reason.DUPLICATE_ID) {
             denyDuplicate(ticket, text);
         } else if (ticket.is(FIX44MsgTypes.NewOrderSingle)) {
@@ -59,9 +83,6 @@ final class Rejects {
         } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
             PlainMessage report = massReport(ticket, '0').put(FIX44Tags.Text, text);
             store.send(reason == Reason.UNKNOWN_PAIR ? report.put(FIX44Tags.MassCancelRejectReason, '1') : report);
-        } else if (ticket.is(FIX44MsgTypes.OrderCancelRequest) || ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)) {
-            int code = reason == Reason.DUPLICATE_ID ? CxlRejReasonValues.DuplicateClOrdID : CxlRejReasonValues.Other;
-            cancelReject(ticket, null, code, text);
         } else {
             business(
                     ticket,
@@ -102,7 +123,7 @@ final class Rejects {
             text += " locked=" + context.markets().amountText(asset, request.locked) + " asset="
                     + context.markets().asset(asset).name();
         }
-        cancelReject(ticket, done.order, code, text);
+        cancelReject(ticket, done.order == null ? statusOf(ticket) : Execution.openStatus(done.order), code, text);
     }
 
     /** A report that is about no accepted order. */
@@ -211,22 +232,51 @@ final class Rejects {
         return order != null ? order.label() : ended != null ? ended.state().label() : "";
     }
 
-    private void cancelReject(Ticket ticket, @Nullable OrderState order, int code, String text) {
-        int row = store.orders.find(ticket.account, ticket.target);
-        EndedOrders.Ended ended = store.ended.find(ticket.account, ticket.target);
-        char status = OrdStatusValues.Rejected;
-        String orderId = Long.toString(ticket.target);
-        if (order != null) {
-            status = Execution.openStatus(order);
-        } else if (row != NONE) {
-            status = store.orders.state(row).filled() == 0 ? OrdStatusValues.New : OrdStatusValues.PartiallyFilled;
-        } else if (ended != null) {
-            status = ended.status();
-        } else if (store.sent.labelOf(ticket.account, ticket.target) != null) {
-            status = OrdStatusValues.PendingNew;
-        } else {
-            orderId = NO_ORDER;
+    /** An OrderCancelReject must state the order's status, so where nobody can tell it, another message says no. */
+    private void denyChange(Ticket ticket, Reason reason, @Nullable Fate ofTarget) {
+        char status = statusOf(ticket);
+        if (status == NOT_KNOWN && ofTarget == null) {
+            business(ticket, BusinessRejectReasonValues.Other, textOf(reason));
+            return;
         }
+        status = status == NOT_KNOWN && ofTarget != null ? statusOf(ofTarget) : status;
+        int code = reason == Reason.DUPLICATE_ID
+                ? CxlRejReasonValues.DuplicateClOrdID
+                : status == NOT_KNOWN ? CxlRejReasonValues.UnknownOrder : CxlRejReasonValues.Other;
+        cancelReject(ticket, status, code, textOf(reason));
+    }
+
+    /** Of the ticket's target, as far as the session knows. */
+    private char statusOf(Ticket ticket) {
+        int row = store.orders.find(ticket.account, ticket.target);
+        if (row != NONE) {
+            return store.orders.state(row).filled() == 0 ? OrdStatusValues.New : OrdStatusValues.PartiallyFilled;
+        }
+        EndedOrders.Ended ended = store.ended.find(ticket.account, ticket.target);
+        if (ended != null) {
+            return ended.status();
+        }
+        return store.sent.labelOf(ticket.account, ticket.target) == null ? NOT_KNOWN : OrdStatusValues.PendingNew;
+    }
+
+    private static char statusOf(Fate fate) {
+        if (fate.action() != Action.NEW) {
+            return NOT_KNOWN;
+        }
+        return switch (fate.state()) {
+            case UNKNOWN, REJECTED -> NOT_KNOWN;
+            case PENDING, ACCEPTED -> OrdStatusValues.PendingNew;
+            case OPEN -> Execution.openStatus(fate.order());
+            case DONE -> Execution.finalStatus(requireNonNull(fate.outcome()));
+        };
+    }
+
+    private static String textOf(Reason reason) {
+        return Words.of(reason) + (reason.retryable() ? " retry=Y" : "");
+    }
+
+    private void cancelReject(Ticket ticket, char status, int code, String text) {
+        String orderId = status == NOT_KNOWN ? NO_ORDER : Long.toString(ticket.target);
         store.send(new PlainMessage(FIX44MsgTypes.OrderCancelReject)
                 .put(FIX44Tags.OrderID, orderId)
                 .put(FIX44Tags.ClOrdID, ticket.clOrdId)

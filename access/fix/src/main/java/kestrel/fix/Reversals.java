@@ -42,7 +42,9 @@ final class Reversals {
     private static final class Found {
         final Report reversal;
         OrderState order = new OrderState("", 0, 0, 0, 0);
-        char status = OrdStatusValues.Canceled;
+        /** Calculated says that an order is over, and not how. */
+        char status = OrdStatusValues.Calculated;
+
         boolean hasOrder;
         boolean isOwn;
         boolean hasFill;
@@ -189,7 +191,7 @@ final class Reversals {
                 && execution.pair == reversal.pair) {
             found.order = execution.order;
             found.hasOrder = Execution.isFinal(execution.status);
-            found.status = found.hasOrder ? execution.status : OrdStatusValues.Canceled;
+            found.status = found.hasOrder ? execution.status : OrdStatusValues.Calculated;
             found.hasFill |= execution.type == ExecTypeValues.Trade && execution.tradeSeq == reversal.tradeSeq;
         }
     }

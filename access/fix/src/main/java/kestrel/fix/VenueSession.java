@@ -65,7 +65,7 @@ final class VenueSession implements ReportListener {
         this.store = store;
         reversals = new Reversals(this, context, store, logon.isDropCopy());
         fenceQuestions = new FenceQuestions(store, confirmations);
-        Rejects rejects = new Rejects(context, store);
+        Rejects rejects = new Rejects(context, store, new Inquiries(this));
         executions = new Executions(store, rejects, logon.isDropCopy());
         statusRequests = new StatusRequests(this, logon, store, rejects, context);
         repair = new GapRepair(this, context, logon, store);

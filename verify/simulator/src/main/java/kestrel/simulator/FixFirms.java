@@ -195,7 +195,10 @@ final class FixFirms {
 
         private void onMessage(Map<Integer, String> message) {
             String text = message.getOrDefault(58, "");
-            switch (message.getOrDefault(35, "")) {
+            // It stands for an OrderCancelReject whose order's status nobody could tell.
+            boolean turnsChangeDown = message.getOrDefault(372, "").matches("[FG]") && !text.startsWith("stale:");
+            String type = message.getOrDefault(35, "");
+            switch (type.equals("j") && turnsChangeDown ? "9" : type) {
                 case "8" -> {
                     books.onExecutionReport(message);
                     if (text.equals("missed") || text.startsWith("reversed")) {

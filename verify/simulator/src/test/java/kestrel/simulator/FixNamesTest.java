@@ -180,4 +180,27 @@ class FixNamesTest extends FixScene {
         bobSells(6, 10);
         ann.send(buy("a", 1, 3, 9)).expectOnly("150=F", "150=8|39=2|14=10");
     }
+
+    @Test
+    void aCancelRejectSaysWhatAnOrderFromElsewhereIs() {
+        ScriptedFirm other = firm("OTHER").logOn(1, "");
+        other.send(buy("filled", 1, 1, 12)).send(buy("begun", 1, 10, 11)).send(buy("resting", 1, 10, 10));
+        other.send(buy("gone", 1, 1, 9)).send(cancel("c", "gone", 1)).sync();
+        bobSells(1, 12);
+        bobSells(4, 11);
+
+        Map.of("filled", "2|102=99", "begun", "1|102=99", "resting", "0|102=99", "gone", "4|102=99", "none", "8|102=1")
+                .forEach((target, status) -> ann.send(replace("for " + target, target, 1, "10.5"))
+                        .expectOnly("35=9|58=off_tick*|39=" + status));
+    }
+
+    @Test
+    void aChangeIsRefusedWithoutAStatusIfNobodyCanTellIt() {
+        fromDesk(new Request().limit(1, 7, 1, Side.BUY, TimeInForce.GTC, 10, 10));
+        cluster.holders("shard-1").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        ann.send(onB(cancel("waits", "nothing", 1)));
+        run(3000);
+
+        ann.send(onB(replace("r", "7", 1, "11"))).expect("35=j|372=G|379=r|58=shard_recovering retry=Y");
+    }
 }

@@ -167,6 +167,16 @@ class FixResumeTest extends FixScene {
         }
     }
 
+    @Test
+    void aTradeCancelDoesNotGuessHowAForgottenOrderEnded() {
+        // Funds keeps no receipt of a plain order.
+        fromDesk(new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 10, 4));
+        bobSells(4, 10);
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        reverse(1);
+        copy.expectOnly("150=H|39=B|151=0");
+    }
+
     @Tag("slow")
     @Test
     void aSessionIsDroppedForRoomOnlyOnceItHasConfirmedItsFillsAndStillHearsOfTheirReversal() {

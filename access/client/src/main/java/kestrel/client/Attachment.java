@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Request;
@@ -17,6 +18,13 @@ final class Attachment {
     /** Puts a restarted client above whatever attaches its earlier run made after the checkpoint. */
     private static final long RESTART_EPOCH_GAP = 1_000_000;
 
+    /** How far it is with a partition that was away when the client became ready. */
+    private enum Late {
+        NO,
+        UNATTACHED,
+        UNCONFIRMED
+    }
+
     final Window window;
 
     private final int partition;
@@ -31,6 +39,7 @@ final class Attachment {
     private boolean attaching;
     private long highestAtStart = -1;
     private boolean started;
+    private Late late = Late.NO;
     private long nextToSend = 1;
     private @Nullable Fence fence;
     private boolean mayTakeOver = true;
@@ -48,11 +57,40 @@ final class Attachment {
 
     /** Whether new requests may be numbered: any that an earlier run of the session left open have their answers. */
     boolean isStarted() {
-        if (!started && highestAtStart >= 0 && !window.hasUnanswered()) {
+        if (!started && late == Late.NO && highestAtStart >= 0 && !window.hasUnanswered()) {
             window.skipTo(highestAtStart + 1);
             started = true;
         }
         return started;
+    }
+
+    /** The client's sender may now be replaced by a later one, so an attach that is still to come must not displace that. */
+    void onReady() {
+        if (!isStarted()) {
+            late = Late.UNATTACHED;
+            neverTakeOver();
+        }
+    }
+
+    /**
+     * Clocks order the epochs, so a late attach may have displaced a later client all the same. It counts only once the other
+     * partitions have shown that the session is still this client's.
+     */
+    static void vouchForLate(List<Attachment> all) {
+        for (int i = 0; i < all.size(); i++) {
+            Attachment each = all.get(i);
+            if (each.late == Late.UNATTACHED && each.highestAtStart >= 0) {
+                each.late = Late.UNCONFIRMED;
+                all.stream().filter(other -> other.started).forEach(Attachment::attachAgain);
+            } else if (each.late == Late.UNCONFIRMED
+                    && all.stream().noneMatch(other -> other.started && (other.attachDue || other.attaching))) {
+                each.late = Late.NO;
+            }
+        }
+    }
+
+    boolean isLate() {
+        return late != Late.NO;
     }
 
     boolean isWaiting() {
@@ -85,6 +123,11 @@ final class Attachment {
             epoch = parent.epoch;
             mayTakeOver = false;
         }
+    }
+
+    /** From now on it gets the session only if its epoch is the highest. */
+    void neverTakeOver() {
+        mayTakeOver = false;
     }
 
     @Nullable

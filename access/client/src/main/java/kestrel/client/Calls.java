@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -64,6 +65,11 @@ final class Calls {
                     || call instanceof AccountCall.CancelAfter;
         }
 
+        /** As opposed to renewing one. */
+        boolean setsTimer() {
+            return call instanceof AccountCall.CancelAfter timer && timer.token() != 0;
+        }
+
         boolean isTransfer() {
             return call instanceof Call.Transfers || call instanceof Call.SessionTransfers;
         }
@@ -83,6 +89,8 @@ final class Calls {
     private final Platform platform;
     private final Dialer gateway;
     private final long timeoutNanos;
+    private final boolean pacesTimers;
+    private final IntPredicate mayCall;
     private final Runnable wake;
     private final TreeMap<Long, Open> open = new TreeMap<>();
     private final TreeMap<Long, Open> unsent = new TreeMap<>();
@@ -93,10 +101,13 @@ final class Calls {
     private long lastId;
     private @Nullable ClientException failure;
 
-    Calls(Platform platform, Dialer gateway, long timeoutNanos, Runnable wake) {
+    /** Calls to a partition wait while {@code mayCall} is false for it. */
+    Calls(Platform platform, Dialer gateway, ClientOptions options, IntPredicate mayCall, Runnable wake) {
         this.platform = platform;
         this.gateway = gateway;
-        this.timeoutNanos = timeoutNanos;
+        timeoutNanos = options.callTimeoutNanos;
+        pacesTimers = options.pacesTimers;
+        this.mayCall = mayCall;
         this.wake = wake;
     }
 
@@ -207,6 +218,8 @@ final class Calls {
                     new ClientException(
                             Reason.OVERLOADED, "the timer may have been set, or have fired, while this call waited"),
                     1);
+        } else if (reason == Reason.RATE_LIMITED && pacesTimers && call.setsTimer()) {
+            remove(call).completeExceptionally(new ClientException(reason, "the key's rate allows no new timer now"));
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;
@@ -284,7 +297,7 @@ final class Calls {
             }
             if (call.retryNanos > nowNanos) {
                 due = Math.min(due, call.retryNanos);
-            } else {
+            } else if (mayCall.test(call.destination.getAsInt())) {
                 waiting.remove();
                 call.inFlight = true;
                 call.copiesSent++;

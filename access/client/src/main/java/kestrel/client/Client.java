@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -66,6 +67,8 @@ public final class Client implements Agent {
     private final Timers timers = new Timers(this::setTimer);
     private final Supplier<Checkpoint> checkpoints = this::checkpoint;
     private final long session;
+    private final OptionalLong rank;
+    private final @Nullable Accounts needed;
     /** With no earlier run whose requests must be answered first, it need not wait for a partition that is away. */
     private final boolean isNewSession;
 
@@ -101,8 +104,10 @@ public final class Client implements Agent {
         window = options.window;
         inOrder = options.inOrder;
         shared = options.shared;
+        rank = options.rank;
+        needed = options.needed;
         gateway = new Dialer(platform, options, new Inbox());
-        calls = new Calls(platform, gateway, options.callTimeoutNanos, this::wake);
+        calls = new Calls(platform, gateway, options, this::mayCall, this::wake);
         syncs = new Syncs(gateway);
         valve = new ReportValve(gateway);
         reporter = new Reporter(listener, accounts, options.promptAnswers, this::fateOfFirst, this::whileMidFrame);
@@ -166,7 +171,7 @@ public final class Client implements Agent {
         }
         Listing listing = markets().listing();
         Attachment attachment = attachments.get(listing.partitionOf(request.account));
-        boolean away = outages.refuses(attachment, request);
+        boolean away = attachment.isLate() || outages.refuses(attachment, request);
         // A partition that was added while the client ran takes requests once its attach has succeeded.
         if (!away && !attachment.isStarted()) {
             return false;
@@ -267,6 +272,14 @@ public final class Client implements Agent {
         return query(queries -> queries.listOrderPages(pages));
     }
 
+    /**
+     * For the venue's own doors: as {@link #listOrderPages}, from the partitions that may have these accounts. It waits for no
+     * shard, so a page may lack events that have been told.
+     */
+    public CompletableFuture<Void> listOrderPagesAtOnce(Accounts wanted, Consumer<AccountOrders> pages) {
+        return query(queries -> queries.listOrderPagesAtOnce(wanted, pages));
+    }
+
     /** How far the shards have got with all that funds has answered, and whether settlement has caught up. */
     public CompletableFuture<Reply.Progress> progress() {
         return query(Queries::progress);
@@ -345,8 +358,7 @@ public final class Client implements Agent {
     /** For the venue's own doors: one of the key's tapes, to be read and then perhaps taken over. */
     public CompletableFuture<RemoteTape> openTape(long name, long pass) {
         long writer = platform.random().nextLong();
-        return whenReady.thenCompose(
-                first -> RemoteTape.open(calls, first.listing().firstPartitions(), name, writer, pass));
+        return whenReady.thenCompose(first -> RemoteTape.open(calls, first.listing(), name, writer, pass));
     }
 
     /**
@@ -372,6 +384,11 @@ public final class Client implements Agent {
     public Proxy actFor(LongConsumer ask) {
         proxy = new Proxy(this, platform, attachments, timers, ask);
         return proxy;
+    }
+
+    /** For the venue's own doors: whether a funds partition that the client waits for is away, while others answer. */
+    public boolean isAway(int partition) {
+        return partition < attachments.size() && outages.isAway(attachments.get(partition));
     }
 
     public long reconnects() {
@@ -409,10 +426,16 @@ public final class Client implements Agent {
         long outageDue = outages.step(nowNanos, gateway.isImpaired());
         if (failure == null && !ready && isStarted()) {
             ready = true;
+            if (!isNewSession) {
+                attachments.forEach(Attachment::onReady);
+            }
             whenReady.complete(markets());
         }
         if (ready) {
             refuseUnsent();
+            if (needed != null) {
+                Attachment.vouchForLate(attachments);
+            }
         }
         if (proxy != null && failure == null) {
             proxy.step();
@@ -482,7 +505,23 @@ public final class Client implements Agent {
     private boolean isStarted() {
         return subscribed
                 && attachments.stream()
-                        .allMatch(attachment -> attachment.isStarted() || (isNewSession && outages.isAway(attachment)));
+                        .allMatch(attachment ->
+                                attachment.isStarted() || (outages.isAway(attachment) && canDoWithout(attachment)));
+    }
+
+    private boolean canDoWithout(Attachment absent) {
+        return isNewSession
+                || (needed != null
+                        && !needed.mayBeIn(
+                                attachments.indexOf(absent), markets().listing()));
+    }
+
+    /** Where the session may still be an earlier client's, what is read could be outdated by that one's requests. */
+    private boolean mayCall(int partition) {
+        return needed == null
+                || !ready
+                || partition >= attachments.size()
+                || attachments.get(partition).isStarted();
     }
 
     private void refuseUnsent() {
@@ -504,7 +543,11 @@ public final class Client implements Agent {
     }
 
     private Attachment newAttachment(int partition, long ofSession) {
-        return new Attachment(partition, ofSession, window, inOrder, platform.wallMicros());
+        Attachment made = new Attachment(partition, ofSession, window, inOrder, rank.orElseGet(platform::wallMicros));
+        if (rank.isPresent()) {
+            made.neverTakeOver();
+        }
+        return made;
     }
 
     private boolean stop(ClientException cause) {

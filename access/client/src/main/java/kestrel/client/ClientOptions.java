@@ -24,10 +24,12 @@ public final class ClientOptions {
     final String secret;
     Accounts accounts = Accounts.all();
     OptionalLong session = OptionalLong.empty();
+    OptionalLong rank = OptionalLong.empty();
     int window = 1 << 16;
     boolean inOrder;
     boolean shared;
     boolean promptAnswers;
+    boolean pacesTimers;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
     long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
@@ -37,6 +39,9 @@ public final class ClientOptions {
 
     @Nullable
     ReportCursor from;
+
+    @Nullable
+    Accounts needed;
 
     private @Nullable String authority;
     private boolean plaintext;
@@ -136,6 +141,15 @@ public final class ClientOptions {
     }
 
     /**
+     * For the venue's own doors: the client takes its session only from those of a lower rank, and otherwise stops as
+     * {@code session_taken}. Ranks are times in microseconds. Without one, whichever client attaches last has the session.
+     */
+    public ClientOptions rank(long micros) {
+        rank = OptionalLong.of(micros);
+        return this;
+    }
+
+    /**
      * For the venue's own doors: the session carries unrelated senders, so no timer fences it and no call depends on
      * it. It is off since a firm's own session needs both guards. It has no measured gain, and no journal entry; the
      * nearest is journal/http.md.
@@ -148,6 +162,21 @@ public final class ClientOptions {
     /** For the venue's own doors: a replace is accepted as soon as funds says so, without the side that its shard would add. */
     public ClientOptions promptAnswers() {
         promptAnswers = true;
+        return this;
+    }
+
+    /** For the venue's own doors: setting a timer fails at once as {@code rate_limited}, so that the door chooses which goes next. */
+    public ClientOptions pacesTimers() {
+        pacesTimers = true;
+        return this;
+    }
+
+    /**
+     * For the venue's own doors: a client that takes a session over waits for an absent partition only if that may have one of
+     * these accounts. Until it has the session in a partition, it refuses requests for that one, and its calls wait.
+     */
+    public ClientOptions needsOnly(Accounts accountsNeeded) {
+        needed = accountsNeeded;
         return this;
     }
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
@@ -95,11 +96,21 @@ final class Queries {
     }
 
     CompletableFuture<Void> listOrderPages(Consumer<AccountOrders> pages) {
+        return list(pages, this::orderPage);
+    }
+
+    CompletableFuture<Void> listOrderPagesAtOnce(Accounts wanted, Consumer<AccountOrders> pages) {
         return list(
                 pages,
-                (partition, cursor) -> calls.make(partition, id -> new Call.ListOrders(id, cursor), Reply.Orders.class)
-                        .thenApply(page ->
-                                new Page<>(List.of(new AccountOrders(page.trueAt(), page.rows())), page.nextCursor())));
+                (partition, cursor) -> wanted.mayBeIn(partition, listing.get())
+                        ? orderPage(partition, cursor == 0 ? Call.ListOrders.AT_ONCE : cursor)
+                        : CompletableFuture.completedFuture(new Page<>(List.of(), 0)));
+    }
+
+    private CompletableFuture<Page<AccountOrders>> orderPage(int partition, int cursor) {
+        return calls.make(partition, id -> new Call.ListOrders(id, cursor), Reply.Orders.class)
+                .thenApply(
+                        page -> new Page<>(List.of(new AccountOrders(page.trueAt(), page.rows())), page.nextCursor()));
     }
 
     CompletableFuture<Reply.Progress> progress() {

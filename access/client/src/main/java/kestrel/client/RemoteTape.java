@@ -2,6 +2,7 @@ package kestrel.client;
 
 import java.util.concurrent.CompletableFuture;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
 
@@ -26,24 +27,41 @@ public final class RemoteTape {
         this.opened = opened;
     }
 
-    static CompletableFuture<RemoteTape> open(Calls calls, int partitions, long name, long writer, long pass) {
-        int partition = Math.floorMod(name, partitions);
+    public static int partitionOf(long name, Listing listing) {
+        return Math.floorMod(name, listing.firstPartitions());
+    }
+
+    static CompletableFuture<RemoteTape> open(Calls calls, Listing listing, long name, long writer, long pass) {
+        int partition = partitionOf(name, listing);
         return calls.make(
                         partition,
-                        id -> new TapeCall.Open(id, name, TapeCall.Open.READER, pass),
+                        id -> new TapeCall.Open(id, name, TapeCall.Open.READER, pass, 0),
                         TapeReply.Opened.class)
                 .thenApply(opened -> new RemoteTape(calls, partition, name, writer | 1, pass, opened));
     }
 
-    /** Makes the tape if need be, and fences its earlier writers. */
+    /**
+     * Makes the tape if need be, and fences its earlier writers. Fails as {@code stale} if another has taken it since this view
+     * of it. For the tape's present writer it changes nothing.
+     */
     public CompletableFuture<RemoteTape> takeOver() {
-        return calls.make(partition, id -> new TapeCall.Open(id, name, writer, pass), TapeReply.Opened.class)
+        return calls.make(
+                        partition,
+                        id -> new TapeCall.Open(id, name, writer, pass, opened.generation()),
+                        TapeReply.Opened.class)
                 .thenApply(taken -> {
                     if (taken.generation() == 0) {
                         throw new ClientException("at_capacity", "there is no room for another session of this key");
                     }
                     return new RemoteTape(calls, partition, name, writer, pass, taken);
                 });
+    }
+
+    /** For the tape's writer: the venue's time, at which it still is that. Fails as {@code stale} if it is not. */
+    public CompletableFuture<Long> confirm(long presentPass) {
+        return new RemoteTape(calls, partition, name, writer, presentPass, opened)
+                .takeOver()
+                .thenApply(RemoteTape::openedMicros);
     }
 
     /** The same tape and writer, through another client's calls. */

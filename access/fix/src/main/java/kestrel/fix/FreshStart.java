@@ -1,148 +1,208 @@
 package kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import kestrel.client.AccountOrders;
-import kestrel.client.Report;
+import kestrel.client.Client;
+import kestrel.client.ClientOptions;
 import kestrel.fix.wire.Kestrel;
-import kestrel.protocol.Request;
-import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.RecordTable;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a session's reports at the present. Its table is first made to agree with the venue's open orders, while the
- * events that arrive meanwhile wait. The orders come a page at a time, each true at a later place in the logs, so a row
- * notes which events it has had. A drop copy's reports start after the last page, so that none of them is missing.
+ * Starts a session's reports at the present. A client of its own notes a place in the logs and lists the open orders, which
+ * disturbs no connection that has the session. The events then go on from no later than any page, and a row notes which of them it
+ * has had. A drop copy's reports start after the last page, so that none of them is missing.
  */
 final class FreshStart {
     static final String TOO_MANY =
             "at_capacity: these accounts have too many orders for one session; name fewer in tag " + Kestrel.ACCOUNTS;
 
-    private static final int MAX_WAITING_EVENTS = 1 << 18;
-    private static final int FEW_ACCOUNTS = 8;
+    private static final String NOT_NOW =
+            "shard_recovering: the accounts' open orders cannot be listed now; log on again";
 
-    /** For the first page, which waits while a shard that is down has requests to answer. */
-    private static final Duration PATIENCE = Session.CALL_TIMEOUT.dividedBy(2);
+    /** A listing that has brought no page for this long may be waiting for a shard that is down. */
+    private static final Duration PAUSE = Duration.ofSeconds(1);
 
-    private final VenueSession venue;
+    private static final int MAX_PAUSES = 5;
+
     private final SessionContext context;
+    private final DoorThread thread;
     private final Logon logon;
-    private final MessageStore store;
-    private final List<AccountOrders> pages = new ArrayList<>();
-    private final List<Report> waiting = new ArrayList<>();
-    private int listed;
-    private boolean done;
+    private @Nullable Client scout;
+    /** What {@link #prepare} has found, until it is applied. */
+    private @Nullable Found found;
 
-    FreshStart(VenueSession venue, SessionContext context, Logon logon, MessageStore store) {
-        this.venue = venue;
+    private record Found(ReportCursor present, List<AccountOrders> pages) {}
+
+    FreshStart(SessionContext context, DoorThread thread, Logon logon) {
         this.context = context;
+        this.thread = thread;
         this.logon = logon;
-        this.store = store;
     }
 
-    boolean isDone() {
-        return done;
+    /** Whether the Logon cannot go on from the store's cursor. A trading session has no orders in accounts that it adds. */
+    boolean isNeeded(MessageStore store, long history) {
+        return store.cursor() == null
+                || store.history() != history
+                || (logon.reset() && store.tableState() == TableState.LEDGER_AWAY)
+                || (logon.isDropCopy() && !SameAccounts.test(store.accounts(), logon.accounts()));
     }
 
-    /** Call it for each event until it is done. */
-    void keep(Report event) {
-        if (waiting.size() < MAX_WAITING_EVENTS) {
-            waiting.add(event.copy());
-        }
-    }
-
-    void run(Consumer<Report> events, Runnable sequel) {
-        List<Long> accounts = (logon.isDropCopy()
-                        ? logon.accounts().slices().stream().flatMap(FreshStart::firstAccounts)
-                        : store.accountsInUse().stream().filter(logon.accounts()::contains))
-                .distinct()
-                .limit(FEW_ACCOUNTS + 1)
-                .toList();
-        CompletableFuture<Void> all = accounts.size() > FEW_ACCOUNTS ? listAll() : listEach(accounts);
-        venue.then(all, _ -> finish(events, sequel));
-        venue.then(venue.pause(PATIENCE), _ -> {
-            if (!done && pages.isEmpty()) {
-                context.turnAway("shard_recovering: the accounts' open orders cannot be listed now; log on again");
-            }
-        });
-    }
-
-    private CompletableFuture<Void> listAll() {
-        return venue.client().listOrderPages(this::onPage);
-    }
-
-    /** The read of one account waits only for the shards where it has orders. It is refused if they are very many. */
-    private CompletableFuture<Void> listEach(List<Long> accounts) {
-        List<CompletableFuture<AccountOrders>> reads = accounts.stream()
-                .map(account -> venue.client().openOrders(account, Request.ALL_PAIRS))
-                .toList();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> reads.forEach(read -> onPage(read.join())))
-                .exceptionallyCompose(_ -> listAll());
-    }
-
-    /** One more than a few, if it has so many. */
-    private static Stream<Long> firstAccounts(Accounts.Slice slice) {
-        long first = slice.first() + Math.floorMod(slice.residue() - slice.first(), slice.modulus());
-        return Stream.iterate(first, slice::contains, account -> account + slice.modulus())
-                .limit(FEW_ACCOUNTS + 1);
-    }
-
-    private void onPage(AccountOrders page) {
-        List<OpenOrder> followed = listed > OrderTable.MAX_ORDERS
-                ? List.of()
-                : page.rows().stream().filter(this::isFollowed).toList();
-        listed += followed.size();
-        pages.add(new AccountOrders(page.cursor(), followed));
-    }
-
-    private boolean isFollowed(OpenOrder order) {
-        long account = order.account();
-        return logon.accounts().contains(account)
-                && (logon.isDropCopy()
-                        ? isFollowedByCopy(order)
-                        : store.orders.find(account, order.clientOrderId(), order.pair()) != RecordTable.NONE
-                                || store.sent.labelOf(account, order.clientOrderId()) != null);
-    }
-
-    private void finish(Consumer<Report> events, Runnable sequel) {
-        if (waiting.size() == MAX_WAITING_EVENTS || listed > OrderTable.MAX_ORDERS) {
-            context.turnAway(TOO_MANY);
+    /** Changes nothing, and may refuse the Logon in place of the sequel. What it finds for a drop copy holds for any store. */
+    void prepare(MessageStore store, Runnable sequel) {
+        if (found != null) {
+            sequel.run();
             return;
         }
-        store.orders.retain(
-                logon.isDropCopy()
-                        ? List.of()
-                        : pages.stream().flatMap(page -> page.rows().stream()).toList());
-        ReportCursor from = venue.client().cursor();
-        ReportCursor unreported = new ReportCursor(from.shards());
-        for (AccountOrders page : pages) {
-            page.rows().forEach(order -> store.orders.putListed(order, positionOf(order, page.cursor())));
-            for (int shard = 0; logon.isDropCopy() && shard < from.shards(); shard++) {
-                unreported.advance(shard, page.cursor());
-            }
+        List<Long> accounts = (logon.isDropCopy()
+                        ? logon.accounts().slices().stream()
+                                .flatMap(slice -> slice.members()
+                                        .limit(OrderListing.FEW_ACCOUNTS + 1)
+                                        .boxed())
+                        : store.accountsInUse().stream()
+                                .filter(account -> store.cursor() != null
+                                        && logon.accounts().contains(account)))
+                .distinct()
+                .limit(OrderListing.FEW_ACCOUNTS + 1)
+                .toList();
+        if (accounts.isEmpty()) {
+            found = new Found(new ReportCursor(context.markets().listing().shards()), List.of());
+            sequel.run();
+            return;
         }
-        store.startAfresh(logon.accounts(), from, unreported);
-        done = true;
-        waiting.forEach(events);
-        waiting.clear();
-        pages.clear();
-        sequel.run();
+        ClientOptions options = thread.clientOptions(logon.login()).accounts(logon.accounts());
+        Client client = thread.connect(options.callTimeout(Session.CALL_TIMEOUT), _ -> {});
+        scout = client;
+        context.then(client.whenReady(), _ -> new Search(client, store, sequel).start(accounts));
     }
 
-    private long positionOf(OpenOrder order, ReportCursor cursor) {
-        return Math.max(
-                0, cursor.position(venue.client().markets().pair(order.pair()).shard()));
+    /** Gives the store its table, and the cursor to go on from. */
+    void apply(MessageStore store) {
+        Found start = requireNonNull(found);
+        found = null;
+        int shards = start.present.shards();
+        ReportCursor last = store.cursor();
+        ReportCursor from = new ReportCursor(shards).inHistory(store.history());
+        ReportCursor unreported = last == null ? new ReportCursor(shards) : last.copy();
+        for (int shard = 0; shard < shards; shard++) {
+            ReportCursor earliest = start.present;
+            for (AccountOrders page : start.pages) {
+                earliest = page.cursor().position(shard) < earliest.position(shard) ? page.cursor() : earliest;
+                if (logon.isDropCopy()) {
+                    unreported.advance(shard, page.cursor());
+                }
+            }
+            from.advance(shard, earliest);
+        }
+        // Reversals and status messages go on from where they were, as the ledger has them all, unless it could not be
+        // reached.
+        int lane = from.transferLane();
+        boolean goesOn = last != null
+                && last.position(lane) != ReportCursor.UNSET
+                && store.tableState() != TableState.LEDGER_AWAY;
+        from.advance(lane, last != null && goesOn ? last : start.present);
+
+        List<OpenOrder> open =
+                start.pages.stream().flatMap(page -> page.rows().stream()).toList();
+        store.orders.retain(logon.isDropCopy() ? List.of() : open);
+        for (AccountOrders page : start.pages) {
+            page.rows().forEach(order -> store.orders.putListed(order, positionOf(order, page.cursor())));
+        }
+        store.startAfresh(logon.accounts(), from, unreported);
+    }
+
+    void stop() {
+        if (scout != null) {
+            scout.endSession();
+            scout = null;
+        }
     }
 
     /** An order with a label is tracked by its shard. One without may be too, and then its row agrees with that. */
     static boolean isFollowedByCopy(OpenOrder order) {
         return order.state().label().isEmpty() || order.state().filled() > 0;
+    }
+
+    private long positionOf(OpenOrder order, ReportCursor cursor) {
+        return Math.max(0, cursor.position(context.markets().pair(order.pair()).shard()));
+    }
+
+    private final class Search {
+        private final Client client;
+        private final MessageStore store;
+        private final Runnable sequel;
+        private final ReportCursor present;
+        private OrderListing listing;
+
+        Search(Client client, MessageStore store, Runnable sequel) {
+            this.client = client;
+            this.store = store;
+            this.sequel = sequel;
+            present = client.cursor();
+            listing = new OrderListing(client, this::isFollowed);
+        }
+
+        void start(List<Long> accounts) {
+            await(listing.upToDate(accounts));
+            watch(0, 0, false);
+        }
+
+        private void await(CompletableFuture<Void> call) {
+            OrderListing awaited = listing;
+            context.then(call.handle((_, failure) -> failure == null), succeeded -> {
+                if (client.failure() != null && client.equals(scout)) {
+                    context.onFailure(client.failure());
+                } else if (succeeded && awaited.equals(listing) && client.equals(scout)) {
+                    finish();
+                }
+            });
+        }
+
+        /** A trading session cannot do with a listing that is behind, which would lack the orders that it has on their way. */
+        private void watch(int pagesBefore, int pauses, boolean atOnce) {
+            context.after(PAUSE, () -> {
+                if (!client.equals(scout)) {
+                    return;
+                }
+                if (listing.pages.size() > pagesBefore) {
+                    watch(listing.pages.size(), pauses, atOnce);
+                } else if (pauses + 1 == MAX_PAUSES) {
+                    context.turnAway(NOT_NOW);
+                } else if (logon.isDropCopy() && !atOnce) {
+                    listing.abandon();
+                    listing = new OrderListing(client, this::isFollowed);
+                    await(listing.atOnce(logon.accounts()));
+                    watch(0, pauses + 1, true);
+                } else {
+                    watch(pagesBefore, pauses + 1, atOnce);
+                }
+            });
+        }
+
+        private void finish() {
+            if (listing.isTooLong()) {
+                context.turnAway(TOO_MANY);
+                return;
+            }
+            context.learn(client.markets());
+            found = new Found(present, listing.pages);
+            stop();
+            sequel.run();
+        }
+
+        private boolean isFollowed(OpenOrder order) {
+            long account = order.account();
+            return logon.accounts().contains(account)
+                    && (logon.isDropCopy()
+                            ? isFollowedByCopy(order)
+                            : store.orders.find(account, order.clientOrderId(), order.pair()) != RecordTable.NONE
+                                    || store.sent.labelOf(account, order.clientOrderId()) != null);
+        }
     }
 }

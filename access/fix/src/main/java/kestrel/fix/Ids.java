@@ -7,7 +7,7 @@ import kestrel.protocol.Bytes;
 import kestrel.protocol.Key;
 
 /** Turns text ids into the venue's numbers, the same way on every gateway. */
-final class Ids {
+public final class Ids {
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Key::newDigest);
 
     /** A hashed id has this bit and none above it, so that it survives JavaScript's numbers. */
@@ -44,7 +44,7 @@ final class Ids {
     }
 
     /** Positive, and above the numbers that clients commonly count with. */
-    static long hash(String text) {
+    public static long hash(String text) {
         byte[] digest = SHA_256.get().digest(text.getBytes(StandardCharsets.ISO_8859_1));
         return Bytes.getLong(digest, 0) >>> 1 | WIDE;
     }

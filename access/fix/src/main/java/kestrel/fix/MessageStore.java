@@ -278,6 +278,14 @@ final class MessageStore {
         restate();
     }
 
+    /** For a trading session, which goes on from its cursor. It forgets its orders in the accounts that it gives up. */
+    void changeAccounts(Accounts wanted) {
+        accounts = wanted;
+        orders.removeOrders(order -> !wanted.contains(order.account()));
+        sent.retain(wanted);
+        restate();
+    }
+
     /** Whether an event at this place in a shard's log happened before the session's reports began. */
     boolean predatesReports(int shard, long position) {
         return position <= reportsFrom[shard];

@@ -11,6 +11,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.client.Accounts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,6 +126,11 @@ final class SentOrders {
     /** The tape needs a restatement afterwards. */
     void clear() {
         orders.clear();
+    }
+
+    /** The tape needs a restatement afterwards. */
+    void retain(Accounts accounts) {
+        orders.keySet().removeIf(id -> !accounts.contains(id.account()));
     }
 
     void restate() {

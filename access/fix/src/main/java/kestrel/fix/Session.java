@@ -44,6 +44,12 @@ final class Session implements SessionContext, Inbound.Listener {
 
     private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
     private static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
+    private static final String TAPE_AWAY =
+            "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID";
+
+    /** A Logon sits out a failover of its tape's partition. */
+    private static final long AWAY_NANOS = 2_000_000_000L;
+
     private static final long HANG_UP_NANOS = 200_000_000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long DRAIN_NANOS = 1_000_000_000;
@@ -64,6 +70,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private final Logon logon;
     private final Seats.Seat seat;
     private final Client keeper;
+    private final FreshStart fresh;
     private final long heartbeatNanos;
     private final ReadAhead readAhead = new ReadAhead();
     private final Runnable turn = this::work;
@@ -75,6 +82,7 @@ final class Session implements SessionContext, Inbound.Listener {
     /** The Logout's text, which waits until the same block can say that all before it has been sent. */
     private @Nullable String farewell;
 
+    private boolean hasReadTape;
     private boolean clientLoggedOut;
     private final CopyClock clock;
     private Markets markets;
@@ -98,6 +106,7 @@ final class Session implements SessionContext, Inbound.Listener {
         heartbeatNanos = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stageNanos = thread.platform().nanos();
         clock = new CopyClock(thread.platform(), logon.seq());
+        fresh = new FreshStart(this, thread, logon);
         // A client of its own, so that the last block can be written after trading has stopped.
         ClientOptions options = thread.clientOptions(logon.login());
         keeper = thread.connect(options.accounts(Accounts.none()).callTimeout(CALL_TIMEOUT), new ReportListener() {
@@ -305,6 +314,11 @@ final class Session implements SessionContext, Inbound.Listener {
         return thread.platform().wallMicros();
     }
 
+    @Override
+    public long tapePass() {
+        return thread.directory().venue().digestOfKeys();
+    }
+
     void tick(long nowNanos) {
         long inStageNanos = nowNanos - stageNanos;
         if (!thread.directory().isCurrent(logon.login())) {
@@ -321,6 +335,8 @@ final class Session implements SessionContext, Inbound.Listener {
             clientLoggedOut = false;
             connection.socket.close();
             enter(Stage.ENDING);
+        } else if (!hasReadTape && inStageNanos > AWAY_NANOS && isTapeAway()) {
+            turnAway(TAPE_AWAY);
         } else if (inStageNanos > CALL_TIMEOUT.toNanos()) {
             abort();
         }
@@ -336,8 +352,8 @@ final class Session implements SessionContext, Inbound.Listener {
             return;
         }
         seat.onLoaded();
-        long pass = thread.directory().venue().digestOfKeys();
-        then(Answer.of(keeper.openTape(logon.name(), pass)), answer -> {
+        then(Answer.of(keeper.openTape(logon.name(), tapePass())), answer -> {
+            hasReadTape = true;
             RemoteTape remote = answer.value();
             if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
                 after(RETRY_DELAY, this::openTape);
@@ -347,6 +363,10 @@ final class Session implements SessionContext, Inbound.Listener {
                 Tape.load(this, remote, copy -> withStore(copy, this::judge));
             }
         });
+    }
+
+    private boolean isTapeAway() {
+        return keeper.isAway(RemoteTape.partitionOf(logon.name(), markets.listing()));
     }
 
     private void withStore(@Nullable Tape tape, Consumer<MessageStore> sequel) {
@@ -367,10 +387,18 @@ final class Session implements SessionContext, Inbound.Listener {
 
     private void judge(MessageStore copy) {
         String refusal = LogonRules.refusal(logon, copy, history());
-        if (refusal == null) {
-            copy.tape.takeOver(tape -> withStore(tape, this::begin));
-        } else {
+        if (refusal != null) {
             turnAway(refusal);
+            return;
+        }
+        seat.onLoaded();
+        Runnable takeOver = () -> copy.tape.takeOver(tape -> withStore(tape, this::begin));
+        if (!seat.hold(copy.tape.heldBytes())) {
+            turnAway(SHORT_OF_MEMORY);
+        } else if (logon.isDropCopy() && fresh.isNeeded(copy, history())) {
+            fresh.prepare(copy, takeOver);
+        } else {
+            takeOver.run();
         }
     }
 
@@ -379,11 +407,6 @@ final class Session implements SessionContext, Inbound.Listener {
         String misfit = LogonRules.misfit(logon, store, history());
         if (misfit != null) {
             turnAway(misfit);
-            return;
-        }
-        seat.onLoaded();
-        if (!seat.hold(store.tape.heldBytes())) {
-            turnAway(SHORT_OF_MEMORY);
             return;
         }
         PlainMessage news = LogonRules.newsOfHistory(store, history());
@@ -397,7 +420,7 @@ final class Session implements SessionContext, Inbound.Listener {
             store.send(Inbound.reply(logon, store));
         }
         Confirmations confirmations = new Confirmations(store, seat.unconfirmedBytes());
-        VenueSession venue = new VenueSession(this, thread, logon, store, confirmations, clock);
+        VenueSession venue = new VenueSession(this, thread, logon, store, confirmations, clock, fresh);
         if (logon.nextExpected() != 0) {
             outbound.resendAfterLogon(logon.nextExpected(), replySeq);
         }
@@ -573,7 +596,8 @@ final class Session implements SessionContext, Inbound.Listener {
         }
     }
 
-    void abort() {
+    @Override
+    public void abort() {
         finish();
         connection.socket.close();
     }
@@ -584,6 +608,7 @@ final class Session implements SessionContext, Inbound.Listener {
         }
         stage = Stage.OVER;
         keeper.endSession();
+        fresh.stop();
         if (parts != null) {
             parts.venue.stop();
         }

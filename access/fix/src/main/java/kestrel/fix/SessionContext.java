@@ -22,6 +22,9 @@ interface SessionContext {
     /** Refuses the Logon, and writes nothing. */
     void turnAway(String why);
 
+    /** Closes the connection, and says nothing. */
+    void abort();
+
     void onFailure(Throwable cause);
 
     Markets markets();
@@ -30,4 +33,7 @@ interface SessionContext {
     void learn(Markets other);
 
     long nowMicros();
+
+    /** See {@link kestrel.protocol.funds.TapeCall.Open}. */
+    long tapePass();
 }

@@ -9,6 +9,7 @@ import kestrel.client.RemoteTape;
 import kestrel.client.TapeCarrier;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +80,16 @@ final class Tape {
         new Tape(context, remote).loadRest(loaded);
     }
 
-    /** Fences the tape's writer, and reads what that has added since the copy was made. */
+    /**
+     * Fences the tape's writer, and reads what that has added since the copy was made. The session ends if another connection has
+     * taken the tape meanwhile, since that may be the later one.
+     */
     void takeOver(Consumer<@Nullable Tape> loaded) {
         context.then(Answer.of(remote.takeOver()), answer -> {
             RemoteTape taken = answer.value();
-            if (taken == null) {
+            if (answer.denial() == Reason.STALE) {
+                context.abort();
+            } else if (taken == null) {
                 loaded.accept(null);
             } else if (taken.follows(remote) && taken.start() <= durable) {
                 remote = taken;
@@ -95,6 +101,16 @@ final class Tape {
                 load(context, taken, loaded);
             }
         });
+    }
+
+    /** The venue's time at which it was taken over. */
+    long takenMicros() {
+        return remote.openedMicros();
+    }
+
+    /** The venue's time at which no later connection has taken it over yet. Fails if one has. */
+    CompletableFuture<Long> confirm(long pass) {
+        return remote.confirm(pass);
     }
 
     /** Whether an empty tape may once have been a session's, which funds has dropped to make room. */

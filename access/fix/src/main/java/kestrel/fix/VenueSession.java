@@ -16,6 +16,7 @@ import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.protocol.Reason;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class VenueSession implements ReportListener {
     /** A shard that is down must not keep a session from the others. */
     private static final Duration CATCH_UP = Duration.ofSeconds(1);
+
+    /** The first step by which a client's rank is raised above the venue's time. */
+    private static final long LEAD_MICROS = 1_000_000;
 
     private static final int MAX_SYNCS = 256;
 
@@ -42,10 +46,11 @@ final class VenueSession implements ReportListener {
     private final StatusRequests statusRequests;
     private final GapRepair repair;
     private final Reversals reversals;
+    private final FreshStart fresh;
     private @Nullable Client client;
     private @Nullable Proxy proxy;
-    private @Nullable FreshStart fresh;
     private @Nullable Runnable onOpen;
+    private long leadMicros;
     private int syncs;
     private boolean caughtUp;
     private boolean stopped;
@@ -57,7 +62,9 @@ final class VenueSession implements ReportListener {
             Logon logon,
             MessageStore store,
             Confirmations confirmations,
-            CopyClock clock) {
+            CopyClock clock,
+            FreshStart fresh) {
+        this.fresh = fresh;
         this.confirmations = confirmations;
         this.context = context;
         this.thread = thread;
@@ -75,12 +82,18 @@ final class VenueSession implements ReportListener {
 
     void start(Runnable whenOpen) {
         onOpen = whenOpen;
-        boolean givesUp = logon.reset() && store.tableState() == TableState.LEDGER_AWAY;
-        if (SameAccounts.test(store.accounts(), logon.accounts()) && !givesUp) {
-            connect(store.cursor(), store.cursor() == null);
-        } else {
-            skipToPresent();
+        long rank = store.tape.takenMicros();
+        if (fresh.isNeeded(store, store.history())) {
+            skipToPresent(() -> connect(rank));
+            return;
         }
+        if (!SameAccounts.test(store.accounts(), logon.accounts())) {
+            if (!store.accountsInUse().stream().allMatch(logon.accounts()::contains)) {
+                tellOfLostReports();
+            }
+            store.changeAccounts(logon.accounts());
+        }
+        connect(rank);
     }
 
     Client client() {
@@ -207,10 +220,8 @@ final class VenueSession implements ReportListener {
             reversals.onReversal(report);
         } else if (report.pairSeq == 0) {
             entry.onAnswer(report);
-        } else if (fresh == null || fresh.isDone()) {
-            onEvent(report);
         } else {
-            fresh.keep(report);
+            onEvent(report);
         }
     }
 
@@ -221,21 +232,18 @@ final class VenueSession implements ReportListener {
 
     @Override
     public void onCursor(ReportCursor cursor) {
-        if (fresh == null || fresh.isDone()) {
-            store.follow(cursor);
-            confirmations.review();
-            if (confirmations.isStalled()) {
-                client().holdReports(true);
-                context.wake();
-            }
+        store.follow(cursor);
+        confirmations.review();
+        if (confirmations.isStalled()) {
+            client().holdReports(true);
+            context.wake();
         }
     }
 
     /** The logs hold nothing for an idle session, which is spared the search. */
     @Override
     public boolean onGap(Gap gap) {
-        boolean opening = onOpen != null;
-        if ((opening && store.isIdle()) || (fresh != null && !fresh.isDone())) {
+        if (onOpen != null && store.isIdle()) {
             return false;
         }
         repair.onGap();
@@ -268,46 +276,55 @@ final class VenueSession implements ReportListener {
         repair.onEvent(event);
     }
 
-    private void connect(@Nullable ReportCursor from, boolean afresh) {
+    /**
+     * The rank is a time at which this connection had the tape. A later connection's is therefore higher, so one that was held up
+     * cannot displace it.
+     */
+    private void connect(long rank) {
+        if (stopped) {
+            return;
+        }
         ClientOptions options = thread.clientOptions(logon.login())
                 .takeOver(logon.name())
+                .rank(rank + leadMicros)
                 .accounts(logon.accounts())
+                .from(requireNonNull(store.cursor()))
                 .window(ClientOptions.MAX_WINDOW)
                 .promptAnswers()
+                .pacesTimers()
+                .needsOnly(Accounts.none())
                 .callTimeout(Session.CALL_TIMEOUT);
-        client = thread.connect(from == null ? options : options.from(from), this);
+        client = thread.connect(options, this);
         proxy = client.actFor(fenceQuestions::ask);
         onHeard();
-        FreshStart start = afresh ? new FreshStart(this, context, logon, store) : null;
-        fresh = start;
         caughtUp = false;
         knownPartitions = 0;
         then(client.whenReady(), _ -> {
             noteSenders();
             entry.cancelOnDisconnect.start();
-            if (start == null) {
-                catchUp();
-            } else {
-                start.run(this::onEvent, this::catchUp);
-            }
+            catchUp();
         });
     }
 
-    /** A gap is never silent. Reversals and status messages go on from where they were, as the ledger has them all,
-     * unless it is what could not be reached. */
-    private void skipToPresent() {
-        if (store.cursor() != null && !store.isIdle()) {
-            store.send(StatusMessages.news(
-                    "cursor_expired",
-                    "reports since the last session are gone; reconcile from order status and trades"));
-        }
-        ReportCursor last = store.cursor();
-        ReportCursor lane = null;
-        if (last != null && store.tableState() != TableState.LEDGER_AWAY) {
-            lane = new ReportCursor(last.shards()).inHistory(last.history());
-            lane.advance(lane.transferLane(), last);
-        }
-        connect(lane, true);
+    /** The session ends instead, if a later connection has taken it. */
+    private void connectAgain() {
+        context.then(store.tape.confirm(context.tapePass()), this::connect);
+    }
+
+    private void skipToPresent(Runnable sequel) {
+        fresh.prepare(store, () -> {
+            if (store.cursor() != null && !store.isIdle()) {
+                tellOfLostReports();
+            }
+            fresh.apply(store);
+            sequel.run();
+        });
+    }
+
+    /** A gap is never silent. */
+    private void tellOfLostReports() {
+        store.send(StatusMessages.news(
+                "cursor_expired", "reports since the last session are gone; reconcile from order status and trades"));
     }
 
     private void catchUp() {
@@ -338,10 +355,14 @@ final class VenueSession implements ReportListener {
             return;
         }
         reversals.tellAll();
-        if (!failure.code().equals("cursor_expired")) {
+        if (onOpen != null && failure.code().equals("session_taken")) {
+            // If the tape is still this connection's, an earlier one was ranked by a clock that is ahead.
+            leadMicros = 2 * leadMicros + LEAD_MICROS;
+            connectAgain();
+        } else if (!failure.code().equals("cursor_expired")) {
             context.onFailure(failure);
         } else if (onOpen != null && (store.isIdle() || logon.reset())) {
-            skipToPresent();
+            skipToPresent(this::connectAgain);
         } else {
             store.setTableState(TableState.LEDGER_AWAY);
             context.logOut(

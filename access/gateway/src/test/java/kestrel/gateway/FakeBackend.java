@@ -27,6 +27,7 @@ final class FakeBackend implements Backend {
 
     List<FakeBackend> others = List.of();
     boolean fundsCut;
+    int absentPartition = -1;
     boolean ledgerCut;
     boolean repliesHeld;
     boolean venueHeld;
@@ -75,7 +76,7 @@ final class FakeBackend implements Backend {
 
     @Override
     public boolean reachesFunds(int partition) {
-        return !fundsCut;
+        return !fundsCut && partition != absentPartition;
     }
 
     @Override
@@ -107,7 +108,7 @@ final class FakeBackend implements Backend {
             throw new IllegalStateException("a bug");
         }
         forwarded++;
-        if (!fundsCut) {
+        if (reachesFunds(partition)) {
             venue.onMessage(origin, partition, Decoder.of(message.toArray()))
                     .forEach(reply -> replies.add(new Parcel(partition, reply)));
         }

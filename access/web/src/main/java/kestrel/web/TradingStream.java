@@ -109,10 +109,10 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         Fields fields = exchange.query();
         fields.check(0, PARAMETERS);
         ClientOptions options = exchange.loop().doors().clientOptions(exchange.login());
-        if (fields.has(Field.ACCOUNTS)) {
-            options.accounts(
-                    accounts(fields.text(Field.ACCOUNTS), exchange.login().key()));
-        }
+        Key key = exchange.login().key();
+        Accounts all = Accounts.range(key.firstAccount(), key.lastAccount());
+        Accounts followed = fields.has(Field.ACCOUNTS) ? accounts(fields.text(Field.ACCOUNTS), key) : all;
+        options.accounts(followed);
         if (fields.has(Field.CURSOR)) {
             options.from(Cursors.read(
                     fields.text(Field.CURSOR), exchange.markets().listing().shards()));
@@ -122,7 +122,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         if (session.isEmpty()) {
             WebSocket.open(exchange, quietBytes, null, socket -> new TradingStream(socket, options, session));
         } else {
-            options.takeOver(Calls.name(session));
+            options.takeOver(Calls.name(session)).needsOnly(followed.isEmpty() ? all : followed);
             WebSocket.openWithheld(exchange, quietBytes, socket -> new TradingStream(socket, options, session));
         }
     }

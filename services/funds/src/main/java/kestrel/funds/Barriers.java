@@ -78,6 +78,10 @@ public final class Barriers {
         return !midRequest.isEmpty() && midRequest.containsValue(account);
     }
 
+    public boolean isMidRequestOf(Caller caller) {
+        return midRequest.values().stream().anyMatch(caller::covers);
+    }
+
     void onSeal(long stamp) {
         openBatch++;
         if (open != null) {

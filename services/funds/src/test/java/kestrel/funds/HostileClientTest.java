@@ -146,7 +146,7 @@ class HostileClientTest {
                                     1, account, number(2), 100 * number(9), client.session, number(3)),
                             new Call.LiftFence(client.session, client.epoch, number(3)),
                             new Call.CancelKeyOrders(1, key.id()),
-                            new TapeCall.Open(1, number(2), number(2), number(2)),
+                            new TapeCall.Open(1, number(2), number(2), number(2), 0),
                             new TapeCall.Read(1, number(2), number(9), number(9))))
                     .write(out);
             return out;

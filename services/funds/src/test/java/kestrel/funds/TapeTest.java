@@ -68,6 +68,19 @@ class TapeTest extends Story {
     }
 
     @Test
+    void aWriterThatWasHeldUpDoesNotDisplaceItsSuccessor() {
+        open(11);
+        open(13);
+        assertThat(client.ask(new TapeCall.Open(1, NAME, 11, pass(), 0)))
+                .as("resent")
+                .isEqualTo(STALE);
+        assertThat(client.ask(new TapeCall.Open(1, NAME, 15, pass(), 11)))
+                .as("late")
+                .isEqualTo(STALE);
+        assertThat(append(24, 0, 8, true, 0)).isEqualTo(APPENDED);
+    }
+
+    @Test
     void resentCallsChangeNothingAndAGapIsTurnedDown() {
         open(11);
         append(11, 0, 512, false, 0);
@@ -87,14 +100,14 @@ class TapeTest extends Story {
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
         assertThat(other.ask(new TapeCall.Read(1, NAME, 11, 8))).isEqualTo(STALE);
-        assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass())), 11, 0, 0);
+        assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass(), 0)), 11, 0, 0);
         assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, false, new Decoder().wrap(bytes, 0, 64))))
                 .isEqualTo(APPENDED);
     }
 
     @Test
     void aClientCannotOpenATapeOfItsOwnKey() {
-        assertThat(client.ask(new TapeCall.Open(1, NAME, 11, 0))).isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
+        assertThat(client.ask(new TapeCall.Open(1, NAME, 11, 0, 0))).isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
         assertThat(append(0, 0, 8, true, 0)).isEqualTo(STALE);
     }
 
@@ -126,7 +139,7 @@ class TapeTest extends Story {
     @Test
     void aKeyHasALimitOnlyOnTheSessionsThatItUses() {
         LongStream.range(0, TapeCalls.MAX_TAPES_OF_KEY)
-                .forEach(name -> client.ask(new TapeCall.Open(1, name, 11, pass())));
+                .forEach(name -> client.ask(new TapeCall.Open(1, name, 11, pass(), 0)));
         assertThat(session(-1, 8, false)).isFalse();
         assertThat(session(5, 8, true)).isTrue();
 
@@ -156,7 +169,7 @@ class TapeTest extends Story {
 
     /** Returns whether there was room for it. */
     private boolean session(long name, int length, boolean idle) {
-        client.ask(new TapeCall.Open(1, name, 11, pass()));
+        client.ask(new TapeCall.Open(1, name, 11, pass(), 0));
         return client.ask(new TapeCall.Append(1, name, 11, 0, true, 0, idle, new Decoder().wrap(bytes, 0, length)))
                 instanceof TapeReply.Appended;
     }
@@ -174,7 +187,7 @@ class TapeTest extends Story {
         assertThat(end).isBetween(1L << 20, 64L << 20);
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
-        assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass())), 11, 0, 0);
+        assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass(), 0)), 11, 0, 0);
         assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, false, piece)))
                 .isInstanceOf(TapeReply.Appended.class);
     }
@@ -191,7 +204,7 @@ class TapeTest extends Story {
     }
 
     private TapeReply.Opened look(long name) {
-        return (TapeReply.Opened) client.ask(new TapeCall.Open(1, name, TapeCall.Open.READER, pass()));
+        return (TapeReply.Opened) client.ask(new TapeCall.Open(1, name, TapeCall.Open.READER, pass(), 0));
     }
 
     private long pass() {
@@ -199,7 +212,7 @@ class TapeTest extends Story {
     }
 
     private Reply open(long writer) {
-        return client.ask(new TapeCall.Open(1, NAME, writer, pass()));
+        return client.ask(new TapeCall.Open(1, NAME, writer, pass(), look(NAME).generation()));
     }
 
     private Reply append(long generation, int from, int to, boolean seal, long start) {

@@ -53,17 +53,49 @@ class FixHindranceTest extends FixScene {
         firm("GUARDED").logOn(0, "|9001=60000").send(buy("a", 1, 1, 10)).expectOnly("150=8|58=at_capacity retry=Y");
     }
 
-    @Test
-    void aDropCopyStartsBesideADeadShardOrIsToldWhyNot() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "|9002=1-5"})
+    void aDropCopyStartsBesideADeadShard(String accounts) {
         ann.send(onB(buy("b", 5, 1, 10))).send(buy("a", 1, 1, 10)).sync();
+        cluster.holders("shard-1").forEach(twin -> twin.stop(false, Duration.ofSeconds(8)));
+        ann.send(onB(cancel("c", "b", 5)));
+        run(100);
+        ScriptedFirm copy = dropCopy().logOn(0, accounts);
+        assertThat(cluster.isLive()).isFalse();
+        ann.send(cancel("d", "a", 1));
+        await(cluster::isLive);
+        assertThat(copy.sync())
+                .extracting(report -> report.get(150) + " " + report.get(41))
+                .containsExactly("4 a", "4 b");
+    }
+
+    @Test
+    void aSessionChangesItsManyAccountsBesideADeadShard() {
+        LongStream.rangeClosed(10, 30).forEach(account -> ann.send(buy("a", account, 1, account)));
+        ann.send(onB(buy("b", 5, 1, 10))).sync();
         cluster.holders("shard-1").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
         ann.send(onB(cancel("c", "b", 5)));
         run(100);
-        ScriptedFirm copy = dropCopy();
-        copy.dial(0, "").expect("35=5|58=shard_recovering*");
-        copy.logOn(0, "|141=Y|9002=1-4");
-        bob.send(buy("hit", BOB, 1, 10).replace("|54=1", "|54=2"));
-        copy.expect("150=F|11=a");
+        ann.logOn(1, "|141=Y|9002=5,10-29").expect("35=B|148=cursor_expired");
+        ann.send(cancel("d", "a", 29)).expect("150=4|11=d|41=a");
+    }
+
+    @Test
+    void firedTimersThatTheRateHoldsUpKeepNeitherTheSessionNorAnOrderBack() {
+        ScriptedFirm firm = limited(firm("GUARDED"), 1).logOn(0, "|9001=1000");
+        for (long account = 10; account <= ACCOUNTS; account++) {
+            firm.send(buy("a", account, 1, 10)).expect("150=0");
+            run(1000);
+        }
+        firm.hangUp();
+        run(3000);
+
+        firm.logOn(1, "|9001=1000");
+        run(12_000);
+        firm.skipToLast();
+        firm.send(buy("b", ACCOUNTS, 1, 10));
+        run(3000);
+        assertThat(labelsOf(ACCOUNTS)).containsExactly("b");
     }
 
     @Test

@@ -70,11 +70,16 @@ abstract class FixScene {
     }
 
     FixScene(Tuning tuning, long sessionsBudgetBytes) {
+        this(tuning, sessionsBudgetBytes, 1);
+    }
+
+    FixScene(Tuning tuning, long sessionsBudgetBytes, int partitions) {
         Duration none = Duration.ZERO;
-        Scenario scenario = new Scenario(1, 4, 2, 2, 1, ACCOUNTS, none, none, none, List.of(), false, false, tuning);
+        Scenario scenario =
+                new Scenario(partitions, 4, 2, 2, 1, ACCOUNTS, none, none, none, List.of(), false, false, tuning);
         Blueprint drawn = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
         Listing listing = new Listing(
-                1,
+                partitions,
                 2,
                 List.of(new Asset(0, "X", 0), new Asset(1, "Y", 0)),
                 List.of(new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0), new Pair(1, "B", 0, 1, 1, 1, 0, 0, 1000, 1)));

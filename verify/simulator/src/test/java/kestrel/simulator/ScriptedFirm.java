@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import kestrel.fix.Ids;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
@@ -43,14 +44,28 @@ final class ScriptedFirm {
     private @Nullable Line line;
 
     ScriptedFirm(World world, String firm, String target) {
+        this(world, firm, target, "firm-" + firm);
+    }
+
+    private ScriptedFirm(World world, String firm, String target, String hostName) {
         this.world = world;
         this.firm = firm;
         this.target = target;
-        host = world.host("firm-" + firm);
+        host = world.host(hostName);
         var _ = host.<Agent>start(started -> {
             platform = started;
             return _ -> Agent.IDLE;
         });
+    }
+
+    /** Another engine for the same session. */
+    ScriptedFirm standby() {
+        return new ScriptedFirm(world, firm, target, host.name() + "-standby");
+    }
+
+    /** What funds calls its session, and which places its tape. */
+    long sessionName() {
+        return Ids.hash(firm + '\1' + target);
     }
 
     /** Leaves the last connection as it is, and does not wait for the answer. {@code more} starts with | unless it is empty. */

@@ -2,13 +2,17 @@ package kestrel.protocol.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 
 /** Which accounts' reports a client wants: the union of some slices. */
 public record Accounts(List<Slice> slices) {
     public static final int MAX_SLICES = 256;
+
+    private static final int MAX_TRIED = 256;
 
     /** The accounts from {@code first} to {@code last}, inclusive, with {@code account % modulus == residue}. */
     public record Slice(long first, long last, int modulus, int residue) {
@@ -20,6 +24,12 @@ public record Accounts(List<Slice> slices) {
 
         public boolean contains(long account) {
             return account >= first && account <= last && (modulus == 1 || account % modulus == residue);
+        }
+
+        /** In rising order. */
+        public LongStream members() {
+            return LongStream.iterate(
+                    first + Math.floorMod(residue - first, modulus), this::contains, account -> account + modulus);
         }
 
         private static boolean isValid(long first, long last, int modulus, int residue) {
@@ -89,6 +99,18 @@ public record Accounts(List<Slice> slices) {
             }
         }
         return false;
+    }
+
+    /** Whether that funds partition may have any of them. It errs only towards true. */
+    public boolean mayBeIn(int partition, Listing listing) {
+        // The partitions of a slice's accounts repeat after this many, at most.
+        long period =
+                (long) listing.firstPartitions() << Math.min(listing.splits().size(), Integer.SIZE - 1);
+        return slices.stream().anyMatch(slice -> {
+            long[] some = slice.members().limit(Math.min(period, MAX_TRIED + 1)).toArray();
+            return some.length > MAX_TRIED
+                    || LongStream.of(some).anyMatch(account -> listing.partitionOf(account) == partition);
+        });
     }
 
     public void write(Encoder out) {

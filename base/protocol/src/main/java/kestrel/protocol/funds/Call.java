@@ -63,7 +63,7 @@ public sealed interface Call
                         in.hasRemaining() && in.flag(),
                         in.hasRemaining() ? in.varint() : 0);
             case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
-            case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64());
+            case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64(), in.i64());
             case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Append.TYPE -> TapeCall.Append.read(in);
             default -> throw new MalformedException("unknown call " + type);
@@ -173,6 +173,9 @@ public sealed interface Call
 
     /** As {@link ListBalances}, for resting orders. Answered by {@link Reply.Orders}. */
     record ListOrders(long callId, int cursor) implements Call {
+        /** For a first page that waits for no shard. It is true at its cursor, which may lie before reports that have been told. */
+        public static final int AT_ONCE = 1;
+
         static final int TYPE = 5;
 
         @Override

@@ -25,15 +25,17 @@ public sealed interface TapeCall extends Call {
      *     {@link #READER} the call changes nothing, and the answer ends where the tape was last sealed
      * @param pass the venue's {@link kestrel.protocol.Venue#digestOfKeys}. Only the venue's own processes know it, so a
      *     door can trust what it reads from a tape
+     * @param seenGeneration the tape's, or zero for none, when the writer last read it. The call fails as {@code stale} if
+     *     another writer has taken it since, so one that was held up never displaces its successor
      */
-    record Open(long callId, long name, long writer, long pass) implements TapeCall {
+    record Open(long callId, long name, long writer, long pass, long seenGeneration) implements TapeCall {
         public static final long READER = 0;
 
         static final int TYPE = 48;
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).i64(name).i64(writer).i64(pass);
+            out.u8(TYPE).varint(callId).i64(name).i64(writer).i64(pass).i64(seenGeneration);
         }
     }
 

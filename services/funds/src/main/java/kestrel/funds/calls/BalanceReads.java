@@ -114,6 +114,10 @@ public final class BalanceReads {
     }
 
     private Reply orderPage(Caller caller, Call.ListOrders call) {
+        // The cursor would lie among the events of an order that is in no list.
+        if (call.cursor() == Call.ListOrders.AT_ONCE && barriers.isMidRequestOf(caller)) {
+            return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
+        }
         List<OpenOrder> rows = new ArrayList<>();
         int limit = state.orders.slotLimit();
         int slot = Math.max(1, call.cursor());

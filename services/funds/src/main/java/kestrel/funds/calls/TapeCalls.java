@@ -90,6 +90,9 @@ public final class TapeCalls {
         if (call.writer() == TapeCall.Open.READER) {
             return opened(call, keyTag, tape);
         }
+        if (tape != NONE && tapes.writer(tape) != call.writer() && tapes.generation(tape) != call.seenGeneration()) {
+            return new Reply.Failed(call.callId(), Reason.STALE);
+        }
         if (tape == NONE && !makeRoomForTape(keyTag)) {
             return opened(call, keyTag, NONE);
         }

@@ -1,0 +1,99 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import kestrel.pipeline.spec.Role;
+import org.junit.jupiter.api.Test;
+
+/** Even accounts are in partition 0. Partition 1, with the odd ones, goes away for a while. */
+class FixAbsentPartitionTest extends FixScene {
+    private static final Duration OUTAGE = Duration.ofSeconds(15);
+
+    FixAbsentPartitionTest() {
+        super(TUNING, Long.MAX_VALUE, 2);
+    }
+
+    @Test
+    void aSessionLogsOnAndCancelsForTheOtherAccountsAndLaterForAll() {
+        ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "|9001=60000");
+        firm.send(buy("even", 2, 1, 10)).send(buy("odd", 3, 1, 10)).expectOnly("150=0", "150=0");
+        firm.logOut();
+        stopPartition();
+
+        firm.logOn(1, "|9001=60000");
+        firm.send(cancel("c", "even", 2)).send(cancel("d", "odd", 3)).expect("35=9|11=d|39=0|58=shard_recovering*");
+        await(cluster::isLive);
+        run(1000);
+        firm.expectOnly("150=4|11=c");
+        firm.send(cancel("d", "odd", 3)).expectOnly("150=4|11=d");
+    }
+
+    @Test
+    void aCopyOfAnOrderThatTheAbsentPartitionHasIsNotRefused() {
+        ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "");
+        firm.send(buy("first", 3, 1, 10)).expectOnly("150=0");
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofSeconds(2)));
+        machines(Role.FUNDS).stream().skip(3).forEach(member -> world.network().cut(member.host, gateway(0).host));
+        firm.send(buy("odd", 3, 1, 10));
+        run(50);
+        gateway(0).stop(false, Duration.ofMillis(100));
+        world.network().healAll();
+        stopPartition();
+
+        firm.logOn(1, "").expect("35=2");
+        firm.resend(firm.nextOut - 2);
+        await(cluster::isLive);
+        firm.expectOnly("150=0|11=odd");
+    }
+
+    @Test
+    void anOrderWhoseTimerIsOutOfReachIsRefusedAndTheSessionGoesOn() {
+        ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "|9001=60000");
+        firm.send(buy("even", 2, 1, 10)).expectOnly("150=0");
+        stopPartition();
+
+        firm.send(buy("odd", 3, 1, 10)).send(buy("odder", 5, 1, 10)).send(cancel("c", "even", 2));
+        firm.expect("11=odd|58=shard_recovering*");
+        firm.expect("11=odder|58=shard_recovering*");
+        assertThat(cluster.isLive()).isFalse();
+        await(cluster::isLive);
+        firm.expectOnly("150=4|11=c");
+    }
+
+    @Test
+    void aDropCopyStartsIfItsAccountsAreElsewhere() {
+        ann.send(buy("even", 2, 1, 10)).expectOnly("150=0");
+        ScriptedFirm copy = storedIn(0, "KESTREL-COPY");
+        stopPartition();
+
+        copy.logOn(0, "|9002=2-40%2=0");
+        await(cluster::isLive);
+        run(1000);
+        firm("SELLER")
+                .logOn(0, "")
+                .send(buy("hit", BOB, 1, 10).replace("|54=1", "|54=2"))
+                .sync();
+        copy.expectOnly("150=F|11=even");
+    }
+
+    @Test
+    void aSessionThatIsStoredThereIsToldSo() {
+        stopPartition();
+        storedIn(1, "KESTREL").dial(0, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");
+    }
+
+    private ScriptedFirm storedIn(int partition, String target) {
+        return IntStream.range(0, 100)
+                .mapToObj(each -> new ScriptedFirm(world, "FIRM-" + each, target))
+                .filter(firm -> firm.sessionName() % 2 == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void stopPartition() {
+        machines(Role.FUNDS).stream().skip(4).forEach(member -> member.stop(false, OUTAGE));
+        run(2000);
+    }
+}

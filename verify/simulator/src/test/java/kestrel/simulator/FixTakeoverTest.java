@@ -1,0 +1,91 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import kestrel.client.Client;
+import kestrel.client.ClientException;
+import kestrel.client.Report;
+import kestrel.client.ReportListener;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.simworld.Host;
+import org.junit.jupiter.api.Test;
+
+/** Only a Logon that succeeds, and is the latest, takes a session from its connection. */
+class FixTakeoverTest extends FixScene {
+    private static final int BUDGET_BYTES = 3 << 19;
+
+    FixTakeoverTest() {
+        super(TUNING, BUDGET_BYTES);
+    }
+
+    @Test
+    void aLogonThatIsRefusedForMemoryLeavesTheSessionWhereItIs() {
+        ScriptedFirm big = firm("BIG").logOn(1, "");
+        for (ScriptedFirm firm : List.of(ann, big)) {
+            for (int i = 0; i < 1500; i++) {
+                firm.send(buy("x".repeat(400), 1, 1, 1));
+            }
+            assertThat(firm.sync()).hasSize(1500);
+        }
+
+        ann.standby().dial(1, "|141=Y").expect("35=5|58=overloaded*");
+        ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    /** The first gateway stops at each point of a Logon in turn, and wakes once the firm has moved to the second. */
+    @Test
+    void aGatewayThatWakesInALogonDisplacesNobody() {
+        for (int step = 0; step < 24; step++) {
+            String name = "MOVER-" + step;
+            ScriptedFirm early = firm(name).dial(0, "|141=Y");
+            world.runFor(Duration.ofNanos(step * 250_000L));
+            gateway(0).host.pause(Duration.ofMillis(300));
+            early.hangUp();
+            ScriptedFirm later = early.standby().logOn(1, "|141=Y");
+            run(500);
+            later.send(buy(name, 1, 1, 10)).expectOnly("150=0");
+        }
+    }
+
+    @Test
+    void aLogonTakesOverFromAnEarlierReleasesClientWhoseClockWasAhead() {
+        ScriptedFirm firm = firm("UPGRADED");
+        Host old = world.host("old-gateway");
+        old.jumpWallClock(Duration.ofHours(1));
+        Client earlier = old.start(platform -> new Client(
+                platform, cluster.blueprint.clientOptions(0).takeOver(firm.sessionName()), new ReportListener() {
+                    @Override
+                    public void onReport(Report report) {}
+
+                    @Override
+                    public void onFailure(ClientException failure) {}
+                }));
+        await(earlier::isReady);
+
+        firm.logOn(1, "").send(buy("a", 1, 1, 10)).expectOnly("150=0");
+        assertThat(earlier.failure()).isNotNull();
+    }
+
+    @Test
+    void aDropCopyThatCannotListItsNewAccountsLeavesTheSessionWhereItIs() {
+        ScriptedFirm copy = limited(dropCopy(), 1).logOn(0, "|9002=1");
+        ScriptedFirm standby = copy.standby();
+        standby.credential = copy.credential;
+        // A read of many orders puts the key far past its rate.
+        fromDesk(LongStream.rangeClosed(1, 2000)
+                .mapToObj(id -> new Request().limit(2, id, 0, Side.BUY, TimeInForce.GTC, 1, 1))
+                .toArray(Request[]::new));
+        ScriptedFirm reader = firm("READER");
+        reader.credential = copy.credential;
+        reader.logOn(0, "").send("35=AF|584=all|585=7|1=2").expect("150=I");
+
+        standby.dial(1, "|141=Y|9002=1-20").expect("35=5|58=shard_recovering*");
+        ann.send(buy("a", 1, 1, 10));
+        copy.expect("150=0|11=a");
+    }
+}

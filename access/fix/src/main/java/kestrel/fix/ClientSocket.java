@@ -6,6 +6,11 @@ import io.netty.buffer.ByteBuf;
 public interface ClientSocket {
     boolean isOpen();
 
+    /** Whether it ended with an error, as it does if the peer closes with bytes unread. */
+    default boolean wasReset() {
+        return false;
+    }
+
     /** False while the peer is slow to read. */
     boolean isWritable();
 

@@ -55,7 +55,7 @@ public final class Connection {
         } else {
             // A session reads only in some of its stages.
             pauseIfFull();
-            session.wake();
+            session.onBytes();
         }
     }
 
@@ -141,7 +141,12 @@ public final class Connection {
     }
 
     private void pauseIfFull() {
-        socket.pauseReading(!deaf && framer.waitingBytes() >= MAX_WAITING_BYTES);
+        socket.pauseReading(isFull());
+    }
+
+    /** Whether the socket is not being read, so that the client's silence says nothing. */
+    boolean isFull() {
+        return !deaf && framer.waitingBytes() >= MAX_WAITING_BYTES;
     }
 
     /** The session's last block stands, and nothing that it has done since is written. */

@@ -27,6 +27,7 @@ final class Delivery {
 
     private long sentSeq;
     private long confirmedSeq;
+    private long partedSeq;
     private long lastMadeSeq;
     private long lastReportSeq;
     /** Set once the connection can send nothing more. */
@@ -40,7 +41,7 @@ final class Delivery {
     }
 
     boolean hasUnconfirmedReports() {
-        return lastReportSeq > confirmedSeq;
+        return lastReportSeq > Math.max(confirmedSeq, partedSeq);
     }
 
     /** Whether the next block should not wait for other news. */
@@ -62,6 +63,7 @@ final class Delivery {
         holes.clear();
         sentSeq = 0;
         confirmedSeq = 0;
+        partedSeq = 0;
         lastMadeSeq = 0;
         lastReportSeq = 0;
         neverSentFrom = NONE;
@@ -112,6 +114,16 @@ final class Delivery {
             unrecorded = true;
             due = true;
         }
+    }
+
+    /**
+     * The client has logged out, and hung up after this message was sent. That lets the session count as out of use. It does not
+     * show that the client has read anything, so the messages stay.
+     */
+    void onParted(long seq) {
+        partedSeq = seq;
+        unrecorded = true;
+        due = true;
     }
 
     /** The connection will not send this message, or any later one. */

@@ -71,6 +71,8 @@ final class MessageStore {
     private long sendersEnd;
     private long nextSeq = 1;
     private long decidedSeq;
+    /** The last incoming message whose new order may have left for funds. */
+    private long lastOrderSeq;
     /** One that waits for the requests before it to be decided. */
     private @Nullable Confirmation confirmation;
 
@@ -124,6 +126,7 @@ final class MessageStore {
     void resume(long logonSeq) {
         delivery.resume(nextSeq);
         if (loadedVersion != FORMAT_VERSION) {
+            lastOrderSeq = logonSeq;
             upgradeSeq = loadedVersion < 3 ? logonSeq : upgradeSeq;
             upgrade();
             restate();
@@ -234,6 +237,17 @@ final class MessageStore {
         return inUse;
     }
 
+    /** Before the order leaves, which it does only behind the block that says so. */
+    SentOrders.Sent noteOrder(long seq, Request order) {
+        lastOrderSeq = Math.max(lastOrderSeq, seq);
+        return sent.add(order);
+    }
+
+    /** Whether an earlier copy of this incoming message, which is a new order, may have reached funds. */
+    boolean mayHaveSentOrder(long seq) {
+        return seq <= lastOrderSeq;
+    }
+
     boolean isAnswered(long seq) {
         return !answered.isEmpty() && answered.contains(seq);
     }
@@ -255,6 +269,7 @@ final class MessageStore {
                 .toList();
         nextSeq = 1;
         decidedSeq = 0;
+        lastOrderSeq = 0;
         upgradeSeq = 0;
         confirmation = null;
         answered.clear();
@@ -447,7 +462,7 @@ final class MessageStore {
                 .varint(nextSeq)
                 .varint(decidedSeq)
                 .flag(idle);
-        out.code(tableState);
+        out.code(tableState).varint(lastOrderSeq);
         for (int shard = 0; cursor != null && shard <= cursor.transferLane(); shard++) {
             long stamp = recorded.stamp(shard);
             if (cursor.position(shard) > recorded.position(shard) || cursor.stamp(shard) > stamp) {
@@ -490,6 +505,7 @@ final class MessageStore {
                     in.flag();
                 }
                 tableState = loadedVersion > 1 ? TableState.ofCode(in.u8(), loadedVersion) : TableState.EXACT;
+                lastOrderSeq = loadedVersion > 3 ? in.varint() : 0;
                 while (in.hasRemaining()) {
                     loadPlace(in.count(), in);
                 }

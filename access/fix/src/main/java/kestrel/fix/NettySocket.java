@@ -23,6 +23,7 @@ final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSo
     private final MemoryBudget.Holder stranger;
     private MemoryBudget.@Nullable Meter beforeLogon;
     private long bytesBeforeLogon;
+    private boolean wasReset;
 
     NettySocket(Channel channel, MemoryBudget memory, Executor loop, Function<ClientSocket, Connection> connection) {
         this.channel = channel;
@@ -60,7 +61,13 @@ final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSo
     /** A reset, or a failed handshake. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        wasReset = true;
         close();
+    }
+
+    @Override
+    public boolean wasReset() {
+        return wasReset;
     }
 
     @Override

@@ -151,6 +151,8 @@ final class OrderEntry {
     private void onOrder(Fields message, Ticket ticket) {
         boolean mass = ticket.is(FIX44MsgTypes.OrderMassCancelRequest);
         ticket.clOrdId = message.text(FIX44Tags.ClOrdID);
+        ticket.mayHaveActed =
+                ticket.possDup && (!ticket.is(FIX44MsgTypes.NewOrderSingle) || store.mayHaveSentOrder(ticket.seq));
         ticket.possResend = message.flag(FIX44Tags.PossResend);
         if (mass) {
             ticket.massType = message.choice(FIX44Tags.MassCancelRequestType, "17");
@@ -323,7 +325,7 @@ final class OrderEntry {
         undecided.add(ticket);
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
-            ticket.sent = store.sent.add(next);
+            ticket.sent = store.noteOrder(ticket.seq, next);
             context.wake();
         }
         writeAhead.send(ticket, next);
@@ -358,7 +360,8 @@ final class OrderEntry {
             case FIX44MsgTypes.OrderCancelReplaceRequest -> Action.REPLACE;
             default -> Action.MASS_CANCEL;
         };
-        boolean same = first.action() == action && reason != Reason.DUPLICATE_ID;
+        boolean same =
+                first.action() == action && reason != Reason.DUPLICATE_ID && (ticket.mayHaveActed || ticket.possResend);
         boolean outlived = first.reason() == Reason.STALE
                 ? ticket.validUntil == 0
                         || ticket.validUntil > ticket.rememberedUntil
@@ -369,7 +372,7 @@ final class OrderEntry {
             onStale(ticket, account);
         } else if (first.state() == Fate.State.UNKNOWN || !same) {
             onDecided(ticket, account, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
-        } else if (first.state() == Fate.State.REJECTED || ticket.possDup || action == Action.MASS_CANCEL) {
+        } else if (first.state() == Fate.State.REJECTED || ticket.mayHaveActed || action == Action.MASS_CANCEL) {
             onDecided(ticket, account, first.reason());
         } else {
             release(ticket, true);

@@ -27,7 +27,7 @@ final class Rejects {
     private static final String NO_ORDER = "NONE";
 
     /** The standard's OrdStatus for an unknown order. */
-    private static final char NOT_KNOWN = OrdStatusValues.Rejected;
+    private static final char NOT_KNOWN = EndedOrders.UNKNOWN;
 
     private final SessionContext context;
     private final MessageStore store;
@@ -112,7 +112,7 @@ final class Rejects {
         ticket.account = request.account;
         ticket.target = request.target;
         ticket.symbol = context.markets().pair(done.pair).name();
-        boolean ended = store.ended.find(request.account, request.target) != null;
+        boolean ended = store.ended.statusOf(request.account, request.target) != NOT_KNOWN;
         ticket.origClOrdId = origClOrdId(request, done.order);
         int code = done.outcome != Outcome.TOO_LATE
                 ? CxlRejReasonValues.Other
@@ -252,11 +252,10 @@ final class Rejects {
         if (row != NONE) {
             return store.orders.state(row).filled() == 0 ? OrdStatusValues.New : OrdStatusValues.PartiallyFilled;
         }
-        EndedOrders.Ended ended = store.ended.find(ticket.account, ticket.target);
-        if (ended != null) {
-            return ended.status();
-        }
-        return store.sent.labelOf(ticket.account, ticket.target) == null ? NOT_KNOWN : OrdStatusValues.PendingNew;
+        char ended = store.ended.statusOf(ticket.account, ticket.target);
+        return ended == NOT_KNOWN && store.sent.labelOf(ticket.account, ticket.target) != null
+                ? OrdStatusValues.PendingNew
+                : ended;
     }
 
     private static char statusOf(Fate fate) {

@@ -55,8 +55,8 @@ final class SentOrders {
         if (sent == null) {
             sent = new Sent(key, order.options.label(), NEVER);
             orders.put(key, sent);
-            log(sent);
         }
+        log(sent);
         sent.undecidedCopies++;
         sent.pair = order.pair;
         sent.side = order.side;

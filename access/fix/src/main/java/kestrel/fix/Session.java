@@ -144,6 +144,14 @@ final class Session implements SessionContext, Inbound.Listener {
         return stage == Stage.OPEN && parts != null && resetting == null && parts.confirmations.isStalled();
     }
 
+    /** Bytes that cannot be taken yet still show that the client is there. */
+    void onBytes() {
+        if (stage == Stage.OPEN && !isListening() && !isStalled()) {
+            onHeard();
+        }
+        wake();
+    }
+
     /** The next of the messages that have been read and have had to wait. */
     @Nullable
     ByteBuffer nextInOrder() {
@@ -196,10 +204,10 @@ final class Session implements SessionContext, Inbound.Listener {
     public void onTestRequest(String id) {
         Parts open = requireNonNull(parts);
         Runnable answer = () -> open.store.send(new PlainMessage(FIX44MsgTypes.Heartbeat).put(FIX44Tags.TestReqID, id));
-        if (id.startsWith(Kestrel.SYNC_PREFIX)) {
-            open.venue.sync(answer);
-        } else {
+        if (!id.startsWith(Kestrel.SYNC_PREFIX)) {
             answer.run();
+        } else if (!open.venue.sync(answer)) {
+            throw new InvalidField(FIX44Tags.TestReqID, InvalidField.Fault.BUSY);
         }
     }
 
@@ -242,8 +250,8 @@ final class Session implements SessionContext, Inbound.Listener {
             // What a client wrote just before it closed still counts.
             connection.read();
             enter(stage == Stage.OPEN ? Stage.DRAINING : stage);
-        } else if (stage == Stage.ENDING && awaitsHangUp(parts)) {
-            parts.store.delivery.onConfirmed(parts.outbound.sentSeq());
+        } else if (stage == Stage.ENDING && awaitsHangUp(parts) && !connection.socket.wasReset()) {
+            parts.store.delivery.onParted(parts.outbound.sentSeq());
         }
         wake();
     }
@@ -312,6 +320,11 @@ final class Session implements SessionContext, Inbound.Listener {
     @Override
     public long nowMicros() {
         return thread.platform().wallMicros();
+    }
+
+    @Override
+    public long nanos() {
+        return thread.platform().nanos();
     }
 
     @Override
@@ -510,7 +523,7 @@ final class Session implements SessionContext, Inbound.Listener {
         return open.outbound.isDone() && (!awaitsHangUp(open) || nowNanos - stageNanos > HANG_UP_NANOS);
     }
 
-    /** An engine that has logged out hangs up once it has read the reply, and so confirms the last reports. */
+    /** An engine that has logged out hangs up once it has read the reply. */
     private boolean awaitsHangUp(Parts open) {
         return clientLoggedOut
                 && farewell == null
@@ -545,7 +558,11 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void checkLimits(MessageStore store) {
-        if (!seat.hold(store.tape.heldBytes() + store.targets.heldBytes() + readAhead.heldBytes())) {
+        long neededBytes = store.tape.heldBytes() + store.targets.heldBytes() + readAhead.heldBytes();
+        if (!seat.hold(neededBytes + store.ended.heldBytes())) {
+            store.ended.shrink();
+        }
+        if (!seat.hold(neededBytes + store.ended.heldBytes())) {
             logOut(SHORT_OF_MEMORY);
         } else if (store.tape.length() > LogonRules.MAX_TAPE_BYTES) {
             logOut(TOO_SLOW);
@@ -565,7 +582,7 @@ final class Session implements SessionContext, Inbound.Listener {
         long allowanceNanos = logon.allowanceNanos();
         if (!open.confirmations.tick(nowNanos, open.outbound)) {
             logOut(TOO_SLOW);
-        } else if (nowNanos - heardNanos > 2 * allowanceNanos) {
+        } else if (nowNanos - heardNanos > 2 * allowanceNanos && !connection.isFull()) {
             logOut("timed_out: no answer to a TestRequest");
         } else if (nowNanos - heardNanos > allowanceNanos && !probing) {
             probing = true;

@@ -34,6 +34,8 @@ interface SessionContext {
 
     long nowMicros();
 
+    long nanos();
+
     /** See {@link kestrel.protocol.funds.TapeCall.Open}. */
     long tapePass();
 }

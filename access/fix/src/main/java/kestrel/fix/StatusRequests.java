@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import kestrel.client.AccountOrders;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -39,7 +40,7 @@ final class StatusRequests {
     private static final int MAX_TRIES = 3;
 
     /** {@code events} is by order id. */
-    private record Watch(long account, Map<Long, Report> events) {}
+    private record Watch(long account, long sinceNanos, Map<Long, Report> events) {}
 
     private final VenueSession venue;
     private final Logon logon;
@@ -47,7 +48,7 @@ final class StatusRequests {
     private final Rejects rejects;
     private final SessionContext context;
     private final Execution execution = new Execution();
-    private final Map<Ticket, Watch> watches = new LinkedHashMap<>();
+    private final SequencedMap<Ticket, Watch> watches = new LinkedHashMap<>();
     private boolean listing;
 
     StatusRequests(VenueSession venue, Logon logon, MessageStore store, Rejects rejects, SessionContext context) {
@@ -58,8 +59,10 @@ final class StatusRequests {
         this.context = context;
     }
 
+    /** A burst is paced, but questions that wait for a shard must not keep the session's other messages from being read. */
     boolean hasRoom() {
-        return watches.size() < MAX_OPEN;
+        return watches.size() < MAX_OPEN
+                || context.nanos() - watches.firstEntry().getValue().sinceNanos > VenueSession.PACE_NANOS;
     }
 
     /** The account that a message names, or else the session's only one. */
@@ -89,6 +92,9 @@ final class StatusRequests {
         if (!logon.accounts().contains(ticket.account)) {
             throw new Denied(Reason.FORBIDDEN);
         }
+        if (watches.size() >= MAX_OPEN) {
+            throw new Denied(Reason.RESULTS_PENDING);
+        }
         if (single) {
             ticket.id = store.orders.idOf(ticket.account, ticket.clOrdId);
             tellStatus(ticket, done);
@@ -100,7 +106,7 @@ final class StatusRequests {
     /** Reports on the order that the ticket's ClOrdID placed, replaced or cancelled. */
     void tellStatus(Ticket ticket, Runnable done) {
         ticket.target = store.orders.named(ticket.account, ticket.clOrdId);
-        watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
+        watches.put(ticket, new Watch(ticket.account, context.nanos(), new HashMap<>()));
         venue.writeAhead.inTurn(() -> askFate(ticket, MAX_TRIES, done));
     }
 
@@ -116,7 +122,7 @@ final class StatusRequests {
     }
 
     private void askFate(Ticket ticket, int triesLeft, Runnable done) {
-        watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
+        watches.put(ticket, new Watch(ticket.account, context.nanos(), new HashMap<>()));
         venue.then(Answer.ofRead(venue.client().fate(ticket.account, ticket.target)), answer -> {
             Report latest = requireNonNull(watches.remove(ticket)).events.get(ticket.target);
             Fate fate = answer.value();
@@ -208,7 +214,7 @@ final class StatusRequests {
     }
 
     private void askForOrders(Ticket ticket, int pair, Runnable done) {
-        watches.put(ticket, new Watch(ticket.account, new HashMap<>()));
+        watches.put(ticket, new Watch(ticket.account, context.nanos(), new HashMap<>()));
         venue.then(Answer.ofRead(venue.client().openOrders(ticket.account, pair)), answer -> {
             listing = false;
             Watch watch = requireNonNull(watches.remove(ticket));

@@ -34,6 +34,9 @@ final class VenueSession implements ReportListener {
 
     private static final int MAX_SYNCS = 256;
 
+    /** How long too many open questions may hold the session's input back, before further ones are refused. */
+    static final long PACE_NANOS = 500_000_000;
+
     final OrderEntry entry;
     final WriteAhead writeAhead;
     final FenceQuestions fenceQuestions;
@@ -52,6 +55,7 @@ final class VenueSession implements ReportListener {
     private @Nullable Runnable onOpen;
     private long leadMicros;
     private int syncs;
+    private long syncedNanos;
     private boolean caughtUp;
     private boolean stopped;
     private int knownPartitions;
@@ -174,18 +178,23 @@ final class VenueSession implements ReportListener {
     }
 
     boolean hasRoom() {
-        return syncs < MAX_SYNCS && entry.hasRoom();
+        return (syncs < MAX_SYNCS || context.nanos() - syncedNanos > PACE_NANOS) && entry.hasRoom();
     }
 
-    /** Runs the sequel once all that the venue has accepted so far has been reported. */
-    void sync(Runnable sequel) {
+    /** Runs the sequel once all that the venue has accepted so far has been reported. Returns false if too many wait. */
+    boolean sync(Runnable sequel) {
+        if (syncs == MAX_SYNCS) {
+            return false;
+        }
         syncs++;
+        syncedNanos = context.nanos();
         writeAhead.inTurn(() -> persist(
                 client()::sync,
                 _ -> reversals.afterAll(() -> {
                     syncs--;
                     sequel.run();
                 })));
+        return true;
     }
 
     /** Whether every request has had its first report. */

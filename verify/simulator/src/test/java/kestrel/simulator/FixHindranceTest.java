@@ -107,4 +107,18 @@ class FixHindranceTest extends FixScene {
         run(1000);
         ann.send(onB(cancel("d", "b", 1))).expect("150=4|11=d");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"35=H|11=b|1=1", "35=1|112=sync"})
+    void questionsThatWaitForADeadShardDoNotKeepACancelFromBeingRead(String question) {
+        ann.send(buy("a", 1, 1, 10)).send(onB(buy("b", 1, 1, 10))).expectOnly("150=0", "150=0");
+        cluster.holders("shard-1").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        ann.send(onB(cancel("c", "b", 1)));
+        for (int i = 0; i < 300; i++) {
+            ann.send(question);
+        }
+        ann.send(cancel("d", "a", 1));
+        run(1500);
+        assertThat(ann.skipToLast()).containsEntry(150, "4").containsEntry(11, "d");
+    }
 }

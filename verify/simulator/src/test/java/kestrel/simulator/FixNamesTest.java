@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -202,5 +203,25 @@ class FixNamesTest extends FixScene {
         run(3000);
 
         ann.send(onB(replace("r", "7", 1, "11"))).expect("35=j|372=G|379=r|58=shard_recovering retry=Y");
+    }
+
+    @Test
+    void aCancelThatComesTooLateSaysHowItsOrderEndedHoweverManyEndedSince() {
+        IntStream.range(0, 3000).forEach(each -> ann.send(buy("order " + each, 1, 1, 10)));
+        ann.sync();
+        fromDesk(new Request().limit(2, 1, 0, Side.SELL, TimeInForce.IOC, 10, 3000));
+        ann.sync();
+
+        IntStream.range(0, 3000).forEach(each -> ann.send(cancel("cancel " + each, "order " + each, 1)));
+        assertThat(ann.sync()).hasSize(3000).allMatch(reject -> ScriptedFirm.has(reject, "35=9|39=2|102=0"));
+    }
+
+    @Test
+    void anOrderThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken() {
+        firm("OTHER").logOn(0, "").send(buy("taken", 1, 1, 10)).expect("150=0");
+        ann.send(buy("own", 1, 1, 10)).expect("150=0");
+        ann.hangUp();
+        ann.note(buy("taken", 1, 1, 10));
+        ann.logOn(1, "").expectOnly("150=8|11=taken|58=duplicate_id");
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Request;
@@ -308,5 +309,24 @@ class FixResumeTest extends FixScene {
         run(500);
         ann.pauseReading(false);
         assertThat(ann.sync()).filteredOn(report -> !report.containsKey(43)).hasSize(3000);
+    }
+
+    @Test
+    void aLogoutAndAHangUpConfirmNothing() {
+        for (int i = 0; i < 8000; i++) {
+            ann.send(buy("x".repeat(400), 1, 1, 1));
+        }
+        run(1000);
+        ann.send("35=5");
+        run(50);
+        ann.hangUp();
+        run(500);
+
+        ann.logOn(1, "").send("35=2|7=2|16=2");
+        assertThat(Stream.generate(ann::next)
+                        .filter(each -> each.containsKey(43))
+                        .findFirst()
+                        .orElseThrow())
+                .containsEntry(150, "8");
     }
 }

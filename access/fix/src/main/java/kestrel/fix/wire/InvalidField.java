@@ -22,7 +22,8 @@ public final class InvalidField extends RuntimeException {
         ORDER(14, "is out of order: the header comes first, then the body, then the trailer"),
         GROUP_ORDER(15, "is out of order in its repeating group"),
         GROUP_COUNT(16, "is not the number of entries that follow"),
-        DELIMITER(17, "has a field delimiter in its value");
+        DELIMITER(17, "has a field delimiter in its value"),
+        BUSY(99, "asks for a sync while too many wait");
 
         public final int code;
         private final String text;

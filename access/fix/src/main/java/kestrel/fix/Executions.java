@@ -96,7 +96,7 @@ final class Executions {
 
     /** Whether the event is about an order of this session's whose first events are gone. */
     private boolean wasPlacedInGap(Report event, @Nullable Request cause) {
-        return store.tableState().isGap()
+        return store.tableState() != TableState.EXACT
                 && (cause == null || cause.action != Action.NEW)
                 && event.order != null
                 && !event.order.label().isEmpty()

@@ -65,7 +65,7 @@ final class FreshStart {
                                 .flatMap(slice -> slice.members()
                                         .limit(OrderListing.FEW_ACCOUNTS + 1)
                                         .boxed())
-                        : store.accountsInUse().stream()
+                        : store.accountsEverInUse().stream()
                                 .filter(account -> store.cursor() != null
                                         && logon.accounts().contains(account)))
                 .distinct()
@@ -110,7 +110,10 @@ final class FreshStart {
 
         List<OpenOrder> open =
                 start.pages.stream().flatMap(page -> page.rows().stream()).toList();
-        store.orders.retain(logon.isDropCopy() ? List.of() : open);
+        boolean keepsOthers = last != null && !logon.isDropCopy();
+        store.orders.retain(
+                logon.isDropCopy() ? List.of() : open,
+                account -> keepsOthers && !logon.accounts().contains(account));
         for (AccountOrders page : start.pages) {
             page.rows().forEach(order -> store.orders.putListed(order, positionOf(order, page.cursor())));
         }

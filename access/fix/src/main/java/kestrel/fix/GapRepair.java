@@ -98,13 +98,14 @@ final class GapRepair {
             context.logOut(FreshStart.TOO_MANY);
             return;
         }
-        orders.removeOrders(id -> !done.listed.containsKey(id) && !done.touched.contains(id));
+        orders.removeOrders(id ->
+                logon.accounts().contains(id.account()) && !done.listed.containsKey(id) && !done.touched.contains(id));
         done.listed.forEach((id, order) -> {
             if (!done.touched.contains(id)) {
                 update(order);
             }
         });
-        store.sent.dropDecidedBy(done.sentMark);
+        store.sent.dropDecidedBy(done.sentMark, logon.accounts());
         if (store.tableState().isGap()) {
             store.send(
                     StatusMessages.news("gap_closed", "every fill has been sent; ask for the status of open orders"));

@@ -126,6 +126,10 @@ record Logon(
             }
             accounts = accounts.plus(new Accounts(List.of(new Accounts.Slice(first, last, modulus, residue))));
         }
+        if (accounts.moduli().size() > Accounts.MAX_MODULI) {
+            throw new Refused(
+                    "tag " + Kestrel.ACCOUNTS + " may have at most " + Accounts.MAX_MODULI + " different moduli");
+        }
         return accounts;
     }
 }

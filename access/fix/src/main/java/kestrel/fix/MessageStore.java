@@ -126,7 +126,7 @@ final class MessageStore {
     void resume(long logonSeq) {
         delivery.resume(nextSeq);
         if (loadedVersion != FORMAT_VERSION) {
-            lastOrderSeq = logonSeq;
+            assumeOrdersSentBefore(logonSeq);
             upgradeSeq = loadedVersion < 3 ? logonSeq : upgradeSeq;
             upgrade();
             restate();
@@ -230,8 +230,15 @@ final class MessageStore {
         return sendersEnd;
     }
 
-    /** Those with orders of this session that are open, or have not had their first report. */
+    /** Those of its present accounts with orders of this session that are open, or have not had their first report. */
     Set<Long> accountsInUse() {
+        Set<Long> inUse = accountsEverInUse();
+        inUse.removeIf(account -> !accounts.contains(account));
+        return inUse;
+    }
+
+    /** With those that it has left out since. */
+    Set<Long> accountsEverInUse() {
         Set<Long> inUse = orders.accountsWithOrders();
         inUse.addAll(sent.accounts());
         return inUse;
@@ -241,6 +248,11 @@ final class MessageStore {
     SentOrders.Sent noteOrder(long seq, Request order) {
         lastOrderSeq = Math.max(lastOrderSeq, seq);
         return sent.add(order);
+    }
+
+    /** For an engine that brings its numbers from a session that this tape knows nothing of. */
+    void assumeOrdersSentBefore(long logonSeq) {
+        lastOrderSeq = logonSeq;
     }
 
     /** Whether an earlier copy of this incoming message, which is a new order, may have reached funds. */
@@ -262,10 +274,8 @@ final class MessageStore {
      */
     void reset(Supplier<PlainMessage> reply) {
         List<StoredMessages.Copy> owed = messages.copy(seq -> delivery.of(seq) != Delivery.Sent.YES).stream()
-                .filter(message -> message.kind() != TapeRecord.SESSION_MESSAGE)
-                .flatMap(message -> delivery.of(message.seq()) == Delivery.Sent.NEVER
-                        ? Stream.of(message)
-                        : Stream.ofNullable(message.asPossResend()))
+                .flatMap(message -> Stream.ofNullable(message.afterReset()))
+                .map(message -> delivery.of(message.seq()) == Delivery.Sent.NEVER ? message : message.asPossResend())
                 .toList();
         nextSeq = 1;
         decidedSeq = 0;
@@ -287,18 +297,25 @@ final class MessageStore {
         accounts = wanted;
         cursor = from;
         tableState = TableState.EXACT;
-        sent.clear();
+        sent.removeAllOf(wanted);
         Arrays.setAll(reportsFrom, unreported::position);
         Arrays.fill(startedAt, NOWHERE);
         restate();
     }
 
-    /** For a trading session, which goes on from its cursor. It forgets its orders in the accounts that it gives up. */
-    void changeAccounts(Accounts wanted) {
+    /**
+     * For a trading session, which goes on from its cursor. Its orders in accounts that it leaves out stay in the table, without
+     * their events, and are brought up to date if it names those accounts again. Returns whether it so misses any report.
+     */
+    boolean changeAccounts(Accounts wanted) {
+        Set<Long> before = accountsInUse();
         accounts = wanted;
-        orders.removeOrders(order -> !wanted.contains(order.account()));
-        sent.retain(wanted);
+        Set<Long> after = accountsInUse();
+        if (tableState == TableState.EXACT && !before.containsAll(after)) {
+            tableState = TableState.OLD_ROWS;
+        }
         restate();
+        return !before.equals(after);
     }
 
     /** Whether an event at this place in a shard's log happened before the session's reports began. */

@@ -134,6 +134,7 @@ final class OrderEntry {
         switch (answer.event) {
             case ACCEPTED -> {
                 ticket.accepted = true;
+                rejects.onAccepted(ticket);
                 onDecided(ticket, answer.account, null);
             }
             case REFUSED, REJECTED -> {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -325,11 +326,11 @@ final class OrderTable {
         return slots().filter(this::isOrder).mapToObj(rows::keyA).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Keeps the guards, and the rows about these orders. The tape needs a restatement afterwards. */
-    void retain(List<OpenOrder> open) {
+    /** Keeps the guards, and the rows about these orders and these accounts. The tape needs a restatement afterwards. */
+    void retain(List<OpenOrder> open, LongPredicate accounts) {
         Set<Id> kept = new HashSet<>();
         open.forEach(order -> kept.add(new Id(order.account(), order.clientOrderId())));
-        slots().filter(row -> rows.keyB(row) != GUARD && !kept.contains(orderOf(row)))
+        slots().filter(row -> rows.keyB(row) != GUARD && !accounts.test(rows.keyA(row)) && !kept.contains(orderOf(row)))
                 .forEach(this::drop);
     }
 

@@ -70,14 +70,27 @@ final class PlainMessage {
         out.text(type).raw(fields);
     }
 
-    /** Takes a record from its time on. Null for a reject that names only a MsgSeqNum. */
-    static @Nullable Encoder markPossResend(Encoder record) {
+    /** Takes a record from its time on, and leaves out the MsgSeqNum that it names. Null for a reject that names nothing else. */
+    static @Nullable Encoder withoutRefSeqNum(Encoder record) {
+        Decoder in = new Decoder().wrap(record);
+        Encoder out = new Encoder(0).varint(in.varint());
+        String type = in.text();
+        out.text(type);
+        while (in.hasRemaining()) {
+            int tag = in.count();
+            String value = in.text();
+            if (tag != FIX44Tags.RefSeqNum) {
+                out.varint(tag).text(value);
+            }
+        }
+        return type.charAt(0) == FIX44MsgTypes.Reject ? null : out;
+    }
+
+    /** Takes a record from its time on. */
+    static Encoder markPossResend(Encoder record) {
         Decoder in = new Decoder().wrap(record);
         long madeMillis = in.varint();
         String type = in.text();
-        if (type.charAt(0) == FIX44MsgTypes.Reject) {
-            return null;
-        }
         boolean isMarked = in.array()[in.offset()] == FIX44Tags.PossResend;
         return isMarked
                 ? record

@@ -42,8 +42,19 @@ final class Rejects {
     void noteTarget(Ticket ticket) {
         if (ticket.possDup) {
             store.targets.putOfCopy(ticket.account, ticket.id, ticket.origClOrdId);
-            return;
+        } else {
+            keepTarget(ticket);
         }
+    }
+
+    /** Funds has taken the request for new. If it was a copy, its outcome is therefore still to come. */
+    void onAccepted(Ticket ticket) {
+        if (ticket.possDup && ticket.target != 0) {
+            keepTarget(ticket);
+        }
+    }
+
+    private void keepTarget(Ticket ticket) {
         int row = store.orders.find(ticket.account, ticket.target);
         String name = row == NONE ? store.sent.labelOf(ticket.account, ticket.target) : store.orders.nameOf(row);
         boolean isStored = RequestOptions.isLabel(ticket.origClOrdId)
@@ -248,6 +259,9 @@ final class Rejects {
 
     /** Of the ticket's target, as far as the session knows. */
     private char statusOf(Ticket ticket) {
+        if (!store.accounts().contains(ticket.account)) {
+            return NOT_KNOWN;
+        }
         int row = store.orders.find(ticket.account, ticket.target);
         if (row != NONE) {
             return store.orders.state(row).filled() == 0 ? OrdStatusValues.New : OrdStatusValues.PartiallyFilled;

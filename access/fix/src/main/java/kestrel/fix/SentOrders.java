@@ -109,9 +109,9 @@ final class SentOrders {
     }
 
     /** For when all that funds had accepted at the mark has been reported. What is left never arrived, or has ended. */
-    void dropDecidedBy(long mark) {
+    void dropDecidedBy(long mark, Accounts followed) {
         orders.values().removeIf(sent -> {
-            boolean over = sent.undecidedCopies == 0 && sent.acceptedAt <= mark;
+            boolean over = sent.undecidedCopies == 0 && sent.acceptedAt <= mark && followed.contains(sent.id.account());
             if (over) {
                 logGone(sent.id);
             }
@@ -129,8 +129,8 @@ final class SentOrders {
     }
 
     /** The tape needs a restatement afterwards. */
-    void retain(Accounts accounts) {
-        orders.keySet().removeIf(id -> !accounts.contains(id.account()));
+    void removeAllOf(Accounts accounts) {
+        orders.keySet().removeIf(id -> accounts.contains(id.account()));
     }
 
     void restate() {

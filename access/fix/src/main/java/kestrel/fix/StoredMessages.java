@@ -29,10 +29,18 @@ final class StoredMessages {
     record Copy(TapeRecord kind, long seq, Encoder rest) {
         /** Null for one that means nothing under other numbers. */
         @Nullable
+        Copy afterReset() {
+            Encoder kept = kind == TapeRecord.EXECUTION
+                    ? rest
+                    : kind == TapeRecord.NOTICE ? PlainMessage.withoutRefSeqNum(rest) : null;
+            return kept == null ? null : new Copy(kind, seq, kept);
+        }
+
         Copy asPossResend() {
-            Encoder marked =
-                    kind == TapeRecord.EXECUTION ? Execution.markPossResend(rest) : PlainMessage.markPossResend(rest);
-            return marked == null ? null : new Copy(kind, seq, marked);
+            return new Copy(
+                    kind,
+                    seq,
+                    kind == TapeRecord.EXECUTION ? Execution.markPossResend(rest) : PlainMessage.markPossResend(rest));
         }
     }
 

@@ -3,7 +3,7 @@ package kestrel.fix;
 /** How far a session's table of orders may differ from the venue. Ordinals are stored. */
 enum TableState {
     EXACT,
-    /** An earlier release kept it, with less in each row. */
+    /** An earlier release kept it, with less in each row. Or the session has taken back accounts that it had left out. */
     OLD_ROWS,
     /** Orders were placed, replaced or ended in a gap. */
     GAP,

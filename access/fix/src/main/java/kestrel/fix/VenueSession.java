@@ -91,11 +91,8 @@ final class VenueSession implements ReportListener {
             skipToPresent(() -> connect(rank));
             return;
         }
-        if (!SameAccounts.test(store.accounts(), logon.accounts())) {
-            if (!store.accountsInUse().stream().allMatch(logon.accounts()::contains)) {
-                tellOfLostReports();
-            }
-            store.changeAccounts(logon.accounts());
+        if (!SameAccounts.test(store.accounts(), logon.accounts()) && store.changeAccounts(logon.accounts())) {
+            tellOfLostReports();
         }
         connect(rank);
     }
@@ -342,8 +339,8 @@ final class VenueSession implements ReportListener {
         long mark = store.sent.mark();
         then(synced, done -> {
             caughtUp = done;
-            if (done && !store.tableState().isGap()) {
-                store.sent.dropDecidedBy(mark);
+            if (done && store.tableState() == TableState.EXACT) {
+                store.sent.dropDecidedBy(mark, logon.accounts());
             }
         });
         CompletableFuture<Boolean> enough = synced.copy();

@@ -9,7 +9,7 @@ import kestrel.protocol.client.Accounts;
 /** Bounds what each key's subscriptions add to the work of the {@link SubscriptionIndex}, which every event pays for. */
 final class SliceShares {
     /** A lookup visits each. */
-    static final int MAX_MODULI = 16;
+    static final int MAX_MODULI = Accounts.MAX_MODULI;
 
     /** Those of a subscription beyond its first, for each of which a lookup may find it once more. */
     static final int MAX_FURTHER_MODULI = 256;
@@ -26,7 +26,7 @@ final class SliceShares {
         int slices;
 
         void add(Accounts accounts, int sign) {
-            List<Integer> used = moduliOf(accounts);
+            List<Integer> used = accounts.moduli();
             used.forEach(modulus -> moduli.merge(modulus, sign, (had, more) -> had + more == 0 ? null : had + more));
             furtherModuli += sign * Math.max(0, used.size() - 1);
             slices += sign * accounts.slices().size();
@@ -37,7 +37,7 @@ final class SliceShares {
 
     /** Whether it could be served if the key had no other. */
     static boolean canFit(Accounts accounts) {
-        return moduliOf(accounts).size() <= MAX_MODULI;
+        return accounts.moduli().size() <= MAX_MODULI;
     }
 
     boolean tryTake(String keyId, Accounts accounts) {
@@ -54,12 +54,5 @@ final class SliceShares {
 
     void release(String keyId, Accounts accounts) {
         Objects.requireNonNull(shares.get(keyId)).add(accounts, -1);
-    }
-
-    private static List<Integer> moduliOf(Accounts accounts) {
-        return accounts.slices().stream()
-                .map(Accounts.Slice::modulus)
-                .distinct()
-                .toList();
     }
 }

@@ -35,6 +35,9 @@ final class Fields implements TermsReader.Stated {
             .build();
 
     private final @Nullable String[] values = new String[Field.ALL.size()];
+    /** What is wrong with one operation of a stream. It fails in its turn, so that the error names it and spares the others. */
+    private @Nullable String fault;
+
     private int present;
     private int unquoted;
     private int heldBytes = EMPTY_BYTES;
@@ -56,10 +59,10 @@ final class Fields implements TermsReader.Stated {
             JsonToken first = parser.nextToken();
             if (batch && first == JsonToken.START_ARRAY) {
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    all.add(readObject(parser));
+                    all.add(readObject(parser, batch));
                 }
             } else {
-                all.add(readObject(parser));
+                all.add(readObject(parser, batch));
             }
             if (parser.nextToken() != null) {
                 throw HttpError.malformed("there is more after the JSON value");
@@ -67,6 +70,12 @@ final class Fields implements TermsReader.Stated {
             return all;
         } catch (JacksonException e) {
             throw HttpError.malformed("this is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    void requireWellFormed() {
+        if (fault != null) {
+            throw HttpError.malformed(fault);
         }
     }
 
@@ -85,7 +94,7 @@ final class Fields implements TermsReader.Stated {
 
     /** About how much memory they take. */
     int heldBytes() {
-        return heldBytes;
+        return heldBytes + (fault == null ? 0 : STRING_BYTES + Character.BYTES * fault.length());
     }
 
     boolean has(Field field) {
@@ -227,24 +236,36 @@ final class Fields implements TermsReader.Stated {
         return !text.isEmpty();
     }
 
-    private static Fields readObject(JsonParser parser) {
+    private static Fields readObject(JsonParser parser, boolean batch) {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw HttpError.malformed("a request is a JSON object");
         }
         Fields fields = new Fields();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-            Field field = known(name);
             JsonToken token = parser.nextToken();
-            if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
-                fields.put(field, parser.getString());
-                fields.unquoted |= token.isNumeric() ? field.bit() : 0;
-            } else if (token.isBoolean() && field == Field.RESENT) {
-                fields.put(field, parser.getString());
-            } else if (token != JsonToken.VALUE_NULL) {
-                throw HttpError.malformed(name + " must be a string or a number");
+            try {
+                fields.take(name, token, parser);
+            } catch (HttpError e) {
+                if (!batch) {
+                    throw e;
+                }
+                fields.fault = fields.fault == null ? e.getMessage() : fields.fault;
+                parser.skipChildren();
             }
         }
         return fields;
+    }
+
+    private void take(String name, JsonToken token, JsonParser parser) {
+        Field field = known(name);
+        if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
+            put(field, parser.getString());
+            unquoted |= token.isNumeric() ? field.bit() : 0;
+        } else if (token.isBoolean() && field == Field.RESENT) {
+            put(field, parser.getString());
+        } else if (token != JsonToken.VALUE_NULL) {
+            throw HttpError.malformed(name + " must be a string or a number");
+        }
     }
 
     private static Field known(String name) {

@@ -273,6 +273,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private boolean serve(Fields fields) {
         boolean isRequest = false;
         try {
+            fields.requireWellFormed();
             Operation operation = Operation.named(fields.text(Field.OP));
             fields.check(operation.required, operation.optional | ENVELOPE);
             isRequest = operation.isRequest();

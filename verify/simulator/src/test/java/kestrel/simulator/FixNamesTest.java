@@ -224,4 +224,15 @@ class FixNamesTest extends FixScene {
         ann.note(buy("taken", 1, 1, 10));
         ann.logOn(1, "").expectOnly("150=8|11=taken|58=duplicate_id");
     }
+
+    @Test
+    void aCancelThatFirstArrivesAsACopyKeepsItsTargetsNameThroughAMove() {
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(1800)));
+        ann.hangUp();
+        ann.note(cancel("c", "my-order", 1));
+        ann.logOn(1, "").expect("35=2");
+        ann.resend(2);
+        run(50);
+        ann.logOn(0, "").expectOnly("35=9|41=my-order");
+    }
 }

@@ -329,4 +329,26 @@ class FixResumeTest extends FixScene {
                         .orElseThrow())
                 .containsEntry(150, "8");
     }
+
+    @Test
+    void aSessionThatTakesAnAccountBackHearsOfItsOrdersThereAgain() {
+        ann.send(buy("ends", 2, 1, 11)).send(buy("stays", 2, 5, 10)).sync();
+        ann.logOn(0, "|141=Y|9002=1").expectOnly("148=cursor_expired");
+        bobSells(1, 11);
+        bobSells(1, 10);
+        run(3000);
+        ann.logOn(1, "|141=Y|9002=1-2").expectOnly("148=cursor_expired");
+        bobSells(1, 10);
+        ann.expectOnly("150=F|11=stays|14=2");
+        ann.send(replace("r", "ends", 2, "10.5")).expectOnly("35=9|39=2");
+        ann.send(massCancel("m")).expectOnly("35=r", "150=4|11=stays");
+    }
+
+    @Test
+    void aResetBringsNoNumberOfAMessageFromBeforeIt() {
+        leader().host.pause(Duration.ofMillis(100));
+        ann.send("35=D|11=malformed").send("35=R|131=unsupported|146=1|55=A").hangUp();
+        run(2000);
+        ann.logOn(1, "|141=Y").expectOnly("35=j|45=");
+    }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
@@ -87,5 +89,14 @@ class FixTakeoverTest extends FixScene {
         standby.dial(1, "|141=Y|9002=1-20").expect("35=5|58=shard_recovering*");
         ann.send(buy("a", 1, 1, 10));
         copy.expect("150=0|11=a");
+    }
+
+    @Test
+    void aLogonWithAccountsThatNoGatewayServesIsRefused() {
+        String slices = IntStream.rangeClosed(2, 18)
+                .mapToObj(each -> "1-40%" + each + "=1")
+                .collect(Collectors.joining(","));
+        ann.standby().dial(1, "|141=Y|9002=" + slices).expect("35=5|58=tag 9002*");
+        ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
     }
 }

@@ -12,6 +12,9 @@ import kestrel.protocol.MalformedException;
 public record Accounts(List<Slice> slices) {
     public static final int MAX_SLICES = 256;
 
+    /** The most different moduli that a gateway serves for one key. */
+    public static final int MAX_MODULI = 16;
+
     private static final int MAX_TRIED = 256;
 
     /** The accounts from {@code first} to {@code last}, inclusive, with {@code account % modulus == residue}. */
@@ -86,6 +89,11 @@ public record Accounts(List<Slice> slices) {
                 .map(slice -> new Slice(
                         Math.max(slice.first, first), Math.min(slice.last, last), slice.modulus, slice.residue))
                 .toList());
+    }
+
+    /** Each once. */
+    public List<Integer> moduli() {
+        return slices.stream().map(Slice::modulus).distinct().toList();
     }
 
     public boolean isEmpty() {

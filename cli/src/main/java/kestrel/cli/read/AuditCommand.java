@@ -31,6 +31,15 @@ public final class AuditCommand implements Runnable {
                 report.transfers(),
                 report.balances(),
                 report.openOrders());
+        if (report.doubtfulTrades() > 0) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "cannot be checked: whether the orders behind %,d trades, from %s on, came before the halt, freeze or change"
+                            + " of fees that precedes them. Their shards matched them late, or were of a release before 0.5.0,"
+                            + " which did not record that%n",
+                    report.doubtfulTrades(),
+                    report.firstDoubtful());
+        }
         report.unchecked().forEach(what -> System.out.println("not checked: " + what));
         report.violations().forEach(violation -> System.out.println("violation: " + violation));
         if (report.violationCount() > 0) {

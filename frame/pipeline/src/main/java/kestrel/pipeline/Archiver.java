@@ -14,6 +14,7 @@ import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Mark;
 import kestrel.log.Segments;
+import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Wholeness;
@@ -147,7 +148,8 @@ final class Archiver {
                 verifyFrom(reached, end, done);
             } else {
                 scrubber.suspect();
-                done.accept("it cannot be read at position " + from.position());
+                isThere(there ->
+                        done.accept(there ? "it cannot be read at position " + from.position() : Damage.UNREACHABLE));
             }
         });
     }

@@ -3,7 +3,9 @@ package kestrel.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,7 @@ import kestrel.runtime.Futures;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a running cluster's logs, snapshots and ledger against each other and the promises. It only reads. */
 public final class Audit {
@@ -32,17 +35,25 @@ public final class Audit {
     /** Later attempts replay less, so that they are surer to finish. */
     private static final int THOROUGH_ATTEMPTS = 2;
 
-    private final Cut cut;
-    private final Replay.Reach reach;
-    private final ExecutorService threads;
-    private final Findings findings;
-    private final List<CompletableFuture<? extends Optional<?>>> started = new ArrayList<>();
+    /** So little of the ledger is read in a moment. */
+    private static final long SHORT_STRETCH_BYTES = 16 << 20;
 
-    private Audit(Cut cut, Replay.Reach reach, ExecutorService threads, Findings findings) {
-        this.cut = cut;
-        this.reach = reach;
+    private final ExecutorService threads;
+    private final Findings findings = new Findings();
+    private final List<CompletableFuture<? extends Optional<?>>> started = new ArrayList<>();
+    /** The names of copies. Like the ledger's check, they outlast an attempt. */
+    private final Set<String> verified = ConcurrentHashMap.newKeySet();
+
+    private Cut cut;
+    /** Null once it has failed. */
+    private @Nullable LedgerCheck ledger;
+
+    private volatile boolean isLedgerAway;
+
+    private Audit(Cut first, ExecutorService threads) {
+        cut = first;
         this.threads = threads;
-        this.findings = findings;
+        ledger = new LedgerCheck(findings, first.survey().listing().firstPartitions());
     }
 
     /**
@@ -61,28 +72,32 @@ public final class Audit {
 
     static AuditReport run(Evidence evidence, Replay.Reach firstReach) {
         int threadCount = Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
-        for (int attempt = 1; ; attempt++) {
-            Findings findings = new Findings();
-            try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
-                Cut cut = Cut.settled(evidence);
-                requireNoneAside(cut.survey().wiring().venue().placement());
+        try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+            Audit audit = new Audit(settledCut(evidence), threads);
+            for (int attempt = 1; ; attempt++) {
                 try {
-                    new Audit(cut, attempt <= THOROUGH_ATTEMPTS ? firstReach : Replay.Reach.NEWEST, threads, findings)
-                            .check();
+                    audit.readHistory();
+                    audit.replayAll(attempt <= THOROUGH_ATTEMPTS ? firstReach : Replay.Reach.NEWEST);
+                    return audit.report();
                 } catch (Overtaken e) {
-                    // What was found stands: a copy drops a damaged snapshot, so a new try would not see it.
-                    if (report(cut, findings).violationCount() == 0) {
-                        throw e;
+                    // A new try would find the same again, or miss a damaged snapshot that its copy has dropped.
+                    if (audit.findings.hasViolation()) {
+                        return audit.report();
                     }
+                    if (attempt == ATTEMPTS) {
+                        throw new CommandException("the audit could not finish: " + e.getMessage(), e);
+                    }
+                    Progress.say("audit: " + e.getMessage() + "; starting again");
+                    audit.cut = settledCut(evidence);
                 }
-                return report(cut, findings);
-            } catch (Overtaken e) {
-                if (attempt == ATTEMPTS) {
-                    throw new CommandException("the audit could not finish: " + e.getMessage(), e);
-                }
-                Progress.say("audit: " + e.getMessage() + "; starting again");
             }
         }
+    }
+
+    private static Cut settledCut(Evidence evidence) {
+        Cut cut = Cut.settled(evidence);
+        requireNoneAside(cut.survey().wiring().venue().placement());
+        return cut;
     }
 
     /** Funds has locked money for requests that such a shard has only kept, so the services cannot be reconciled. */
@@ -94,17 +109,51 @@ public final class Audit {
         }
     }
 
-    private static AuditReport report(Cut cut, Findings findings) {
+    private AuditReport report() {
         cut.survey().missingCopies().forEach(findings::skip);
         return findings.report(cut.survey().allCopies().size());
     }
 
-    private void check() {
+    /**
+     * Does what takes longer the longer the archive is, and only then cuts for the replay, whose snapshots and logs are soon
+     * trimmed.
+     */
+    private void readHistory() {
         // Before any snapshot is fetched, since a copy that finds one damaged then drops it without a word.
-        for (Survey.Copy copy : cut.survey().allCopies()) {
+        verifyCopies();
+        for (long before = Long.MAX_VALUE; ; ) {
+            long bytes = readLedger();
+            cut = settledCut(cut.evidence());
+            if (!verifyCopies() && (bytes < SHORT_STRETCH_BYTES || bytes >= before)) {
+                return;
+            }
+            before = bytes;
+        }
+    }
+
+    /** Returns whether any was new. */
+    private boolean verifyCopies() {
+        List<Survey.Copy> copies = cut.survey().allCopies().stream()
+                .filter(copy -> !verified.contains(copy.name()))
+                .toList();
+        for (Survey.Copy copy : copies) {
             var _ = start(copy.name(), () -> verify(copy));
         }
         awaitStarted("files verified");
+        copies.forEach(copy -> verified.add(copy.name()));
+        return !copies.isEmpty();
+    }
+
+    /** Returns how many bytes were new. */
+    private long readLedger() {
+        LedgerCheck check = ledger;
+        Optional<Long> bytes = check == null ? Optional.empty() : guarded("ledger", () -> check.readTo(cut));
+        ledger = bytes.isPresent() ? check : null;
+        return bytes.orElse(0L);
+    }
+
+    private void replayAll(Replay.Reach reach) {
+        findings.forgetReplay();
         Listing listing = cut.survey().listing();
         int shardCount = listing.shards();
         // The longest come first.
@@ -112,23 +161,32 @@ public final class Audit {
                 .mapToObj(partition ->
                         start(ServiceNames.funds(partition), () -> FundsReplay.run(cut, reach, findings, partition)))
                 .toList();
-        var settlement = replay(listing.lanes(), memory -> new SettlementMachine(memory, shardCount));
-        var ledger = start("ledger", () -> LedgerCheck.run(cut, findings));
+        var settlement = replay(listing.lanes(), reach, memory -> new SettlementMachine(memory, shardCount));
+        var _ = start("ledger", this::readLedger);
         var shards = IntStream.range(0, shardCount)
-                .mapToObj(shard -> replay(shard, MatchingMachine::new))
+                .mapToObj(shard -> replay(shard, reach, MatchingMachine::new))
                 .toList();
-        var _ = replay(listing.transferLane(), _ -> new TransferLane());
-        if (awaitStarted("services replayed")) {
-            var states = new Reconciliation.States(results(funds), results(shards), result(settlement), result(ledger));
+        var _ = replay(listing.transferLane(), reach, _ -> new TransferLane());
+        boolean replayed = awaitStarted("services replayed");
+        LedgerCheck check = ledger;
+        if (replayed) {
+            var states = new Reconciliation.States(results(funds), results(shards), result(settlement), check);
             guarded("reconciliation", () -> {
                 new Reconciliation(cut, states, findings).run();
                 return states;
+            });
+        }
+        if (check != null) {
+            guarded("ledger", () -> {
+                check.checkReversals(cut);
+                return check;
             });
         }
     }
 
     private Survey.Copy verify(Survey.Copy copy) {
         Damage damage = cut.evidence().verify(copy);
+        verified.add(copy.name());
         if (!damage.files().isEmpty()) {
             findings.add(copy.name() + ": " + damage.files());
         }
@@ -136,10 +194,15 @@ public final class Audit {
         if (!damage.archive().isEmpty()) {
             findings.skip("the archive of " + copy.name() + ": " + damage.archive());
         }
+        if (damage.archive().equals(Damage.UNREACHABLE)
+                && copy.status().service().equals(ServiceNames.SETTLEMENT)) {
+            isLedgerAway = true;
+        }
         return copy;
     }
 
-    private <M extends DerivedMachine> CompletableFuture<Optional<M>> replay(int index, Function<Memory, M> factory) {
+    private <M extends DerivedMachine> CompletableFuture<Optional<M>> replay(
+            int index, Replay.Reach reach, Function<Memory, M> factory) {
         return start(
                 cut.survey().wiring().service(index), () -> DerivedReplay.run(cut, reach, findings, index, factory));
     }
@@ -155,7 +218,11 @@ public final class Audit {
         try {
             return Optional.of(check.get());
         } catch (Violation | MalformedException | IllegalStateException | ArithmeticException e) {
-            findings.add(subject + ": " + e.getMessage());
+            if (isLedgerAway && subject.equals("ledger") && e instanceof Violation failed && failed.isUnreadable) {
+                findings.skip("the ledger's records, since " + e.getMessage());
+            } else {
+                findings.add(subject + ": " + e.getMessage());
+            }
             return Optional.empty();
         }
     }
@@ -170,11 +237,12 @@ public final class Audit {
                     .completeOnTimeout(false, 1, TimeUnit.SECONDS)
                     .join();
         }
+        var checks = List.copyOf(started);
+        started.clear();
         boolean complete = true;
-        for (CompletableFuture<? extends Optional<?>> check : started) {
+        for (CompletableFuture<? extends Optional<?>> check : checks) {
             complete &= Futures.join(check).isPresent();
         }
-        started.clear();
         return complete;
     }
 

@@ -1,14 +1,16 @@
 package kestrel.audit;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
@@ -40,23 +42,32 @@ final class LedgerCheck {
     private final LongArray sums = memory.newArray();
     private final LongArray fingerprints = memory.newArray();
 
-    private LedgerCheck(Findings findings) {
+    private Cursor read = Cursor.START;
+
+    /** @param firstPartitions how many funds partitions the venue began with */
+    LedgerCheck(Findings findings, int firstPartitions) {
         this.findings = findings;
-        operations = new OperationCheck(findings);
+        operations = new OperationCheck(findings, firstPartitions);
     }
 
-    static LedgerCheck run(Cut cut, Findings findings) {
-        LedgerCheck check = new LedgerCheck(findings);
+    /** Goes on from where it was to a cut that is no earlier, and returns how many bytes that took. */
+    long readTo(Cut cut) {
+        long start = read.position();
         LedgerReader reader = new LedgerReader();
         Progress progress = new Progress("ledger bytes checked", 0);
-        try (Entries ledger = cut.read(ServiceNames.SETTLEMENT, Cursor.START)) {
+        try (Entries ledger = cut.read(ServiceNames.SETTLEMENT, read)) {
             while (ledger.next()) {
-                check.entry(ledger.stamp(), reader.wrap(ledger.payload()));
-                progress.update(ledger.cursor().position());
+                entry(ledger.stamp(), reader.wrap(ledger.payload()));
+                read = ledger.cursor();
+                progress.update(read.position());
             }
         }
-        check.operations.checkReversals(cut);
-        return check;
+        return read.position() - start;
+    }
+
+    /** Call it last. */
+    void checkReversals(Cut cut) {
+        operations.checkReversals(cut);
     }
 
     /**
@@ -113,7 +124,7 @@ final class LedgerCheck {
 
     private void transfer(long stamp, Transfer transfer) {
         findings.transfers.increment();
-        if (transfer.units < 0 && operations.isFrozen(transfer.account, stamp)) {
+        if (transfer.units < 0 && OperationCheck.knowsAtOnce(stamp) && operations.isFrozen(transfer.account, stamp)) {
             findings.add("ledger: account " + transfer.account + " withdrew while it was frozen");
         }
     }
@@ -138,41 +149,67 @@ final class LedgerCheck {
             report(listed, trade, "follows trade " + last);
         }
         lastTradeSeqs.set(trade.pair, trade.tradeSeq);
-        long earliest = matchedUpTo.getOrDefault(listed.terms.shard(), 0L);
-        if (!advanceTerms(listed, earliest, trade)) {
-            report(listed, trade, "has other amounts or fees than the pair's terms give");
-        }
-        // A shard that was set aside, or has put work off, matches orders that were accepted long before.
-        if (earliest == stamp
-                && listed.terms.state() != PairState.OPEN
-                && stamp > listed.stamp
-                && Stamp.partition(stamp) == 0) {
-            report(listed, trade, "was made while the pair was " + Words.of(listed.terms.state()));
-        }
-        if (earliest == stamp && operations.isFrozen(trade.takerAccount, stamp)) {
-            report(listed, trade, "was made by a frozen account");
-        }
+        checkAcceptance(stamp, listed, trade);
         if (!isWithinItsOrders(trade)) {
             report(listed, trade, "breaks the terms of its orders");
         }
     }
 
+    /** A shard that was set aside, or has put work off, matches orders that were accepted long before the entry's stamp. */
+    private void checkAcceptance(long stamp, Listed listed, LedgerTrade trade) {
+        int shard = listed.terms.shard();
+        long earliest = matchedUpTo.getOrDefault(shard, 0L);
+        Listed fit = oldest(listed, earliest, terms -> hasAmountsOf(terms, trade));
+        if (fit != null) {
+            reached.put(trade.pair, fit);
+            if (fit.stamp > earliest) {
+                earliest = fit.stamp;
+                matchedUpTo.put(shard, earliest);
+            }
+        }
+        // Only its own entry's stamp tells which partition accepted an order.
+        boolean knew = earliest == stamp ? OperationCheck.knowsAtOnce(stamp) : operations.hasOnePartition();
+        List<String> breaches = breaches(listed, trade, earliest, knew);
+        breaches.forEach(breach -> report(listed, trade, breach));
+        if (breaches.isEmpty()
+                && earliest < stamp
+                && !breaches(listed, trade, stamp, OperationCheck.knowsAtOnce(stamp))
+                        .isEmpty()) {
+            findings.doubt(() -> name(listed, trade));
+        }
+    }
+
+    /** What is wrong with a trade whenever its taker was accepted, from a stamp on. */
+    private List<String> breaches(Listed listed, LedgerTrade trade, long since, boolean knewOfStops) {
+        List<String> found = new ArrayList<>(0);
+        Listed fit = oldest(listed, since, terms -> hasAmountsOf(terms, trade));
+        if (fit == null) {
+            found.add("has other amounts or fees than the pair's terms give");
+        }
+        Predicate<Pair> allows =
+                terms -> terms.state() == PairState.OPEN && (fit == null || hasAmountsOf(terms, trade));
+        if (knewOfStops && oldest(listed, since, allows) == null) {
+            found.add("was made while the pair was " + Words.of((fit == null ? listed : fit).terms.state()));
+        }
+        if (knewOfStops && operations.isFrozen(trade.takerAccount, since)) {
+            found.add("was made by a frozen account");
+        }
+        return found;
+    }
+
     /**
-     * Returns false if no terms since the stamp, and since those of the pair's last trade, give the trade's amounts. A batch
-     * that changes a pair's terms may also hold trades under the earlier ones.
+     * Of the terms since a stamp, and since those of the pair's last trade. A batch that changes a pair's terms may also hold
+     * trades under the earlier ones.
      */
-    private boolean advanceTerms(Listed latest, long stamp, LedgerTrade trade) {
-        Listed last = reached.get(trade.pair);
+    private @Nullable Listed oldest(Listed latest, long stamp, Predicate<Pair> wanted) {
+        Listed last = reached.get(latest.terms.id());
         Listed oldest = null;
         for (Listed listed = latest;
                 listed != null && (last == null || listed.number >= last.number);
                 listed = listed.stamp < stamp ? null : listed.before) {
-            oldest = hasAmountsOf(listed.terms, trade) ? listed : oldest;
+            oldest = wanted.test(listed.terms) ? listed : oldest;
         }
-        if (oldest != null) {
-            reached.put(trade.pair, oldest);
-        }
-        return oldest != null;
+        return oldest;
     }
 
     private static boolean hasAmountsOf(Pair terms, LedgerTrade trade) {
@@ -196,6 +233,10 @@ final class LedgerCheck {
     }
 
     private void report(Listed pair, LedgerTrade trade, String problem) {
-        findings.add("ledger: trade " + trade.tradeSeq + " of " + pair.terms.name() + " " + problem);
+        findings.add("ledger: " + name(pair, trade) + " " + problem);
+    }
+
+    private static String name(Listed pair, LedgerTrade trade) {
+        return "trade " + trade.tradeSeq + " of " + pair.terms.name();
     }
 }

@@ -18,6 +18,7 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.TradeId;
+import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.ReversalVote;
@@ -28,6 +29,7 @@ import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
+import kestrel.protocol.operate.SplitPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the ledger to what operators did: their keys, the terms that they set, their freezes and their reversals. */
@@ -46,13 +48,16 @@ final class OperationCheck {
 
     private final Map<Integer, Long> broughtBack = new HashMap<>();
     private long version;
+    private boolean onePartition;
 
-    OperationCheck(Findings findings) {
+    OperationCheck(Findings findings, int firstPartitions) {
         this.findings = findings;
+        onePartition = firstPartitions == 1;
     }
 
     /** A pair's new terms come just before the operation that made them. */
     void onOperation(long stamp, Operated done, Function<Integer, @Nullable Pair> terms) {
+        onePartition &= !(done.operation() instanceof AddPartition || done.operation() instanceof SplitPartition);
         if (done.operation().isHousekeeping()) {
             return;
         }
@@ -96,9 +101,18 @@ final class OperationCheck {
                 : heldFrom.getOrDefault(shard, stamp);
     }
 
-    /** Other partitions hear of a freeze a moment later, so only partition 0 is held to its stamp. */
+    boolean hasOnePartition() {
+        return onePartition;
+    }
+
+    /** Other partitions hear of a halt or a freeze a moment later, so only the batches of partition 0 are held to its stamp. */
+    static boolean knowsAtOnce(long stamp) {
+        return Stamp.partition(stamp) == 0;
+    }
+
+    /** Whether it has been, without a break, since before a stamp. */
     boolean isFrozen(long account, long stamp) {
-        return !frozen.isEmpty() && Stamp.partition(stamp) == 0 && frozen.getOrDefault(account, Long.MAX_VALUE) < stamp;
+        return !frozen.isEmpty() && frozen.getOrDefault(account, Long.MAX_VALUE) < stamp;
     }
 
     /** A reversal names its trade only after that has gone by, so this reads the ledger again if there is one. */

@@ -11,12 +11,16 @@ import kestrel.protocol.funds.Balance;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the services' states at the cut, and the ledger, to each other. Amounts in its findings are units. */
 final class Reconciliation {
-    /** Everything as of one cut. */
+    /** Everything as of one cut. The ledger is null if it could not be read to the end. */
     record States(
-            List<FundsReplay> funds, List<MatchingMachine> shards, SettlementMachine settlement, LedgerCheck ledger) {}
+            List<FundsReplay> funds,
+            List<MatchingMachine> shards,
+            SettlementMachine settlement,
+            @Nullable LedgerCheck ledger) {}
 
     private static final int COMPARED_AT_ONCE = 1 << 17;
 
@@ -54,10 +58,14 @@ final class Reconciliation {
         MatchingMachine shard = states.shards.get(pair.shard());
         long trades = shard.lastTradeSeq(pair.id());
         long settled = settlement.lastTradeSeq(pair.id());
-        long inLedger = states.ledger.lastTradeSeq(pair.id());
+        long inLedger = states.ledger == null ? settled : states.ledger.lastTradeSeq(pair.id());
         if (trades != settled || trades != inLedger) {
-            findings.add("%s: its shard has %d trades, settlement %d, and the ledger %d trades"
-                    .formatted(pair.name(), trades, settled, inLedger));
+            findings.add("%s: its shard has %d trades, settlement %d%s"
+                    .formatted(
+                            pair.name(),
+                            trades,
+                            settled,
+                            states.ledger == null ? "" : ", and the ledger " + inLedger + " trades"));
         }
     }
 
@@ -74,11 +82,16 @@ final class Reconciliation {
             long taken = states.funds.stream()
                     .mapToLong(funds -> funds.machine().netDeposits(id))
                     .sum();
-            if (held[id] != taken || held[id] != states.ledger.netDeposits(id)) {
-                findings.add("%s: accounts hold %d, but deposits minus withdrawals are %d in funds and %d in the ledger"
-                        .formatted(asset.name(), held[id], taken, states.ledger.netDeposits(id)));
+            LedgerCheck ledger = states.ledger;
+            if (held[id] != taken || (ledger != null && held[id] != ledger.netDeposits(id))) {
+                findings.add("%s: accounts hold %d, but deposits minus withdrawals are %d in funds%s"
+                        .formatted(
+                                asset.name(),
+                                held[id],
+                                taken,
+                                ledger == null ? "" : " and " + ledger.netDeposits(id) + " in the ledger"));
             }
-            if (states.ledger.sum(id) != 0 || fingerprints[id] != states.ledger.fingerprint(id)) {
+            if (ledger != null && (ledger.sum(id) != 0 || fingerprints[id] != ledger.fingerprint(id))) {
                 findings.add(asset.name() + ": the ledger's postings do not add up to the balances of record");
             }
         }

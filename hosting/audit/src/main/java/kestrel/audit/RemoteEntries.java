@@ -83,7 +83,7 @@ final class RemoteEntries implements Entries {
         } else if (!buffer.isEmpty() || stream.watermark() >= throughStamp) {
             filled.complete(!buffer.isEmpty());
         } else if (stream.isUnreadable()) {
-            filled.completeExceptionally(new Violation(name + " cannot be read at " + place()));
+            filled.completeExceptionally(new Violation(name + " cannot be read at " + place(), true));
         } else if (stream.isTrimmed()) {
             filled.completeExceptionally(new Overtaken(name + " was trimmed beyond " + place()));
         } else if (patience.isOver(List.of(stream.position(), stream.watermark()))) {

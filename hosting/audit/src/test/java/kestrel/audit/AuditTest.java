@@ -131,6 +131,44 @@ class AuditTest {
     }
 
     @Test
+    void finishesAlthoughNoSnapshotOutlastsTheReadingOfTheLedger(@TempDir Path path) {
+        try (TestVenue venue = new TestVenue(path, ARCHIVING);
+                RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
+            tradeUntilLogsAreTrimmed(venue, cluster);
+            Runnable trade = () -> {
+                long end =
+                        cluster.survey().copies(SETTLEMENT).getFirst().status().end();
+                while (cluster.survey().copies(SETTLEMENT).stream()
+                        .anyMatch(copy -> copy.status().start() <= end)) {
+                    venue.send(100);
+                    venue.drain();
+                }
+                TestVenue.awaitRest(cluster);
+            };
+
+            AuditReport report = Audit.run(new Doctored(cluster).slowHistory(trade), Replay.Reach.OLDEST);
+
+            assertThat(report.violations()).isEmpty();
+            assertThat(report.passed()).isTrue();
+        }
+    }
+
+    @Test
+    void aLedgerWhoseArchiveIsAwayIsNotCheckedAndTheRestIs(@TempDir Path path) throws IOException {
+        try (TestVenue venue = new TestVenue(path, ARCHIVING);
+                RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
+            tradeUntilLogsAreTrimmed(venue, cluster);
+            Files.move(venue.folder.archiveDir(), path.resolve("unmounted"));
+
+            AuditReport report = Audit.run(venue.folder.spec());
+
+            assertThat(report.violations()).isEmpty();
+            assertThat(report.unchecked()).anyMatch(what -> what.startsWith("the ledger's records"));
+            assertThat(report.balances()).isPositive();
+        }
+    }
+
+    @Test
     void findsNoViolationWhileTheVenueTradesButDoesNotPassWithATwinDown(@TempDir Path path) {
         try (TestVenue venue = new TestVenue(path, Tuning.DEFAULT)) {
             venue.stop("settlement-0");

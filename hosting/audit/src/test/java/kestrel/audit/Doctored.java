@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,6 +15,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Restored;
 import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.Memory;
@@ -29,6 +31,10 @@ final class Doctored implements Evidence {
     private Consumer<List<Entry>> logFault = _ -> {};
     private BiConsumer<Survey.Copy, StateMachine> snapshotFault = (_, _) -> {};
 
+    /** Where a doctored log ends, and where the real one does. */
+    private final Map<Cursor, Cursor> realEnds = new ConcurrentHashMap<>();
+
+    private Runnable whileVerifying = () -> {};
     private String unreached = "";
     private int unreachedSurveys;
 
@@ -48,6 +54,12 @@ final class Doctored implements Evidence {
         doctoredReads = copies -> copies.getFirst().status().service().equals(service) && reads.test(copies);
         logFault = fault;
         return this;
+    }
+
+    /** Has a settlement twin's check of its archive, and each read of the ledger's start, last until something has run. */
+    Doctored slowHistory(Runnable meanwhile) {
+        whileVerifying = meanwhile;
+        return log(ServiceNames.SETTLEMENT, copies -> copies.size() > 1, _ -> meanwhile.run());
     }
 
     Doctored snapshots(BiConsumer<Survey.Copy, StateMachine> fault) {
@@ -72,6 +84,9 @@ final class Doctored implements Evidence {
 
     @Override
     public Damage verify(Survey.Copy copy) {
+        if (copy.process().equals("settlement-0")) {
+            whileVerifying.run();
+        }
         return real.verify(copy);
     }
 
@@ -84,7 +99,8 @@ final class Doctored implements Evidence {
 
     @Override
     public Entries read(List<Survey.Copy> copies, int lane, Cursor from, long throughStamp) {
-        Entries entries = real.read(copies, lane, from, throughStamp);
+        Entries entries = real.read(
+                copies, lane, doctoredReads.test(copies) ? realEnds.getOrDefault(from, from) : from, throughStamp);
         if (!from.equals(Cursor.START) || !doctoredReads.test(copies)) {
             return entries;
         }
@@ -94,7 +110,9 @@ final class Doctored implements Evidence {
                 all.add(new Entry(entries.stamp(), new Encoder().raw(entries.payload()), entries.cursor()));
             }
         }
+        Cursor realEnd = all.getLast().cursor;
         logFault.accept(all);
+        realEnds.put(all.getLast().cursor, realEnd);
         return new Listed(all.iterator());
     }
 

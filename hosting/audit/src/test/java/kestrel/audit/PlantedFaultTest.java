@@ -76,6 +76,7 @@ class PlantedFaultTest {
             AuditReport report = Audit.run(new Doctored(cluster), reach);
 
             assertThat(report.violations()).isEmpty();
+            assertThat(report.doubtfulTrades()).isZero();
             assertThat(report.copies()).isEqualTo(14);
             assertThat(report.transfers()).isEqualTo(3L * TestVenue.ACCOUNTS);
             assertThat(List.of(report.trades(), report.openOrders(), report.snapshots()))
@@ -284,9 +285,7 @@ class PlantedFaultTest {
                 log.add(new Doctored.Entry(trades.stamp() - 1, terms, trades.cursor()));
                 log.addAll(List.of(operations(trades, new SetAside(pair.shard(), trades.stamp() - 2), last), trades));
             });
-            Findings findings = new Findings();
-            LedgerCheck.run(Cut.settled(evidence), findings);
-            return findings.report(0).violations();
+            return checkLedger(evidence, 2).violations();
         };
 
         assertThat(violations.apply(new BringBack(pair.shard()))).isEmpty();
@@ -317,13 +316,61 @@ class PlantedFaultTest {
                 log.add(first, operations(before, new SetFrozen(2, true), new SetFrozen(4, true)));
                 log.add(first, new Doctored.Entry(before.stamp(), terms, before.cursor()));
             });
-            Findings findings = new Findings();
-            LedgerCheck.run(Cut.settled(evidence), findings);
-            return findings.report(0).violations();
+            return checkLedger(evidence, 2).violations();
         };
 
         assertThat(violations.apply(0L)).isEmpty();
         assertThat(violations.apply(1L)).isNotEmpty().allMatch(found -> found.contains("other amounts or fees"));
+    }
+
+    @Test
+    void lateTradesAreHeldToWhatCameBeforeTheirShardsLastPromptOnesAndAreOtherwiseInDoubt() {
+        Pair pair = TestVenue.LISTING.pairs().getFirst();
+        Function<Boolean, Doctored> stopped = beforePrompt -> ledger(log -> {
+            log.removeIf(entry -> new Decoder().wrap(entry.payload()).count() == 1);
+            int first = firstTrades(log);
+            // In partition 0, and far enough apart for the operator.
+            IntStream.range(first, log.size())
+                    .forEach(i -> log.set(
+                            i,
+                            new Doctored.Entry(
+                                    Stamp.next(
+                                            log.get(i - 1).stamp(),
+                                            Stamp.micros(log.get(i - 1).stamp()) + 10,
+                                            0),
+                                    log.get(i).payload(),
+                                    log.get(i).cursor())));
+            log.subList(first + 1, log.size()).forEach(entry -> rewrite(entry.payload(), false, _ -> {}));
+            rewrite(log.get(first).payload(), true, _ -> {});
+            int at = beforePrompt ? first : first + 1;
+            Doctored.Entry before = log.get(at - 1);
+            Encoder terms = new Encoder();
+            new LedgerWriter().wrap(terms, SHARDS).pair(pair.withState(PairState.HALTED));
+            Operation[] freezes = IntStream.rangeClosed(1, TestVenue.ACCOUNTS)
+                    .mapToObj(account -> new SetFrozen(account, true))
+                    .toArray(Operation[]::new);
+            log.addAll(
+                    at,
+                    List.of(new Doctored.Entry(before.stamp(), terms, before.cursor()), operations(before, freezes)));
+        });
+
+        AuditReport certain = checkLedger(stopped.apply(true), 1);
+        AuditReport doubtful = checkLedger(stopped.apply(false), 1);
+
+        assertThat(certain.violationCount()).isEqualTo(2 * certain.trades());
+        assertThat(certain.doubtfulTrades()).isZero();
+        assertThat(doubtful.violations()).isEmpty();
+        assertThat(doubtful.doubtfulTrades()).isPositive();
+        assertThat(doubtful.firstDoubtful())
+                .isEqualTo("trade " + (doubtful.trades() - doubtful.doubtfulTrades() + 1) + " of AAA-USD");
+        // Another partition may have accepted them, and not have heard.
+        assertThat(checkLedger(stopped.apply(true), 2).doubtfulTrades()).isEqualTo(doubtful.doubtfulTrades());
+    }
+
+    private static AuditReport checkLedger(Evidence evidence, int partitions) {
+        Findings findings = new Findings();
+        new LedgerCheck(findings, partitions).readTo(Cut.settled(evidence));
+        return findings.report(0);
     }
 
     private static Doctored.Entry operations(Doctored.Entry after, Operation... operations) {
@@ -384,6 +431,8 @@ class PlantedFaultTest {
     private static Reconciliation.States states(Cut cut) {
         Findings findings = new Findings();
         Replay.Reach reach = Replay.Reach.OLDEST;
+        LedgerCheck ledger = new LedgerCheck(findings, 2);
+        ledger.readTo(cut);
         return new Reconciliation.States(
                 IntStream.range(0, TestVenue.LISTING.partitions())
                         .mapToObj(partition -> FundsReplay.run(cut, reach, findings, partition))
@@ -392,7 +441,7 @@ class PlantedFaultTest {
                         .mapToObj(shard -> DerivedReplay.run(cut, reach, findings, shard, MatchingMachine::new))
                         .toList(),
                 DerivedReplay.run(cut, reach, findings, SHARDS + 1, memory -> new SettlementMachine(memory, SHARDS)),
-                LedgerCheck.run(cut, findings));
+                ledger);
     }
 
     private static void transfer(DerivedMachine settlement, long account, long cents) {

@@ -70,6 +70,11 @@ public final class Rules {
         return reach(Rulebook.V0_5);
     }
 
+    /** Funds notes that the venue is still in the halt with which a restore began. */
+    public boolean noteRestores() {
+        return reach(Rulebook.V0_5);
+    }
+
     /** Funds notes that a freeze has orders to cancel, until they have been. */
     public boolean oweClearings() {
         return reach(Rulebook.V0_5);

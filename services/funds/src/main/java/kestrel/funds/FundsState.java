@@ -15,6 +15,7 @@ import kestrel.funds.tables.Orders;
 import kestrel.funds.tables.PendingReversal;
 import kestrel.funds.tables.Receipts;
 import kestrel.funds.tables.RecentFills;
+import kestrel.funds.tables.Reopening;
 import kestrel.funds.tables.Restrictions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.funds.tables.Sessions;
@@ -66,6 +67,7 @@ public final class FundsState {
     public final PendingReversal reversal;
     public final RetiredKeys retiredKeys;
     public final Clearings clearings;
+    public final Reopening reopening;
     public final Restrictions restrictions;
     final OrderNotes notes;
     public final Receipts receipts;
@@ -109,6 +111,7 @@ public final class FundsState {
         reversal = new PendingReversal(memory.addedIn(Rulebook.V0_3));
         retiredKeys = new RetiredKeys(memory);
         clearings = new Clearings(memory);
+        reopening = new Reopening(memory);
         restrictions = new Restrictions(retiredKeys, clearings);
         notes = new OrderNotes(memory);
         receipts = new Receipts(memory, balances, rules);
@@ -236,6 +239,9 @@ public final class FundsState {
             retiredKeys.follow(venue, next);
             if (rules.oweClearings()) {
                 clearings.follow(venue.frozen(), next.frozen());
+            }
+            if (rules.noteRestores()) {
+                reopening.follow(venue.listing(), next.listing());
             }
         }
         boolean grown = listing != null && next.ownership().partitions() > listing.partitions();

@@ -11,6 +11,7 @@ import java.util.List;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.protocol.Asset;
+import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -36,6 +37,7 @@ import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import kestrel.state.Memory;
@@ -200,6 +202,25 @@ class OperatorTest extends Story {
                         1, 3, 0, List.of(new Reply.Transferred.Failure(0, Reason.ACCOUNT_FROZEN))));
         operate(new SetFrozen(ANN, false));
         assertThat(answers(buy(9, BTC_USD, 10, 1))).containsExactly("locked 10");
+    }
+
+    @Test
+    void onlyAnOperatorWithdrawsInAHaltAndOnlyInThatOfARestore() {
+        Reply halted = new Reply.Failed(1, Reason.VENUE_HALTED);
+        Row out = new Row(ANN, USD, -1);
+        Listing restored = venue.listing.with(venue.listing.standing().with(new History(7, 0)));
+        group.leadership.configure(new SetHalted(true).applyTo(FakeVenue.venue(2, restored)));
+        operate(new SetFrozen(BOB, true));
+        group.failOver();
+        FakeClient bank = new FakeClient(venue, 0, new Key("bank", "", Key.Access.TRANSFER, 0, Long.MAX_VALUE), 1);
+
+        assertThat(bank.ask(new Call.Transfers(1, "new", "hash", 0, List.of(out))))
+                .isEqualTo(halted);
+        assertThat(transfer("undone", out)).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
+
+        operate(new SetHalted(false));
+        operate(new SetHalted(true));
+        assertThat(transfer("later", out)).isEqualTo(halted);
     }
 
     @Test

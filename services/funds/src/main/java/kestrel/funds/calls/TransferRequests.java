@@ -87,7 +87,7 @@ public final class TransferRequests {
                 waiters.add(this::advance);
             }
             waiters.wake();
-            chunks.add(new Chunk(caller, sender.keyId(), call, isDisplaced));
+            chunks.add(new Chunk(caller, sender, call, isDisplaced));
         }
     }
 
@@ -122,7 +122,7 @@ public final class TransferRequests {
         return context.pressure();
     }
 
-    private @Nullable Reason fault(Row row, long roomMark) {
+    private @Nullable Reason fault(Row row, long roomMark, boolean byOperator) {
         if (row.account() < 0 || !state.owns(row.account())) {
             return Reason.UNKNOWN_ACCOUNT;
         }
@@ -132,7 +132,8 @@ public final class TransferRequests {
         if (row.units() == 0 || row.units() == Long.MIN_VALUE) {
             return Reason.BAD_AMOUNT;
         }
-        if (row.units() < 0 && state.listing().isHalted()) {
+        // What a restore undid must be booked again before the customer can take the same money out.
+        if (row.units() < 0 && state.listing().isHalted() && !(byOperator && state.reopening.isAwaited())) {
             return Reason.VENUE_HALTED;
         }
         if (row.units() < 0 && state.restrictions.isFrozen(row.account())) {
@@ -151,6 +152,7 @@ public final class TransferRequests {
     private final class Chunk {
         private final Caller caller;
         private final String keyId;
+        private final boolean byOperator;
         private final Call.Transfers call;
         private final BooleanSupplier isDisplaced;
         private final Barriers.Barrier barrier = barriers.current();
@@ -159,10 +161,11 @@ public final class TransferRequests {
         private int repeated;
         private long deadline;
 
-        Chunk(Caller caller, String keyId, Call.Transfers call, BooleanSupplier isDisplaced) {
+        Chunk(Caller caller, Envelope sender, Call.Transfers call, BooleanSupplier isDisplaced) {
             this.isDisplaced = isDisplaced;
             this.caller = caller;
-            this.keyId = keyId;
+            keyId = sender.keyId();
+            byOperator = sender.access == Key.Access.OPERATE;
             this.call = call;
         }
 
@@ -280,7 +283,7 @@ public final class TransferRequests {
             if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
                 return Reason.SHARD_RECOVERING;
             }
-            Reason fault = state.lag.weigh(fault(row, roomMark));
+            Reason fault = state.lag.weigh(fault(row, roomMark, byOperator));
             if (fault != null || row.units() > 0) {
                 return fault;
             }

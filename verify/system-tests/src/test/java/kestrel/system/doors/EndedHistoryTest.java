@@ -82,7 +82,10 @@ class EndedHistoryTest {
         assertThat(rows("orders", whole)).isEmpty();
         String history = rows("venue show", whole).getFirst().replace("halted,", "");
         assertThat(history).matches("[0-9]{15}");
-        String withdrawal = "withdraw --batch out --file " + transfers("2,USD,1");
+        Path bank = files.resolve("bank.toml");
+        succeed("key issue bank --access transfer --out " + bank, whole);
+        succeed("withdraw --batch undone --file " + transfers("2,USD,1"), whole);
+        String withdrawal = "withdraw --key " + bank + " --batch out --file " + transfers("2,USD,1");
         assertThat(run(withdrawal, whole).err()).contains("venue_halted");
         assertEnded(options(whole).resume(checkpoint));
         assertEnded(options(whole).from(checkpoint.cursor()));

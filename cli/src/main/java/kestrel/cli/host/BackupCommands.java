@@ -1,6 +1,7 @@
 package kestrel.cli.host;
 
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
+import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.Progress;
 import kestrel.operations.Backup;
 import kestrel.operations.Losses;
@@ -120,9 +122,15 @@ public final class BackupCommands {
                 Progress.say(
                         "no archive that was found goes on from the backup, so all that came after it is lost; if there is one, name it with --archive");
             }
-            restore.shortfalls()
-                    .forEach(cause ->
-                            Progress.say(cause + "; another host's archive, or a later backup, may go further"));
+            restore.shortfalls().forEach(Progress::say);
+            found.keySet().stream()
+                    .map(Path::of)
+                    .filter(Files::isDirectory)
+                    .flatMap(archive -> HistoryFolders.after(archive).stream())
+                    .forEach(
+                            later -> Progress.say(
+                                    later
+                                            + " is the archive of a venue that was restored since, and is not replayed; if that venue is the one to bring back, name it with --archive"));
             if (dir != null) {
                 restore.into(dir, hosts, basePort, keptKeys);
                 Progress.say(
@@ -130,6 +138,11 @@ public final class BackupCommands {
                 Progress.say(
                         "the venue is halted, its orders are cancelled, and it is in history " + restore.history()
                                 + "; stop the old cluster for good, run kestrel up, reconcile, and then run kestrel venue open");
+            }
+            if (!restore.uncertifiedHosts().isEmpty()) {
+                Progress.say("the backup has no certificate for " + String.join(", ", restore.uncertifiedHosts())
+                        + ", which cannot start without one; give each its old credentials/host-*.pem, or put"
+                        + " authority-key.pem in the new folder's credentials/ and run kestrel certify");
             }
             System.out.println((dir == null ? from : dir) + " holds everything acknowledged up to " + restore.time());
         }
@@ -142,7 +155,9 @@ public final class BackupCommands {
                 return ArchivePlace.notedIn(FolderEdits.saved(from));
             }
             Map<String, Disk> named = new LinkedHashMap<>();
-            archives.forEach(path -> named.put(path.toString(), ArchivePlace.named(path)));
+            archives.stream()
+                    .map(path -> ArchivePlace.named(path, FolderEdits.saved(from)))
+                    .forEach(archive -> named.put(archive.getKey(), archive.getValue()));
             return named;
         }
     }

@@ -8,12 +8,14 @@ import kestrel.state.ReplicatedMachine;
 
 /** Reads what a {@link BatchWriter} wrote. */
 public final class BatchReader implements ReplicatedMachine.Batch {
-    private static final int MAX_LANES = 4096;
+    static final int MAX_LANES = 4096;
 
     private final List<Decoder> slices = new ArrayList<>();
     private final Decoder directory = new Decoder();
     private Decoder body = new Decoder();
     private long epoch;
+    private long reliesOnAll;
+    private long reliesOnFirst;
 
     /** Narrows a payload to one lane's slice, reading only the directory. Returns false if it has none. */
     public static boolean narrow(Decoder payload, int lane) {
@@ -33,14 +35,6 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         payload.skip(before);
         payload.wrap(payload.array(), payload.skip(length), length);
         return length > 0;
-    }
-
-    /** Whether a payload has anything for a lane. It leaves the payload as it is. */
-    public static boolean hasSlices(Decoder payload) {
-        Decoder header = new Decoder().wrap(payload.array(), payload.offset(), payload.remaining());
-        header.varint();
-        header.varint();
-        return header.count() > 0;
     }
 
     /** Reads a batch, and moves the feedback cursors as it says. */
@@ -66,8 +60,19 @@ public final class BatchReader implements ReplicatedMachine.Batch {
             int length = directory.count();
             slice.wrap(payload.array(), payload.skip(length), length);
         }
+        reliesOnAll = Reliance.NONE;
+        reliesOnFirst = Reliance.NONE;
         for (int left = payload.count(); left > 0; left--) {
-            cursors.advance(bounded(payload.count()), payload.varint(), payload.i32());
+            int source = payload.count();
+            long value = payload.varint();
+            int chain = payload.i32();
+            if (source == Reliance.ALL.source()) {
+                reliesOnAll = Math.max(reliesOnAll, value);
+            } else if (source == Reliance.FIRST.source()) {
+                reliesOnFirst = Math.max(reliesOnFirst, value);
+            } else {
+                cursors.advance(bounded(source), value, chain);
+            }
         }
         body = payload;
         return this;
@@ -89,6 +94,11 @@ public final class BatchReader implements ReplicatedMachine.Batch {
     /** No lane from this one up has a slice. */
     public int laneLimit() {
         return slices.size();
+    }
+
+    /** A stamp, or {@link Reliance#NONE}. */
+    public long relies(Reliance on) {
+        return on == Reliance.ALL ? reliesOnAll : reliesOnFirst;
     }
 
     long epoch() {

@@ -187,6 +187,13 @@ final class Feedback {
                 logged.advance(source, advance, streams[source].chain());
             }
         }
+        if (unlogged && wiring.partitions() > 1) {
+            long passed = 0;
+            for (Upstream stream : streams) {
+                passed = Math.max(passed, stream.watermark());
+            }
+            sealing.rely(Reliance.ALL, passed);
+        }
         unlogged = false;
     }
 

@@ -98,6 +98,10 @@ final class Round {
         inputs.code(Input.CURSOR).varint(source).varint(advance).i32(chain);
     }
 
+    void rely(Reliance on, long upToStamp) {
+        cursor(on.source(), upToStamp, 0);
+    }
+
     private static void copy(Decoder bytes, Encoder to) {
         to.varint(bytes.remaining()).raw(bytes.array(), bytes.offset(), bytes.remaining());
     }

@@ -163,6 +163,12 @@ final class Sequencer {
     /** Does nothing if the machine has meanwhile reached that version by itself. */
     void configure(Venue venue) {
         finishAllRounds();
+        if (group.partition > 0) {
+            filling.rely(Reliance.FIRST, leaders.venueStamp());
+        } else if (decidedVenue.placement().pendingSplit() != null) {
+            // A split goes by what the other partitions have just reported.
+            filling.rely(Reliance.ALL, Stamp.next(Math.max(floor, lastStamp), clock.micros(), 0));
+        }
         decider.configure(venue, describe(filling));
         awaited = true;
         sealNow();

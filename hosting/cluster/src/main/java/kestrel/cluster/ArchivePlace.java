@@ -72,13 +72,19 @@ public final class ArchivePlace {
         return found;
     }
 
-    /** An archive's folder, or a file like {@code credentials/archive.toml} that names a bucket. For reading only. */
-    public static Disk named(Path path) {
+    /**
+     * An archive's folder, or a file like {@code credentials/archive.toml} that names a bucket, with its name. For reading
+     * what follows a backup.
+     */
+    public static Map.Entry<String, Disk> named(Path path, ClusterFolder backup) {
         if (Files.isDirectory(path)) {
-            return FolderDisk.readOnly(path);
+            Path meant = HistoryFolders.meant(path, backup.file().history());
+            return Map.entry(meant.toString(), FolderDisk.readOnly(meant));
         }
-        return new BucketDisk(
-                TomlFile.read(path, ArchivePlace::read), FolderDisk.readOnly(path.resolveSibling(STAGING)));
+        return Map.entry(
+                path.toString(),
+                new BucketDisk(
+                        TomlFile.read(path, ArchivePlace::read), FolderDisk.readOnly(path.resolveSibling(STAGING))));
     }
 
     public Disk open() {
@@ -95,12 +101,17 @@ public final class ArchivePlace {
                             "the archive is already in " + old + "; to move it, copy its objects and edit " + file);
                 });
         BucketDisk disk = disk(spec);
+        boolean holdsArchive = !(disk.list("ledger").isEmpty()
+                && disk.list(ServiceNames.funds(0)).isEmpty());
+        // The same bucket, or a copy of it, has at least what its first check stored.
+        if (bucket().isPresent() && !holdsArchive && disk.list(PROBE).isEmpty()) {
+            throw new CommandException(
+                    spec + " is empty, so it is not this cluster's archive; copy the objects there first");
+        }
         probe(disk);
         // A restored cluster has its original's id, and would take that one's later segments for damage and replace
         // them.
-        if (bucket().isEmpty()
-                && !(disk.list("ledger").isEmpty()
-                        && disk.list(ServiceNames.funds(0)).isEmpty())) {
+        if (bucket().isEmpty() && holdsArchive) {
             throw new CommandException(spec + " already holds an archive; choose another prefix or, if it is this"
                     + " cluster's, copy credentials/archive.toml from the host that has it");
         }

@@ -69,6 +69,10 @@ public final class Cluster implements AutoCloseable {
         }
         VolatileStorage.check(folder, names.stream().map(folder::member).toList())
                 .ifPresent(Progress::say);
+        VolatileStorage.unlessItHangs(() -> HistoryFolders.missingLedger(folder, names))
+                .ifPresent(problem -> {
+                    throw new CommandException(problem);
+                });
         start(names, timeout, isReady);
     }
 

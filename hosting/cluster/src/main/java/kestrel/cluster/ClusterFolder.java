@@ -141,7 +141,7 @@ public final class ClusterFolder {
 
     /** Where sealed segments are kept, unless {@link ArchivePlace} names a bucket. */
     public Path archiveDir() {
-        return path.resolve("archive");
+        return HistoryFolders.of(path.resolve("archive"), file.history());
     }
 
     public List<ProcessSpec> members() {

@@ -194,8 +194,8 @@ public final class FolderEdits {
         }
     }
 
-    /** A backup's processes, and the members of the partitions that were added after it. */
-    public static List<ProcessSpec> withPartitions(ClusterFolder saved, SortedMap<Integer, List<Enrolment>> added) {
+    /** A backup's cluster, with the members of the partitions that were added after it. */
+    public static ClusterFolder withPartitions(ClusterFolder saved, SortedMap<Integer, List<Enrolment>> added) {
         List<ProcessSpec> all = new ArrayList<>(saved.members());
         added.forEach((partition, members) -> members.stream()
                 .map(ProcessSpec::of)
@@ -203,13 +203,24 @@ public final class FolderEdits {
                         all.add(laidOut(member.name(), Role.FUNDS, partition, member.address(), member.zone()))));
         // A process whose port one of them has was removed meanwhile.
         List<ProcessSpec> kept = withoutClashes(all.reversed());
-        return all.stream().filter(kept::contains).toList();
+        return new ClusterFolder(
+                saved.path(),
+                saved.file().withMembers(all.stream().filter(kept::contains).toList()));
     }
 
     /** For the {@code fill} of a {@link #restore}, which may learn of more processes than the backup names. */
     public static void setRestoredMembers(ClusterFolder saved, ClusterFolder folder, List<ProcessSpec> members) {
         check(saved, members);
         folder.setMembers(members);
+    }
+
+    /** The hosts that could not start on a copy of this folder. As a rule, each host has only its own certificate. */
+    public static List<String> uncertified(ClusterFolder folder) {
+        return !folder.file().tls() || Files.exists(credentials(folder).resolve(Certificates.AUTHORITY_KEY))
+                ? List.of()
+                : folder.hosts().stream()
+                        .filter(host -> !isCertified(folder, host))
+                        .toList();
     }
 
     private static void check(ClusterFolder folder, List<ProcessSpec> members) {

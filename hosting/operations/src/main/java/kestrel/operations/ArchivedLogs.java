@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import kestrel.cluster.CommandException;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -20,6 +21,8 @@ import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
 import kestrel.protocol.operate.SplitPartition;
 import kestrel.replication.BatchReader;
+import kestrel.replication.FeedbackCursors;
+import kestrel.replication.Reliance;
 
 /**
  * The funds logs in one or more archives, such as those of several hosts. Only entries whose checksums follow on from a
@@ -29,25 +32,70 @@ final class ArchivedLogs {
     /** The entry of one partition's log from which another's goes on. */
     record Fork(int partition, int from, long stamp, Cursor end) {}
 
-    /**
-     * How far the archives carry one partition.
-     *
-     * @param stamp it is whole up to this
-     * @param workStamp of its last entry that has a request, a transfer or an operator's action
-     * @param stoppedShort whether the archives hold later entries that cannot be used
-     */
-    record Stretch(Cursor end, long stamp, long workStamp, boolean stoppedShort) {}
+    /** How far the archives carry one partition. It is given the entries in turn. */
+    static final class Stretch {
+        private final BatchReader batch = new BatchReader();
+        private final FeedbackCursors taken = new FeedbackCursors(List.of());
+        private Cursor end;
+        private long stamp;
+        private long workStamp;
+        private long reliesOnAll;
+        private long reliesOnFirst;
+        private boolean namesReliance;
+        private boolean exported;
+        private boolean hasGap;
+
+        private Stretch(Cursor from, long wholeStamp) {
+            end = from;
+            stamp = wholeStamp;
+        }
+
+        /** It is whole up to this. */
+        long stamp() {
+            return stamp;
+        }
+
+        /** Of its last entry that has a request, a transfer or an operator's action. */
+        long workStamp() {
+            return workStamp;
+        }
+
+        /** Whether the archives hold later entries that cannot be used. */
+        boolean stopsShort() {
+            return hasGap || exported;
+        }
+
+        /** Returns the partition that forks at the entry, or {@link SliceReader#NO_FORK}. */
+        private int add(long entryStamp, Decoder payload, Cursor after, int transferLane) {
+            end = after;
+            batch.read(payload, taken);
+            if (IntStream.range(0, batch.laneLimit())
+                    .anyMatch(lane -> batch.slice(lane).hasRemaining())) {
+                workStamp = entryStamp;
+            }
+            long relied = batch.relies(Reliance.ALL);
+            // Before its first word of this, the log may be of a release that said nothing of it.
+            reliesOnAll = namesReliance ? Math.max(reliesOnAll, relied) : entryStamp;
+            namesReliance |= relied != Reliance.NONE;
+            reliesOnFirst = Math.max(reliesOnFirst, batch.relies(Reliance.FIRST));
+            int forked = SliceReader.forkedPartition(batch.slice(transferLane));
+            exported |= exportsPartition(batch.slice(transferLane));
+            stamp = exported ? stamp : Math.max(stamp, entryStamp);
+            return forked;
+        }
+    }
 
     /**
      * How far the archives carry a backup.
      *
      * @param stamp every partition is whole up to this
+     * @param lastStamp entries up to this are replayed. It is later only if nothing shows that a shorter log ever went on
      * @param stretches by partition
      * @param found the forks in them, in order
      */
-    record Reach(long stamp, Map<Integer, Stretch> stretches, List<Fork> found) {
-        Reach until(long lastStamp) {
-            return new Reach(Math.min(stamp, lastStamp), stretches, found);
+    record Reach(long stamp, long lastStamp, Map<Integer, Stretch> stretches, List<Fork> found) {
+        Reach until(long limit) {
+            return new Reach(Math.min(stamp, limit), Math.min(lastStamp, limit), stretches, found);
         }
 
         List<Fork> forks() {
@@ -83,28 +131,25 @@ final class ArchivedLogs {
         }
         long reached =
                 stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
-        return new Reach(reached, stretches, List.copyOf(forks.values()));
+        long first = Objects.requireNonNull(stretches.get(0)).stamp;
+        boolean standAlone = forks.values().stream().allMatch(fork -> fork.stamp <= reached)
+                && stretches.values().stream()
+                        .allMatch(one -> !one.stopsShort() && one.reliesOnAll <= reached && one.reliesOnFirst <= first);
+        return new Reach(reached, standAlone ? Long.MAX_VALUE : reached, stretches, List.copyOf(forks.values()));
     }
 
     private Stretch follow(int partition, Cursor from, long stamp, int transferLane, Map<Integer, Fork> forks) {
-        long[] last = {stamp};
-        long[] lastWork = {0};
-        boolean[] exported = {false};
-        Cursor end = read(partition, from, Long.MAX_VALUE, (entryStamp, payload, after) -> {
-            lastWork[0] = BatchReader.hasSlices(payload) ? entryStamp : lastWork[0];
-            if (BatchReader.narrow(payload, transferLane)) {
-                int forked = SliceReader.forkedPartition(payload);
-                if (forked != SliceReader.NO_FORK) {
-                    forks.put(forked, new Fork(forked, partition, entryStamp, after));
-                }
-                exported[0] |= exportsPartition(payload);
-            }
-            last[0] = exported[0] ? last[0] : Math.max(last[0], entryStamp);
-        });
-        boolean gap = copies(partition).stream()
-                .anyMatch(copy ->
-                        copy.starts().higher(end.position()) != null || copy.fileEnd(end.position()) > end.position());
-        return new Stretch(end, last[0], lastWork[0], gap || exported[0]);
+        Stretch stretch = new Stretch(from, stamp);
+        long end = read(partition, from, Long.MAX_VALUE, (entryStamp, payload, after) -> {
+                    int forked = stretch.add(entryStamp, payload, after, transferLane);
+                    if (forked != SliceReader.NO_FORK) {
+                        forks.put(forked, new Fork(forked, partition, entryStamp, after));
+                    }
+                })
+                .position();
+        stretch.hasGap = copies(partition).stream()
+                .anyMatch(copy -> copy.starts().higher(end) != null || copy.fileEnd(end) > end);
+        return stretch;
     }
 
     /** Hands over the entries after a cursor, up to a stamp, and returns where they end. */

@@ -20,7 +20,6 @@ import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.node.Node;
 import kestrel.pipeline.spec.ClusterSpec;
-import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Disk;
@@ -50,6 +49,7 @@ public final class Restore {
     private final ArchivedLogs.Reach reach;
     private final boolean stoppedOnRequest;
     private long history;
+    private @Nullable ClusterFolder restored;
 
     /**
      * Reads the whole backup, and fails if it could not be restored. Then finds how far the archives carry it.
@@ -83,7 +83,7 @@ public final class Restore {
         return reach.stamp() > manifest.stamp() ? Manifest.timeOf(reach.stamp()) : manifest.time();
     }
 
-    /** A sentence for each reason that the archives have later entries than can be replayed. */
+    /** A sentence for each partition whose archive has a gap, or ends before the others' do. */
     public List<String> shortfalls() {
         List<String> found = new ArrayList<>();
         if (stoppedOnRequest) {
@@ -93,17 +93,25 @@ public final class Restore {
                 .mapToLong(ArchivedLogs.Stretch::workStamp)
                 .max()
                 .orElseThrow();
+        String remedy = "; another host's archive, or a later backup, may go further";
         reach.stretches().forEach((partition, stretch) -> {
             String archive = "the archive of " + ServiceNames.funds(partition);
-            if (stretch.stoppedShort()) {
-                found.add(archive + " has later entries, which a gap cuts off");
+            if (stretch.stopsShort()) {
+                found.add(archive + " has later entries, which a gap cuts off" + remedy);
             } else if (stretch.stamp() < lastWork) {
                 found.add(archive + " ends at " + Manifest.timeOf(stretch.stamp())
-                        + ", so what other partitions acknowledged from then to " + Manifest.timeOf(lastWork)
-                        + " is left out");
+                        + ", and other partitions have later entries, up to " + Manifest.timeOf(lastWork)
+                        + (reach.lastStamp() > reach.stamp()
+                                ? ". Those are kept, since they rest on nothing that it lacks"
+                                : ". Those are left out, since they may rest on what it lacks" + remedy));
             }
         });
         return found;
+    }
+
+    /** Those of a TLS cluster's hosts that the backup has no certificate for, nor the key to make one. */
+    public List<String> uncertifiedHosts() {
+        return FolderEdits.uncertified(restored == null ? saved : restored);
     }
 
     /** The number of the history that {@link #into} began. */
@@ -124,17 +132,18 @@ public final class Restore {
             // Otherwise only the replay will tell of all hosts, and this need not wait for it.
             rehoming.requireKnown(saved.members());
         }
-        return FolderEdits.restore(
+        restored = FolderEdits.restore(
                 saved, rehoming.apply(saved.members()), path, folder -> fill(folder, rehoming, keptKeys));
+        return restored;
     }
 
     private void fill(ClusterFolder folder, Rehoming rehoming, Set<String> keptKeys) {
         Venue venue;
         try (RestoredFunds funds = new RestoredFunds(backup, manifest, archived, reach, folder)) {
             funds.replay();
-            List<ProcessSpec> members = FolderEdits.withPartitions(saved, funds.addedMembers());
-            rehoming.requireKnown(members);
-            FolderEdits.setRestoredMembers(saved, folder, rehoming.apply(members));
+            ClusterFolder grown = FolderEdits.withPartitions(saved, funds.addedMembers());
+            rehoming.requireKnown(grown.members());
+            FolderEdits.setRestoredMembers(grown, folder, rehoming.apply(grown.members()));
             venue = beginHistory(folder, funds, keptKeys);
         }
         ClusterSpec spec = folder.spec();
@@ -170,8 +179,12 @@ public final class Restore {
                 .withOrigins(funds.origins());
         long stamp = Math.max(
                 reach.stamp(), logs.stream().mapToLong(OfflineLog::stamp).max().orElseThrow());
+        // Requests that are kept from after this are matched only now.
         History begun = History.after(
-                last.listing().history(), Stamp.micros(stamp), Instant.now().getEpochSecond(), new SecureRandom());
+                last.listing().history(),
+                Stamp.micros(reach.stamp()),
+                Instant.now().getEpochSecond(),
+                new SecureRandom());
         history = begun.number();
         folder.setHistory(history);
         Venue inHistory =

@@ -129,7 +129,7 @@ final class RestoredFunds implements AutoCloseable {
                 branch(fork, logs.get(partition));
             }
         }
-        extend(partition, partition, reach.stamp());
+        extend(partition, partition, reach.lastStamp());
     }
 
     private void extend(int partition, int author, long stamp) {

@@ -108,6 +108,24 @@ class BucketArchiveTest {
     }
 
     @Test
+    void aNewEndpointMustHaveTheArchive() throws IOException {
+        try (TestCluster cluster = new TestCluster(scratch.resolve("moved"))) {
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "here").output();
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "here").output();
+            // As if it were at another endpoint, under a prefix that this server has nothing of.
+            Path file = cluster.folder.credentialFile("archive");
+            String elsewhere =
+                    Files.readString(file).replace("127.0.0.1", "localhost").replace("\"here\"", "\"there\"");
+            Files.writeString(file, elsewhere);
+
+            assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "there")
+                            .err())
+                    .contains("is empty, so it is not this cluster's archive");
+            assertThat(file).hasContent(elsewhere);
+        }
+    }
+
+    @Test
     void theLedgerAndTheFundsLogMoveFromAFolderAndAreReadFromTheBucket() throws IOException {
         try (TestCluster cluster = new TestCluster(
                 scratch.resolve("venue"),

@@ -2,12 +2,19 @@ package kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
+import kestrel.client.BlockingClient;
+import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
 import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Listing;
+import kestrel.protocol.funds.Call;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +45,7 @@ class RestoreTest {
         }
         assertThat(trades.length()).isGreaterThan(beforeSplits.length());
 
-        assertThat(restore("whole").err()).doesNotContain("the archive of");
+        assertThat(restore("whole").err()).doesNotContain("left out", "a gap");
         try (TestCluster restored = open("whole")) {
             assertThat(restored.folder.members(Role.FUNDS)).hasSize(9);
             assertHoldsAndTrades(restored, trades);
@@ -46,11 +53,52 @@ class RestoreTest {
 
         // This leaves the logs where the fork has been made, and clients have not heard of it.
         ClusterFolder.deleteTree(files.resolve("old/archive/funds-1"));
-        assertThat(restore("forked").err()).contains("the archive of funds-1 ends at", "is left out");
+        assertThat(restore("forked").err()).contains("the archive of funds-1 ends at", "are left out");
         try (TestCluster restored = open("forked")) {
             assertThat(restored.folder.members(Role.FUNDS)).hasSize(6);
             assertHoldsAndTrades(restored, beforeSplits);
         }
+    }
+
+    @Test
+    void whatOnePartitionAcknowledgedAfterTheOtherHadStoppedIsKept() {
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--partitions=2")) {
+            old.upAndFund();
+            old.succeed("backup", "--to=" + files.resolve("backup"));
+            old.trade(200);
+            // Both partitions have then taken results since the backup.
+            old.succeed("balances");
+            try (BlockingClient bank = BlockingClient.connect(
+                    old.folder.clientOptions(old.folder.operator(), 0), Duration.ofMinutes(3), _ -> {})) {
+                Listing listing = bank.venue().listing();
+                long account = listing.partitionOf(1) == 0 ? 1 : 2;
+                old.handle.processes().stop(List.of("funds-3", "funds-4", "funds-5"));
+                bank.transfer(new TransferBatch("payout", List.of(new Call.Transfers.Row(account, 0, -1))), _ -> {});
+            }
+            old.succeed("down");
+        }
+
+        assertThat(restore("restored").err()).contains("the archive of funds-1 ends at", "are kept");
+
+        try (TestCluster restored = open("restored")) {
+            restored.succeed("up");
+            assertThat(restored.succeed("ledger")).contains(",payout");
+            restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void itNamesTheHostsThatTheBackupHasNoCertificateFor() throws IOException {
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--tls")) {
+            old.succeed("up");
+            old.succeed("backup", "--to=" + files.resolve("backup"));
+        }
+        assertThat(restore("whole").err()).doesNotContain("certificate");
+        Path credentials = files.resolve("backup/credentials");
+        Files.delete(credentials.resolve("authority-key.pem"));
+        Files.delete(credentials.resolve("host-127.0.0.1.pem"));
+
+        assertThat(restore("bare").err()).contains("no certificate for 127.0.0.1");
     }
 
     @Test
@@ -80,6 +128,56 @@ class RestoreTest {
             }
             restored.succeed("up");
             restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void itArchivesBesideTheOldHistoryOnTheSameStorage() throws IOException {
+        Path storage = files.resolve("old/archive");
+        try (TestCluster old =
+                new TestCluster(files.resolve("old"), "--set=segment_bytes=8192", "--set=snapshot_interval_ms=300")) {
+            old.upAndFund();
+            tradeUntilArchived(old);
+            old.succeed("backup", "--to=" + files.resolve("backup"));
+            tradeUntilArchived(old);
+            old.succeed("down");
+        }
+        String undone =
+                Invocation.of("restore", "--from=" + files.resolve("backup")).output();
+        restore("restored", "--no-archive");
+
+        String trades;
+        Path own;
+        try (TestCluster restored = open("restored")) {
+            Path name = restored.folder.archiveDir().getFileName();
+            Path hidden = Files.move(files.resolve("restored/archive"), files.resolve("hidden"));
+            Files.createSymbolicLink(files.resolve("restored/archive"), storage);
+            assertThat(restored.run("up").err()).contains("copy " + name + " onto that storage");
+            own = Files.move(hidden.resolve(name), storage.resolve(name));
+            restored.succeed("up");
+            restored.succeed("venue open");
+            tradeUntilArchived(restored);
+            restored.succeed("audit");
+            trades = restored.succeed("trades");
+            restored.succeed("down");
+        }
+
+        Invocation check = Invocation.of("restore", "--from=" + files.resolve("backup"));
+        assertThat(check.output()).isEqualTo(undone);
+        assertThat(check.err()).contains(own + " is the archive of a venue that was restored since");
+        restore("again", "--archive=" + own);
+        try (TestCluster again = open("again")) {
+            again.succeed("up");
+            assertThat(again.succeed("trades")).isEqualTo(trades);
+        }
+    }
+
+    /** Until both twins have left all that the ledger has now, and a segment more, to the archive. */
+    private static void tradeUntilArchived(TestCluster cluster) {
+        long end = cluster.logOf("settlement-0", "settlement").end();
+        while (Stream.of("settlement-0", "settlement-1")
+                .anyMatch(twin -> cluster.logOf(twin, "settlement").start() <= end)) {
+            cluster.trade(1000);
         }
     }
 

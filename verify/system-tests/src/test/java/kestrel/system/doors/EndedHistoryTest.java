@@ -83,7 +83,7 @@ class EndedHistoryTest {
         String history = rows("venue show", whole).getFirst().replace("halted,", "");
         assertThat(history).matches("[0-9]{15}");
         Path bank = files.resolve("bank.toml");
-        succeed("key issue bank --access transfer --out " + bank, whole);
+        succeed("key issue bank --access transfer --accounts all --out " + bank, whole);
         succeed("withdraw --batch undone --file " + transfers("2,USD,1"), whole);
         String withdrawal = "withdraw --key " + bank + " --batch out --file " + transfers("2,USD,1");
         assertThat(run(withdrawal, whole).err()).contains("venue_halted");

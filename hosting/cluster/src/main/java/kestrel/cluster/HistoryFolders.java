@@ -1,0 +1,79 @@
+package kestrel.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import kestrel.log.Folder;
+import kestrel.log.Segments;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.History;
+import kestrel.runtime.FolderDisk;
+
+/**
+ * A restored venue archives in a folder of its own within the archive's storage. It uses its logs' positions again, so beside
+ * the old history's files it could store nothing, or would take them for damage.
+ */
+public final class HistoryFolders {
+    private static final String PREFIX = "history-";
+    private static final String NAME = PREFIX + "[0-9]{1,18}";
+
+    private HistoryFolders() {}
+
+    /** @param history as a cluster file has it */
+    static Path of(Path storage, long history) {
+        return history == History.UNKNOWN ? storage : storage.resolve(PREFIX + history);
+    }
+
+    /** The archive that is meant by a folder which may be the whole storage: the backup's own, or else the only one. */
+    static Path meant(Path named, long backupsHistory) {
+        Path own = of(named, backupsHistory);
+        if (Files.isDirectory(own.resolve(ServiceNames.funds(0)))) {
+            return own;
+        }
+        List<Path> all = in(named, History.UNKNOWN);
+        return all.size() == 1 && Files.notExists(named.resolve(ServiceNames.funds(0))) ? all.getFirst() : named;
+    }
+
+    /** The archives on the same storage of venues that were restored later. */
+    public static List<Path> after(Path archive) {
+        Path whole = archive.toAbsolutePath().normalize();
+        String name = String.valueOf(whole.getFileName());
+        return name.matches(NAME) ? in(whole.resolveSibling(""), number(name)) : in(whole, History.UNKNOWN);
+    }
+
+    /** Says so if a twin is about to start for the first time, and the ledger that its restore left in the archive is not there. */
+    static Optional<String> missingLedger(ClusterFolder folder, List<String> processes) {
+        boolean needed = folder.file().history() != History.UNKNOWN
+                && new ArchivePlace(folder).bucket().isEmpty()
+                && processes.stream()
+                        .anyMatch(name -> Files.notExists(folder.outputFile(name)) && ledgerStart(folder, name) > 0);
+        Path ledger = folder.archiveDir().resolve("ledger");
+        return needed && Files.notExists(ledger)
+                ? Optional.of("the restore left the older part of the ledger in " + ledger + ", which is not there."
+                        + " Storage that is mounted at archive/ hides it: copy "
+                        + folder.archiveDir().getFileName() + " onto that storage first")
+                : Optional.empty();
+    }
+
+    private static long ledgerStart(ClusterFolder folder, String process) {
+        Folder log = new Folder(
+                new FolderDisk(folder.dataDir(process)),
+                Store.logPath(ServiceNames.SETTLEMENT),
+                folder.file().id());
+        return new Segments(log).starts().stream().findFirst().orElse(0L);
+    }
+
+    private static List<Path> in(Path storage, long afterHistory) {
+        return FolderDisk.readOnly(storage).list("").stream()
+                .filter(name -> name.matches(NAME) && number(name) > afterHistory)
+                .sorted()
+                .map(storage::resolve)
+                .toList();
+    }
+
+    private static long number(String name) {
+        return Long.parseLong(name.substring(PREFIX.length()));
+    }
+}

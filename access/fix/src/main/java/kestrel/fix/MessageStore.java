@@ -73,6 +73,8 @@ final class MessageStore {
     private long decidedSeq;
     /** The last incoming message whose new order may have left for funds. */
     private long lastOrderSeq;
+    /** The MsgSeqNum of the Logon with which these sequences began. */
+    private long firstLogonSeq;
     /** One that waits for the requests before it to be decided. */
     private @Nullable Confirmation confirmation;
 
@@ -126,7 +128,7 @@ final class MessageStore {
     void resume(long logonSeq) {
         delivery.resume(nextSeq);
         if (loadedVersion != FORMAT_VERSION) {
-            assumeOrdersSentBefore(logonSeq);
+            lastOrderSeq = logonSeq;
             upgradeSeq = loadedVersion < 3 ? logonSeq : upgradeSeq;
             upgrade();
             restate();
@@ -250,9 +252,15 @@ final class MessageStore {
         return sent.add(order);
     }
 
-    /** For an engine that brings its numbers from a session that this tape knows nothing of. */
-    void assumeOrdersSentBefore(long logonSeq) {
+    /** After {@link #resetIn}. An engine may bring its numbers from a session that this tape knows nothing of. */
+    void beginAt(long logonSeq) {
         lastOrderSeq = logonSeq;
+        firstLogonSeq = logonSeq;
+    }
+
+    /** Whether this incoming message may have been sent, and answered, in such a session. */
+    boolean predatesSession(long seq) {
+        return seq < firstLogonSeq;
     }
 
     /** Whether an earlier copy of this incoming message, which is a new order, may have reached funds. */
@@ -280,6 +288,7 @@ final class MessageStore {
         nextSeq = 1;
         decidedSeq = 0;
         lastOrderSeq = 0;
+        firstLogonSeq = 0;
         upgradeSeq = 0;
         confirmation = null;
         answered.clear();
@@ -479,7 +488,7 @@ final class MessageStore {
                 .varint(nextSeq)
                 .varint(decidedSeq)
                 .flag(idle);
-        out.code(tableState).varint(lastOrderSeq);
+        out.code(tableState).varint(lastOrderSeq).varint(firstLogonSeq);
         for (int shard = 0; cursor != null && shard <= cursor.transferLane(); shard++) {
             long stamp = recorded.stamp(shard);
             if (cursor.position(shard) > recorded.position(shard) || cursor.stamp(shard) > stamp) {
@@ -523,6 +532,7 @@ final class MessageStore {
                 }
                 tableState = loadedVersion > 1 ? TableState.ofCode(in.u8(), loadedVersion) : TableState.EXACT;
                 lastOrderSeq = loadedVersion > 3 ? in.varint() : 0;
+                firstLogonSeq = loadedVersion > 3 ? in.varint() : 0;
                 while (in.hasRemaining()) {
                     loadPlace(in.count(), in);
                 }

@@ -246,7 +246,10 @@ final class OrderEntry {
         }
         long firstMicros = clock.firstSentMicros(
                 ticket.seq, message.micros(FIX44Tags.SendingTime), message.micros(FIX44Tags.OrigSendingTime));
-        ticket.rememberedUntil = Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
+        // Only the tape remembers a refusal, so one from another session, as under an earlier key, is forgotten
+        // already.
+        ticket.rememberedUntil =
+                store.predatesSession(ticket.seq) ? 1 : Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
         return asked == 0 ? ticket.rememberedUntil : Math.min(asked, ticket.rememberedUntil);
     }
 

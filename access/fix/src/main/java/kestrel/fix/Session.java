@@ -428,7 +428,7 @@ final class Session implements SessionContext, Inbound.Listener {
         Outbound outbound = new Outbound(this, connection, logon, store, replySeq);
         if (again) {
             store.resetIn(history(), () -> Inbound.reply(logon, store));
-            store.assumeOrdersSentBefore(logon.seq());
+            store.beginAt(logon.seq());
         } else {
             store.resume(logon.seq());
             store.send(Inbound.reply(logon, store));

@@ -94,6 +94,20 @@ class FixCopiesTest extends FixScene {
     }
 
     @Test
+    void aSessionThatBeginsWithAnotherKeysNumbersActsOnNoCopyFromBefore() {
+        ScriptedFirm firm = firm("REKEYED").note(buy("refused then", 1, 1, 10));
+        firm.dial(0, "").pauseReading(true);
+        run(500);
+        firm.hangUp();
+        firm.note(buy("since", 1, 1, 10));
+
+        assertThat(firm.logOn(1, "").sync())
+                .satisfiesExactlyInAnyOrder(
+                        each -> assertThat(each).containsEntry(35, "j").containsEntry(379, "refused then"),
+                        each -> assertThat(each).containsEntry(150, "0").containsEntry(11, "since"));
+    }
+
+    @Test
     void aMassCancelThatHasBegunIsCompleted() {
         ScriptedFirm firm = limited(firm("SLOW"), 5).logOn(0, "");
         for (int account = 10; account < 24; account++) {

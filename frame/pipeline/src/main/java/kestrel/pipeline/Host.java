@@ -13,6 +13,7 @@ import kestrel.log.Block;
 import kestrel.log.Folder;
 import kestrel.log.SnapshotWriter;
 import kestrel.pipeline.health.StageMarks;
+import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -63,6 +64,7 @@ public final class Host {
     private long snapshotStallNanos;
     private long untakenStallNanos;
     private boolean shortOfDisk;
+    private long roomForRefusals = DiskUse.AMPLE;
     private boolean stalled;
 
     /** With the archive on the same disk. */
@@ -157,6 +159,21 @@ public final class Host {
     /** As last measured. */
     public long diskBytes() {
         return diskBytes;
+    }
+
+    /** As last assessed. See {@link DiskUse#roomForRefusals}. */
+    public long roomForRefusals() {
+        return roomForRefusals;
+    }
+
+    public DiskUse assessDisk() {
+        long nextSnapshotBytes = sources.values().stream()
+                .mapToLong(source -> source.store().newestSnapshotBytes())
+                .max()
+                .orElse(0);
+        DiskUse use = new DiskUse(measureDisk(), nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
+        roomForRefusals = use.roomForRefusals();
+        return use;
     }
 
     public long measureDisk() {

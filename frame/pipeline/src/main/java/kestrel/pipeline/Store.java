@@ -370,6 +370,11 @@ public final class Store<M extends StateMachine> {
                 kept);
     }
 
+    long newestSnapshotBytes() {
+        List<Snapshots.Kept> kept = snapshots == null ? List.of() : snapshots.kept();
+        return kept.isEmpty() ? 0 : kept.getLast().bytes();
+    }
+
     long diskBytes() {
         long bytes = tail.diskBytes() + (log == null ? 0 : log.diskBytes());
         return snapshots == null ? bytes : bytes + snapshots.diskBytes();

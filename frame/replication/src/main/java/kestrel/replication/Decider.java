@@ -57,11 +57,13 @@ final class Decider implements LeaderContext {
     void run(Round next) {
         round = next;
         round.awaitsFeedback = false;
+        int fruitlessBefore = batch.body.size() - batch.sliceBytes();
         inputs.wrap(round.inputs);
         while (inputs.hasRemaining()) {
             take(inputs.code(INPUTS));
         }
         round.leftWork = round.works && leadership.work(round.nowNanos);
+        round.fruitlessBytes = batch.body.size() - batch.sliceBytes() - fruitlessBefore;
         if (round.stamp != Round.NO_SEAL) {
             seal();
         }

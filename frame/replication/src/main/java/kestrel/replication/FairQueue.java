@@ -62,6 +62,16 @@ final class FairQueue {
             return message;
         }
 
+        /** From the part that has the turn, which keeps it until it is empty. */
+        Message takeOn() {
+            Message message = turns.element().take();
+            bytes -= message.weight;
+            if (turns.element().bytes == 0) {
+                parts.remove(turns.remove().id);
+            }
+            return message;
+        }
+
         private Message takeInTurn() {
             while (turns.element().creditBytes <= 0) {
                 turns.element().creditBytes += CREDIT_BYTES;
@@ -107,7 +117,37 @@ final class FairQueue {
 
     /** The message is valid until the next {@link #add}. */
     Message take() {
-        Message message = all.take();
+        return recycled(all.take());
+    }
+
+    long[] keys() {
+        return all.turns.stream().mapToLong(key -> key.id).toArray();
+    }
+
+    boolean has(long keyTag) {
+        return all.parts.containsKey(keyTag);
+    }
+
+    /** As {@link #take}, for a key that has some, one connection after another. */
+    Message takeOf(long keyTag) {
+        Line key = all.parts.get(keyTag);
+        Message message = key.takeOn();
+        all.bytes -= message.weight;
+        if (key.bytes == 0) {
+            all.turns.remove(all.parts.remove(keyTag));
+        }
+        return recycled(message);
+    }
+
+    /** Has {@link #takeOf} go on with the key's next connection. */
+    void passTurn(long keyTag) {
+        Line key = all.parts.get(keyTag);
+        if (key != null) {
+            key.turns.add(key.turns.remove());
+        }
+    }
+
+    private Message recycled(Message message) {
         if (spareBytes < Inbox.MAX_BYTES) {
             spares.get(Integer.numberOfTrailingZeros(message.bytes.length)).push(message);
             spareBytes += message.bytes.length;

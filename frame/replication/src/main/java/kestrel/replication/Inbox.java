@@ -37,6 +37,7 @@ final class Inbox {
     private long holdAtNanos = Long.MIN_VALUE;
     private long longSinceNanos = Long.MAX_VALUE;
     private boolean flooded;
+    private boolean isRationed;
     private int taken;
     private int origin;
     private long bytes;
@@ -50,7 +51,34 @@ final class Inbox {
     }
 
     boolean hasBacklog() {
-        return bytes >= backlogBytes || behind.bytes() > 0;
+        return isRationed || bytes >= backlogBytes || behind.bytes() > 0;
+    }
+
+    /** While {@link Rations} hold, every message waits by key. */
+    void setRationed(boolean rationed) {
+        isRationed = rationed;
+    }
+
+    /** Whether some came before the backlog, and must go before {@link #takeOf} is used. */
+    boolean hasAnyAhead() {
+        return bytes > 0;
+    }
+
+    long[] keys() {
+        return behind.keys();
+    }
+
+    boolean has(long keyTag) {
+        return behind.has(keyTag);
+    }
+
+    /** See {@link FairQueue#takeOf}. */
+    Decoder takeOf(long keyTag) {
+        return noteTaken(behind.takeOf(keyTag));
+    }
+
+    void passTurn(long keyTag) {
+        behind.passTurn(keyTag);
     }
 
     boolean isFlooded() {
@@ -100,7 +128,7 @@ final class Inbox {
     /** Removes the message whose turn it is, which is valid until the next call to this object. */
     Decoder take() {
         if (bytes == 0) {
-            return takeFromBehind();
+            return noteTaken(behind.take());
         }
         takenUpTo++;
         Encoder page = pages.getFirst();
@@ -118,8 +146,7 @@ final class Inbox {
         return message;
     }
 
-    private Decoder takeFromBehind() {
-        FairQueue.Message next = behind.take();
+    private Decoder noteTaken(FairQueue.Message next) {
         origin = next.origin;
         takenOutOfTurn.add(next.serial);
         while (takenOutOfTurn.remove(takenUpTo + 1)) {

@@ -63,6 +63,9 @@ final class Round {
 
     int openBytes;
 
+    /** What it added to the batch's body, less what it sent to the lanes, as a cancel does. */
+    int fruitlessBytes;
+
     // The batch that it sealed, without its header.
     final Encoder batch = new Encoder(4096);
     final Encoder replies = new Encoder();

@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
@@ -42,6 +43,11 @@ final class Sequencer {
 
     private static final int LARGE_ROUND_BYTES = 2048;
 
+    /** The most that a serving of {@link Rations} decides, and the part that a key is charged for at once. */
+    private static final int SERVING_BYTES = 512 * 1024;
+
+    private static final int PORTION_BYTES = 4096;
+
     private final Group group;
     private final Leader leader;
     private final ReplicatedLog log;
@@ -58,6 +64,7 @@ final class Sequencer {
     private final Decider decider;
     private final Feedback feedback;
     private final Thrift thrift;
+    private final Rations rations = new Rations();
     private final long gapNanos;
 
     private final long[] demandTenures;
@@ -69,6 +76,7 @@ final class Sequencer {
     private Venue decidedVenue;
     private long workAt;
     private long rounds;
+    private boolean isRationed;
 
     // The open batch, which is the one after the last seal that was sent off.
     private boolean awaited = true;
@@ -128,7 +136,8 @@ final class Sequencer {
 
     void onMessage(Link from, Decoder message) {
         int origin = replies.origin(from);
-        if (inbox.hasBacklog()) {
+        // A cancel that went ahead would be charged to nobody, even if it were refused.
+        if (inbox.hasBacklog() && !isRationed) {
             filling.queued(origin, inbox.nextSerial(), inbox.takenUpTo(), message);
         }
         inbox.add(origin, message);
@@ -194,10 +203,15 @@ final class Sequencer {
 
     /** The rest of a turn. */
     long work(long nowNanos) {
+        isRationed = group.host.roomForRefusals() != DiskUse.AMPLE;
+        inbox.setRationed(isRationed);
         inbox.tend(nowNanos, holdKey);
         long end = log.log.end();
         thrift.observe(end, group.host.platform().polls(), nowNanos);
         finishRounds();
+        if (isRationed && nowNanos >= rations.dueAtNanos()) {
+            serveRations(nowNanos);
+        }
         feedMachine(nowNanos);
         followVenue();
         feedback.tend(nowNanos, log.commitStamp());
@@ -207,14 +221,15 @@ final class Sequencer {
         if (running.size() >= ROUNDS_AHEAD) {
             return Agent.IDLE;
         }
-        long due = inbox.isEmpty() ? Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()) : nowNanos;
+        long requestsDue = isRationed ? rations.dueAtNanos() : inbox.isEmpty() ? Agent.IDLE : nowNanos;
+        long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
         return Math.max(due, nextRoundAt());
     }
 
     /** Puts every change that the machine has made into the log. The caller then has the machine to itself. */
     void sealNow() {
         finishAllRounds();
-        if (sealAt() != Agent.IDLE) {
+        if (wantedSealAt() != Agent.IDLE) {
             sendOff(false, group.host.platform().nanos());
             finishAllRounds();
         }
@@ -229,7 +244,9 @@ final class Sequencer {
         if (running.size() >= ROUNDS_AHEAD || nowNanos < nextRoundAt()) {
             return;
         }
-        takeRequests();
+        if (!isRationed) {
+            takeRequests();
+        }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
         boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
         if (!filling.inputs.isEmpty() || (running.isEmpty() ? nowNanos >= workAt : nowNanos >= sealAt())) {
@@ -242,14 +259,48 @@ final class Sequencer {
     private void takeRequests() {
         long downTo = Math.max(0, inbox.bytes() - Backlog.requestBytes(inbox.bytes(), feedback.owedBytes()));
         while (inbox.bytes() > downTo) {
-            Decoder message = inbox.take();
-
-            if (replies.isOpen(inbox.origin())) {
-                filling.message(inbox.origin(), message);
-                requestBytes += message.remaining();
-                awaited = true;
-            }
+            fill(inbox.take());
         }
+    }
+
+    private void fill(Decoder message) {
+        if (replies.isOpen(inbox.origin())) {
+            filling.message(inbox.origin(), message);
+            requestBytes += message.remaining();
+            awaited = true;
+        }
+    }
+
+    /** Decides each key's requests apart, to see what they cost, and seals them together. */
+    private void serveRations(long nowNanos) {
+        rations.serve(nowNanos, group.host.roomForRefusals());
+        while (inbox.hasAnyAhead()) {
+            fill(inbox.take());
+        }
+        runAlone(nowNanos);
+        long[] keys = inbox.keys();
+        for (long key : keys) {
+            long downTo = inbox.bytes() - SERVING_BYTES / keys.length;
+            while (inbox.has(key) && rations.allows(key) && inbox.bytes() >= downTo) {
+                while (inbox.has(key) && filling.inputs.size() < PORTION_BYTES && inbox.bytes() >= downTo) {
+                    fill(inbox.takeOf(key));
+                }
+                long version = decidedVenue.version();
+                int cost = runAlone(nowNanos);
+                // An operator's action logs the whole venue, and may be what ends the shortage.
+                rations.charge(key, decidedVenue.version() == version ? cost : 0);
+            }
+            inbox.passTurn(key);
+        }
+        rations.endServing();
+        sealNow();
+    }
+
+    private int runAlone(long nowNanos) {
+        Round round = filling;
+        sendOff(true, nowNanos);
+        finishAllRounds();
+        return round.fruitlessBytes;
     }
 
     /** Work that is left over does not wait. */
@@ -258,7 +309,13 @@ final class Sequencer {
         return gap == 0 ? 0 : Math.min(sealedAt + gap, workAt);
     }
 
+    /** While rations hold, a batch waits for the next serving. */
     private long sealAt() {
+        boolean waits = isRationed && decidedBytes < FULL_BATCH_BYTES && !leader.needsEntry();
+        return waits ? Agent.IDLE : wantedSealAt();
+    }
+
+    private long wantedSealAt() {
         if (Math.max(requestBytes, decidedBytes) >= FULL_BATCH_BYTES) {
             return 0;
         }

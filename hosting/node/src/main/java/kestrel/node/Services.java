@@ -14,6 +14,7 @@ import kestrel.pipeline.Host;
 import kestrel.pipeline.HostVitals;
 import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.health.Condition;
+import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.pipeline.health.ProcessStatus;
@@ -184,12 +185,9 @@ final class Services implements Agent {
             host.platform().note(host.mesh().self() + " is live: it has applied its log up to " + replica.visible());
         }
         Tuning tuning = host.tuning();
-        long heldBytes = host.measureDisk();
-        long freeBytes = disk.freeBytes();
-        boolean low = freeBytes < tuning.get(Setting.DISK_RESERVE_BYTES);
-        // A device is filled by whoever holds most of it.
-        boolean diskShort = heldBytes > tuning.get(Setting.DISK_BUDGET_BYTES) / 4 * 3
-                || (low && heldBytes > (disk.capacityBytes() - freeBytes) / 2);
+        DiskUse diskUse = host.assessDisk();
+        boolean low = diskUse.isDeviceLow();
+        boolean diskShort = diskUse.isShort();
         condition.setDiskFull(low && !diskShort);
         Venue venue = leaders.venue();
         host.setStalled(venue == null

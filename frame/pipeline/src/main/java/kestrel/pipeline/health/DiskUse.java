@@ -1,0 +1,40 @@
+package kestrel.pipeline.health;
+
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
+
+/**
+ * How a process stands against its disk budget and its device.
+ *
+ * @param nextSnapshotBytes what it holds more while it writes its largest snapshot
+ */
+public record DiskUse(long heldBytes, long nextSnapshotBytes, long freeBytes, long capacityBytes, Tuning tuning) {
+    public static final long AMPLE = Long.MAX_VALUE;
+
+    public boolean isDeviceLow() {
+        return freeBytes < tuning.get(Setting.DISK_RESERVE_BYTES);
+    }
+
+    /** Whether no more orders may be added to its logs. */
+    public boolean isShort() {
+        return heldBytes > sixteenths(12) || heldBytes + nextSnapshotBytes > sixteenths(14) || fillsDevice();
+    }
+
+    /** {@link #AMPLE} until refusals have gone on for a while, and then what they may still take. The rest is for cancels. */
+    public long roomForRefusals() {
+        long reserve = tuning.get(Setting.DISK_RESERVE_BYTES);
+        long inBudget = sixteenths(15) - heldBytes - nextSnapshotBytes;
+        long onDevice = fillsDevice() ? freeBytes - reserve / 4 : AMPLE;
+        boolean scarce = isShort() && (inBudget < sixteenths(2) || onDevice < reserve / 2);
+        return scarce ? Math.max(0, Math.min(inBudget, onDevice)) : AMPLE;
+    }
+
+    /** A device is filled by whoever holds most of it. */
+    private boolean fillsDevice() {
+        return isDeviceLow() && heldBytes > (capacityBytes - freeBytes) / 2;
+    }
+
+    private long sixteenths(int count) {
+        return tuning.get(Setting.DISK_BUDGET_BYTES) / 16 * count;
+    }
+}

@@ -47,6 +47,9 @@ public interface Platform {
     /** Says that about this much is going to be allocated at once. It may block, and any thread may call it. */
     default void expectMemory(long bytes) {}
 
+    /** Frees all that is no longer used, which stops the whole process meanwhile. Any thread may call it. */
+    default void collectGarbage() {}
+
     /** Whether the process's thread now keeps a core busy between turns, so that nobody has to wake it. */
     default boolean polls() {
         return false;

@@ -214,6 +214,11 @@ public final class EventLoop implements Platform, AutoCloseable {
         HeapWarmer.warmAtOnce(bytes);
     }
 
+    @Override
+    public void collectGarbage() {
+        Collector.collectAll();
+    }
+
     /** Says that no other busy process of the cluster runs on this host. Call it before any partner is made. */
     public void useWholeHost() {
         leastCoresForPartner = LEAST_OWN_CORES_FOR_PARTNER;

@@ -1,5 +1,7 @@
 package kestrel.state;
 
+import java.util.List;
+
 /**
  * The smallest heaps, in bytes, that must hold what one funds partition admits.
  *
@@ -8,6 +10,10 @@ package kestrel.state;
  * @param settlement among the processes that have settlement
  * @param partitions how many share the last two
  */
-public record Heaps(long funds, long matching, long settlement, int partitions) {
+public record Heaps(long funds, long matching, long settlement, int partitions, List<BookHolder> bookHolders) {
     public static final Heaps UNKNOWN = new Heaps(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 1);
+
+    public Heaps(long funds, long matching, long settlement, int partitions) {
+        this(funds, matching, settlement, partitions, List.of());
+    }
 }

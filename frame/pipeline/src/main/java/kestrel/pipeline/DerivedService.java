@@ -159,6 +159,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         return run == null ? 0 : run.stateBytes();
     }
 
+    /** See {@link DerivedMachine#orderPlaces}. */
+    public int orderPlaces() {
+        return run == null ? 0 : run.orderPlaces();
+    }
+
     /** A running total of the input taken, which starts again with each snapshot loaded. */
     public long appliedBytes() {
         return run == null ? 0 : run.appliedBytes;
@@ -299,6 +304,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long appliedBytes;
         long takenWatermark;
         long knownStateBytes;
+        private int knownPlaces;
         boolean live;
         boolean awaited = true;
         long tickAt;
@@ -387,6 +393,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 piece.apply();
                 publish();
             }
+        }
+
+        int orderPlaces() {
+            knownPlaces = piece.isLent() ? knownPlaces : machine.orderPlaces();
+            return knownPlaces;
         }
 
         long stateBytes() {

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import kestrel.log.Block;
 import kestrel.log.Folder;
 import kestrel.log.SnapshotWriter;
-import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.health.DiskUse;
+import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -43,6 +43,7 @@ public final class Host {
     private final StreamServer streamServer;
     private final Map<String, Source> sources = new TreeMap<>();
     final Pins pins;
+    final Garbage garbage;
     private final Set<Link> holders = new HashSet<>();
     private final List<Worker> loaders = new ArrayList<>();
     private final Block scrubBlock = new Block(0);
@@ -101,6 +102,7 @@ public final class Host {
         mesh.on(MessageType.HOLD, (from, _) -> holders.add(from));
         mesh.onLinkChange(holders::remove);
         pins = new Pins(mesh);
+        garbage = new Garbage(mesh.platform()::collectGarbage);
     }
 
     public Mesh mesh() {
@@ -129,6 +131,7 @@ public final class Host {
 
     public void remove(String service) {
         sources.remove(service);
+        garbage.onStateDropped();
     }
 
     public Collection<Source> sources() {
@@ -166,7 +169,7 @@ public final class Host {
         return roomForRefusals;
     }
 
-    public DiskUse assessDisk() {
+    public DiskUse assessDisk(Disk disk) {
         long nextSnapshotBytes = sources.values().stream()
                 .mapToLong(source -> source.store().newestSnapshotBytes())
                 .max()

@@ -160,6 +160,9 @@ public final class Store<M extends StateMachine> {
     private boolean fetching;
     private boolean needsSnapshot;
     private boolean closed;
+    /** Loads run on several workers, one after another. */
+    private volatile boolean hasLoaded;
+
     private int fetches;
     private long fetchAt;
     private long tickAt;
@@ -620,6 +623,10 @@ public final class Store<M extends StateMachine> {
     }
 
     private Restored<M> loadState(Snapshots files, long position) {
+        if (hasLoaded) {
+            host.garbage.onStateDropped();
+        }
+        hasLoaded = true;
         Restored<M> loaded = files.loadNewestUpTo(position, owner::newMachine, this::expectState);
         if (loaded != null) {
             return loaded;
@@ -630,6 +637,7 @@ public final class Store<M extends StateMachine> {
 
     /** The end of the log is read into memory at the same time. */
     private void expectState(long bytes) {
+        host.garbage.beforeLoad(bytes);
         host.platform().expectMemory(bytes + Math.min(options.cacheBytes(), bytes / 4));
     }
 

@@ -33,7 +33,8 @@ final class Rations {
     /** Begins a serving, with this much room left. */
     void serve(long nowNanos, long roomBytes) {
         bytesPerNano = Math.max(LEAST_BYTES_PER_SECOND, roomBytes / LASTS_SECONDS) / SECOND_NANOS;
-        double repaid = Math.max(0, (nowNanos - servedAtNanos) * bytesPerNano - EMPTY_BATCH_BYTES) / Math.max(1, debts.size());
+        double repaid =
+                Math.max(0, (nowNanos - servedAtNanos) * bytesPerNano - EMPTY_BATCH_BYTES) / Math.max(1, debts.size());
         debts.replaceAll((_, debt) -> debt - repaid);
         debts.values().removeIf(debt -> debt <= 0);
         servedAtNanos = nowNanos;
@@ -51,7 +52,8 @@ final class Rations {
 
     /** The next is due once all that is owed has been earned. */
     void endServing() {
-        double owed = EMPTY_BATCH_BYTES + debts.values().stream().mapToDouble(Double::doubleValue).sum();
+        double owed = EMPTY_BATCH_BYTES
+                + debts.values().stream().mapToDouble(Double::doubleValue).sum();
         dueAtNanos = servedAtNanos + Math.clamp((long) (owed / bytesPerNano), SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
     }
 

@@ -185,7 +185,7 @@ final class Services implements Agent {
             host.platform().note(host.mesh().self() + " is live: it has applied its log up to " + replica.visible());
         }
         Tuning tuning = host.tuning();
-        DiskUse diskUse = host.assessDisk();
+        DiskUse diskUse = host.assessDisk(disk);
         boolean low = diskUse.isDeviceLow();
         boolean diskShort = diskUse.isShort();
         condition.setDiskFull(low && !diskShort);

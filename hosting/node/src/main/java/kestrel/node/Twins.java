@@ -97,7 +97,8 @@ final class Twins implements Agent {
 
     List<MemoryUse.Twin> sizes() {
         List<MemoryUse.Twin> sizes = new ArrayList<>(services.length);
-        byIndex.forEach((index, service) -> sizes.add(MemoryUse.Twin.about(index, service.stateBytes())));
+        byIndex.forEach((index, service) ->
+                sizes.add(MemoryUse.Twin.about(index, service.stateBytes(), service.orderPlaces())));
         return sizes;
     }
 

@@ -268,6 +268,8 @@ final class Admission {
     private boolean hasRoomFor(Throttle key, Request order) {
         return state.shares.allowsOrder(
                         key.keyTag, state.orders.size(), capacity.limits().openOrders())
+                && (!order.tif.canRest()
+                        || capacity.books().allowsOrder(state.pair(order.pair).shard(), state))
                 && (state.balances.size() < capacity.limits().balances()
                         || state.balances.find(
                                         order.account, state.pair(order.pair).receivedAsset(order.side))

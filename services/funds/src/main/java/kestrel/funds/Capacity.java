@@ -7,6 +7,7 @@ public final class Capacity {
     private final Limits most;
     private Heaps heaps = Heaps.UNKNOWN;
     private Limits limits;
+    private BookRoom books = new BookRoom(heaps);
 
     Capacity(Limits most) {
         this.most = most;
@@ -17,10 +18,15 @@ public final class Capacity {
         return limits;
     }
 
+    BookRoom books() {
+        return books;
+    }
+
     void follow(Heaps now) {
         if (!now.equals(heaps)) {
             heaps = now;
             limits = most.fitting(now);
+            books = new BookRoom(now);
         }
     }
 }

@@ -89,6 +89,9 @@ public final class FundsState {
     private int[] nameCodes = {};
     private @Nullable Listing listing;
 
+    /** By shard. It is no part of the replicated state. */
+    private int[] orderCounts = {};
+
     /** Until its fork, a new partition repeats the log of the one that it is split from, and so acts for that one. */
     private int actsFor;
 
@@ -197,6 +200,11 @@ public final class FundsState {
                 && owns(orders.account(order));
     }
 
+    /** Those in flight included. */
+    int ordersOn(int shard) {
+        return orderCounts[shard];
+    }
+
     Pair pairOf(int order) {
         return pairs[orders.pair(order)];
     }
@@ -222,6 +230,14 @@ public final class FundsState {
                 .mapToInt(pair -> UnlistedPair.code(pair.name()))
                 .sorted()
                 .toArray();
+        if (orderCounts.length == 0) {
+            orderCounts = new int[listing.shards()];
+            for (int order = 1; order < orders.slotLimit(); order++) {
+                if (orders.inUse(order)) {
+                    orderCounts[pairOf(order).shard()]++;
+                }
+            }
+        }
     }
 
     void beginRules(Rulebook rulebook) {
@@ -271,6 +287,7 @@ public final class FundsState {
         if (request.action == Action.NEW) {
             balances.lock(subject, request.locked);
             int stake = stakes.addOrder(subject, shard);
+            orderCounts[shard]++;
             order = orders.add(request, subject, stake, ticket, keyNumbers.ofSession(Sessions.slotOf(request.session)));
         } else if (request.action == Action.REMOVE) {
             orders.startRemoving(subject);
@@ -368,6 +385,7 @@ public final class FundsState {
             receipts.successors.onOrderEnded(order);
         }
         stakes.dropOrder(orders.balance(order), orders.stake(order));
+        orderCounts[pairOf(order).shard()]--;
         orders.remove(order);
     }
 

@@ -87,9 +87,9 @@ public record Limits(
         double settled = room(heaps.settlement()) / heaps.partitions() / SETTLED_BALANCE_BYTES;
         // Each order may yet open a balance by trading.
         double scale = Math.min(1, settled / ((double) own.balances + own.openOrders));
-        double resting = room(heaps.matching()) / heaps.partitions() / RESTING_ORDER_BYTES;
+        long resting = restingOrders(heaps.matching()) / heaps.partitions();
         return new Limits(
-                (int) Math.min(own.openOrders * scale, resting),
+                (int) Math.min(own.openOrders * scale, (double) resting),
                 own.accounts,
                 (int) (own.balances * scale),
                 sessions,
@@ -98,6 +98,11 @@ public record Limits(
                 shardBacklog,
                 waitingRequests,
                 waitNanos);
+    }
+
+    /** How many the shards of a process can hold. */
+    static long restingOrders(long heapBytes) {
+        return (long) (room(heapBytes) / RESTING_ORDER_BYTES);
     }
 
     private static double room(long heapBytes) {

@@ -1,18 +1,24 @@
 package kestrel.funds;
 
 import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.ETH_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import kestrel.funds.tables.ReceiptFile;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
+import kestrel.state.BookHolder;
 import kestrel.state.Heaps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +139,22 @@ class CapacityTest extends Story {
         group.heaps = Heaps.UNKNOWN;
         venue.run();
         assertThat(answers(buy(50, BTC_USD, 1, 1))).containsExactly("locked 1");
+    }
+
+    /** With room for six resting orders, of which shard 1 has once had four. */
+    @Test
+    void aShardUsesItsPlacesAgainButMakesNoMoreThanItsProcessHolds() {
+        group.heaps = new Heaps(GIB, 2000, GIB, 1, List.of(new BookHolder(2000, Map.of(0, 0L, 1, 4L))));
+        venue.run();
+        assertThat(answers(buy(1, BTC_USD, 1, 1), buy(2, BTC_USD, 1, 1))).containsOnly("locked 1");
+        failOver();
+
+        Request passing = buy(4, BTC_USD, 1, 1);
+        passing.tif = TimeInForce.IOC;
+        assertThat(answers(buy(3, BTC_USD, 1, 1), passing)).containsExactly("at_capacity", "locked 1");
+        assertThat(answers(buy(5, ETH_USD, 1, 1), buy(6, ETH_USD, 1, 1))).containsOnly("locked 1");
+        answers(cancel(7, BTC_USD, 1));
+        assertThat(answers(buy(8, BTC_USD, 1, 1))).containsExactly("locked 1");
     }
 
     private static Status resume(FakeClient of) {

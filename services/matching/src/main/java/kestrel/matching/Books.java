@@ -43,6 +43,10 @@ final class Books {
         return orders.size();
     }
 
+    int places() {
+        return orders.slotLimit() - 1;
+    }
+
     void forEach(IntConsumer action) {
         forEach(1, Integer.MAX_VALUE, action);
     }

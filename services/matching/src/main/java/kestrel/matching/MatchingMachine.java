@@ -238,6 +238,11 @@ public final class MatchingMachine implements DerivedMachine {
         });
     }
 
+    @Override
+    public int orderPlaces() {
+        return books.places();
+    }
+
     Books books() {
         return books;
     }

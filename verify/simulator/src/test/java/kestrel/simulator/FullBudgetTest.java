@@ -49,7 +49,8 @@ class FullBudgetTest {
         within(20, () -> cluster.isLive() && senders.stream().allMatch(sender -> sender.client.isReady()));
         Sender trader = senders.getFirst();
         Pair pair = blueprint.listing().pairs().getLast();
-        var funded = trader.client.transfer(new TransferBatch("in", List.of(new Row(ACCOUNT, pair.quote(), 1L << 40))), _ -> {});
+        var funded = trader.client.transfer(
+                new TransferBatch("in", List.of(new Row(ACCOUNT, pair.quote(), 1L << 40))), _ -> {});
         within(5, funded::isDone);
         trader.offer(new Request().limit(ACCOUNT, ORDER, pair.id(), Side.BUY, TimeInForce.GTC, 1, 1));
         within(5, () -> eventsOf(ORDER).contains(Event.RESTING));
@@ -64,8 +65,12 @@ class FullBudgetTest {
 
         assertThat(refusals - refusedBefore).isGreaterThan(5000);
         assertThat(cluster.machines.stream().filter(Machine::isFunds))
-                .allSatisfy(member -> assertThat(member.vital(Vital.DISK_USED_BYTES)).isBetween(BUDGET_BYTES * 3 / 4, BUDGET_BYTES));
-        within(30, () -> cluster.isLive() && cluster.machines.stream().allMatch(machine -> machine.vital(Vital.DISK_SHORT) == 0));
+                .allSatisfy(member ->
+                        assertThat(member.vital(Vital.DISK_USED_BYTES)).isBetween(BUDGET_BYTES * 3 / 4, BUDGET_BYTES));
+        within(
+                30,
+                () -> cluster.isLive()
+                        && cluster.machines.stream().allMatch(machine -> machine.vital(Vital.DISK_SHORT) == 0));
         within(5, () -> eventsOf(CANCEL).contains(Event.DONE));
     }
 

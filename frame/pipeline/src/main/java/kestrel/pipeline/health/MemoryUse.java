@@ -13,14 +13,15 @@ import kestrel.protocol.Encoder;
  * @param heapBytes what it can count on: its heap, or its share of the host if that is less
  */
 public record MemoryUse(long heapBytes, List<Twin> twins) {
-    /** The size of the state at a placement index. */
-    public record Twin(int service, long bytes) {
+    /** The size of the state at a placement index, and for a shard its {@link kestrel.state.DerivedMachine#orderPlaces}. */
+    public record Twin(int service, long bytes, long places) {
         private static final int PRECISE_BITS = 4;
 
-        /** Rounded up by at most an eighth, so that a growing state makes few reports. */
-        public static Twin about(int service, long bytes) {
+        /** So that a growing state makes few reports, bytes are rounded up by at most an eighth, and places down by less. */
+        public static Twin about(int service, long bytes, long places) {
             long step = Math.max(1 << 20, Long.highestOneBit(bytes) >> (PRECISE_BITS - 1));
-            return new Twin(service, Math.ceilDiv(bytes, step) * step);
+            long placesStep = Math.max(1024, Long.highestOneBit(places) >> (PRECISE_BITS + 1));
+            return new Twin(service, Math.ceilDiv(bytes, step) * step, places / placesStep * placesStep);
         }
     }
 
@@ -30,10 +31,14 @@ public record MemoryUse(long heapBytes, List<Twin> twins) {
     }
 
     public void write(Encoder out) {
-        out.i64(heapBytes).list(twins, (twin, item) -> item.varint(twin.service).varint(twin.bytes));
+        out.i64(heapBytes)
+                .list(
+                        twins,
+                        (twin, item) ->
+                                item.varint(twin.service).varint(twin.bytes).varint(twin.places));
     }
 
     public static MemoryUse read(Decoder in) {
-        return new MemoryUse(in.i64(), in.list(item -> new Twin(item.count(), item.varint())));
+        return new MemoryUse(in.i64(), in.list(item -> new Twin(item.count(), item.varint(), item.varint())));
     }
 }

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import kestrel.pipeline.health.MemoryUse;
+import kestrel.state.BookHolder;
 import kestrel.state.Heaps;
 
 /**
@@ -27,9 +30,12 @@ public final class HeapCensus {
     /** Tables keep their largest size, and a twin that is replaying has yet to reach it. */
     private final Map<Integer, Long> stateBytes = new HashMap<>();
 
+    private final Map<Integer, Long> places = new HashMap<>();
+
     synchronized void onReport(String process, MemoryUse use) {
         heapBytes.put(process, use.heapBytes());
         use.twins().forEach(twin -> stateBytes.merge(twin.service(), twin.bytes(), Math::max));
+        use.twins().forEach(twin -> places.merge(twin.service(), twin.places(), Math::max));
     }
 
     Heaps smallest(List<String> members, List<List<String>> twins, int partitions) {
@@ -38,7 +44,11 @@ public final class HeapCensus {
                 smallest(members, List.of()),
                 smallest(matching, twins.getLast()),
                 smallest(twins.getLast(), matching),
-                partitions);
+                partitions,
+                matching.stream()
+                        .sorted()
+                        .map(process -> bookHolder(process, twins))
+                        .toList());
     }
 
     /**
@@ -54,6 +64,12 @@ public final class HeapCensus {
         // What does for the present holders does for this one.
         if (books) {
             needed = Math.min(roomFor(0, settlement - 1), smallest(matching, twins.getLast()));
+            // It must also hold the memory that each shard keeps from its largest book.
+            long kept = IntStream.range(0, settlement - 1)
+                    .filter(shard -> shard == service || twins.get(shard).contains(process))
+                    .mapToLong(shard -> stateBytes.getOrDefault(shard, 0L))
+                    .sum();
+            needed = Math.max(needed, Math.min(PROCESS_BYTES + kept, 2 * kept));
         }
         if (ledger) {
             long forLedger = Math.min(roomFor(settlement, settlement + 1), smallest(twins.getLast(), matching));
@@ -64,6 +80,16 @@ public final class HeapCensus {
                 ? Optional.empty()
                 : Optional.of(process + " has " + held / MIB + " MiB of heap, and would need "
                         + Math.ceilDiv(needed, MIB) + "; give it more memory, or choose another process");
+    }
+
+    private BookHolder bookHolder(String process, List<List<String>> twins) {
+        Map<Integer, Long> held = new TreeMap<>();
+        for (int shard = 0; shard < twins.size() - 2; shard++) {
+            if (twins.get(shard).contains(process)) {
+                held.put(shard, places.getOrDefault(shard, 0L));
+            }
+        }
+        return new BookHolder(smallest(List.of(process), twins.getLast()), held);
     }
 
     private long roomFor(int fromService, int toService) {

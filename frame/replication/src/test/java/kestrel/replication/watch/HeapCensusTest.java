@@ -3,7 +3,9 @@ package kestrel.replication.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import kestrel.pipeline.health.MemoryUse;
+import kestrel.state.BookHolder;
 import org.junit.jupiter.api.Test;
 
 class HeapCensusTest {
@@ -48,11 +50,24 @@ class HeapCensusTest {
         assertThat(census.shortfall(TWINS, DEEP_SHARD, "spare-0")).isEmpty();
     }
 
+    @Test
+    void butNotIfItsOwnShardsHaveKeptTheRoom() {
+        List<List<String>> apart = List.of(List.of("matching-2", "matching-3"), MATCHING, MATCHING, TWINS.getLast());
+        report("matching-0", 3000, twin(DEEP_SHARD, 2048));
+        report("matching-2", 3000, twin(QUIET_SHARD, 1024));
+
+        assertThat(census.shortfall(apart, DEEP_SHARD, "matching-2")).isPresent();
+        assertThat(census.smallest(List.of(), apart, 1).bookHolders())
+                .contains(
+                        new BookHolder(3000 * MIB, Map.of(DEEP_SHARD, 2048L * 8192)),
+                        new BookHolder(3000 * MIB, Map.of(QUIET_SHARD, 1024L * 8192)));
+    }
+
     private void report(String process, long heapMib, MemoryUse.Twin... twins) {
         census.onReport(process, new MemoryUse(heapMib * MIB, List.of(twins)));
     }
 
     private static MemoryUse.Twin twin(int service, long mib) {
-        return MemoryUse.Twin.about(service, mib * MIB);
+        return MemoryUse.Twin.about(service, mib * MIB, mib * 8192);
     }
 }

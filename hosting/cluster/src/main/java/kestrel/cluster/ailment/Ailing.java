@@ -111,6 +111,11 @@ public final class Ailing implements Platform {
     }
 
     @Override
+    public void collectGarbage() {
+        real.collectGarbage();
+    }
+
+    @Override
     public long heapBytes() {
         return real.heapBytes();
     }

@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +32,25 @@ class PlacerTest {
         assertThat(loads).hasSize(processes);
         assertThat(Collections.max(loads.values()) - Collections.min(loads.values()))
                 .isLessThanOrEqualTo(2);
+    }
+
+    /** A request leaves about 30 bytes in its shard's log. The 1.5 GiB are for snapshots and spare segments. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 40})
+    void theDefaultBudgetHoldsTwentyMinutesOfThePeakWhileSettlementIsAway(int processes) {
+        ClusterPlan plan = plan();
+        plan.matching = processes;
+        List<List<String>> shards = lanes(plan).subList(0, LANES - 1);
+        long most = shards.stream()
+                .flatMap(List::stream)
+                .mapToLong(process ->
+                        shards.stream().filter(twins -> twins.contains(process)).count())
+                .max()
+                .orElseThrow();
+        long heldBytes = 360_000_000L * 30 * most / shards.size() + (3L << 29);
+
+        assertThat(new DiskUse(heldBytes, 0, Long.MAX_VALUE, Long.MAX_VALUE, Tuning.DEFAULT).isShort())
+                .isFalse();
     }
 
     @Test

@@ -74,8 +74,8 @@ public enum Setting {
     SNAPSHOT_BYTES_PER_SECOND(32 << 20, 1 << 20),
     /** What a process reads each second for routine checks. One that something waits for goes up to 16 times as fast. */
     SCRUB_BYTES_PER_SECOND(8 << 20, 1 << 20),
-    /** What one process may hold. New orders are refused at three quarters of it. */
-    DISK_BUDGET_BYTES(8L << 30, 4096),
+    /** What one process may hold. New orders are refused at three quarters of it, which is 360 million requests' results and some slack. */
+    DISK_BUDGET_BYTES(16L << 30, 4096),
     /** With less than this free a process is sick or, if its own logs have filled the device, new orders are refused. */
     DISK_RESERVE_BYTES(512 << 20, 0);
 

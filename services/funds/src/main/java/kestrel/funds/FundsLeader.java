@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import kestrel.funds.calls.AccountCalls;
 import kestrel.funds.calls.BalanceReads;
 import kestrel.funds.calls.BookClearer;
@@ -162,18 +163,9 @@ final class FundsLeader implements Leadership {
                     limitedByVenue(caller, envelope, call.callId(), () -> operators.readVenue(caller, envelope, call));
                 case TapeCall call -> outbox.reply(caller, tapes.answer(envelope.keyTag(), call));
                 case Call.Transfers chunk ->
-                    limited(
-                            caller,
-                            envelope,
-                            chunk.callId(),
-                            () -> transfers.submit(caller, envelope, chunk, () -> sessions.hasLostItsSession(caller)));
+                    transfer(caller, envelope, chunk, () -> sessions.hasLostItsSession(caller));
                 case Call.SessionTransfers(long session, Call.Transfers chunk) ->
-                    limited(
-                            caller,
-                            envelope,
-                            chunk.callId(),
-                            () -> transfers.submit(
-                                    caller, envelope, chunk, () -> sessions.isDisplaced(caller, session)));
+                    transfer(caller, envelope, chunk, () -> sessions.isDisplaced(caller, session));
             }
             outbox.flush();
         }
@@ -281,6 +273,15 @@ final class FundsLeader implements Leadership {
         outbox.flush();
         recorder.onSeal();
         barriers.onSeal(stamp);
+    }
+
+    /** Transfers are outside the key's rate, which the retries of those that wait would use up. They have a share of their own. */
+    private void transfer(Caller caller, Envelope sender, Call.Transfers chunk, BooleanSupplier isDisplaced) {
+        if (sender.isRevoked()) {
+            outbox.fail(caller, chunk.callId(), Reason.FORBIDDEN);
+        } else {
+            transfers.submit(caller, sender, chunk, isDisplaced);
+        }
     }
 
     private void limited(Caller caller, Envelope sender, long callId, Runnable read) {

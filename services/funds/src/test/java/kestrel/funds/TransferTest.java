@@ -5,6 +5,8 @@ import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.protocol.Allowance;
+import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
@@ -75,6 +77,23 @@ class TransferTest extends Story {
         assertThat(group.bodyBytes).isEqualTo(logged);
         group.deadShards.clear();
         assertThat(transfer("out", new Row(ANN, USD, -1))).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
+    }
+
+    @Test
+    void theRetriesOfAWithdrawalThatIsStuckLeaveItsKeysRateAlone() {
+        Key limited = new Key("bank", "", Key.Access.TRANSFER, ANN, BOB, new Allowance(2, 0), false);
+        FakeClient bank = FakeClient.attached(venue, 0, limited, 1);
+        answers(buy(1, BTC_USD, 100, 10));
+        group.deadShards.set(0);
+        answers(cancel(2, BTC_USD, 1));
+        for (int retry = 0; retry < 5; retry++) {
+            assertThat(bank.ask(new Call.Transfers(1, "out", "h", 0, List.of(new Row(ANN, USD, -1)))))
+                    .isEqualTo(new Reply.Failed(1, Reason.RESULTS_PENDING));
+        }
+
+        assertThat(bank.ask(new Call.Transfers(2, "in", "h", 0, List.of(new Row(BOB, USD, 1)))))
+                .isInstanceOf(Reply.Transferred.class);
+        assertThat(bank.ask(new Call.ReadBalances(3, BOB))).isInstanceOf(Reply.Balances.class);
     }
 
     @Test

@@ -108,7 +108,7 @@ public final class DisconnectTimers {
         if (call.onlyRenews() && !wasRunning) {
             return new AccountReply.TimerSet(call.callId(), false);
         }
-        long askedNanos = clock.now() - 1000 * Math.clamp(call.ageMicros(), 0, Integer.MAX_VALUE);
+        long askedNanos = clock.now() - 1000L * Math.clamp(call.ageMicros(), 0, Integer.MAX_VALUE);
         if (changes && order.isOvertaken(keyTag, call.name(), call.account(), askedNanos)) {
             return new Reply.Failed(call.callId(), Reason.STALE);
         }

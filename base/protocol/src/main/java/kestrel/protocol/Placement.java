@@ -53,6 +53,12 @@ public record Placement(
         return twins.stream().anyMatch(holders -> holders.contains(process));
     }
 
+    /** Whether the process holds a twin or is enrolled, so that every other knows it. */
+    public boolean names(String process) {
+        return holdsTwin(process)
+                || enrolled.stream().anyMatch(known -> known.name().equals(process));
+    }
+
     /** Whether the process holds a twin of an isolated shard, and so should be given nothing else. */
     public boolean isReserved(String process) {
         return isolated.stream().anyMatch(shard -> twins.get(shard).contains(process));

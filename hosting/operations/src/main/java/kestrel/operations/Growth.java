@@ -273,10 +273,7 @@ public final class Growth {
     private void carryOut(List<MoveTwin> moves) {
         for (MoveTwin move : moves) {
             Wiring wiring = site.survey().wiring();
-            Placement placement = wiring.venue().placement();
-            if (!placement.holdsTwin(move.to())
-                    && placement.enrolled().stream()
-                            .noneMatch(known -> known.name().equals(move.to()))) {
+            if (!wiring.venue().placement().names(move.to())) {
                 site.operate(new Enrol(wiring.spec().process(move.to()).enrolment()));
             }
             long version = site.operate(move).version();

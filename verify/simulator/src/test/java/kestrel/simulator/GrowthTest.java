@@ -14,11 +14,13 @@ import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Allowance;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Request;
 import kestrel.protocol.Split;
@@ -127,6 +129,21 @@ class GrowthTest {
         market.cluster.holders(market.cluster.wiring().service(3)).getFirst().destroy();
         market.within(10, () -> !market.venue().placement().holdsTwin(lost) && market.isAlone(3));
         assertThat(market.refusals).isEmpty();
+    }
+
+    @Test
+    void aSpareThatIsPutToUseIsLoggedForLeadersWhoseFileLacksIt() {
+        Market market = new Market(1);
+        Placement before = market.venue().placement();
+        market.cluster.holders(ServiceNames.SETTLEMENT).getFirst().destroy();
+        market.within(10, () -> !market.venue().placement().settlement().equals(before.settlement()));
+
+        Placement after = market.venue().placement();
+        assertThat(after.enrolled().stream().map(Enrolment::name))
+                .isNotEmpty()
+                .containsExactlyElementsOf(after.settlement().stream()
+                        .filter(twin -> !before.holdsTwin(twin))
+                        .toList());
     }
 
     @Tag("slow")

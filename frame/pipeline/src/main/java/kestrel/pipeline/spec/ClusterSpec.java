@@ -73,6 +73,10 @@ public record ClusterSpec(
         return new ClusterSpec(id, secret, List.copyOf(byName.values()), tuning, tls);
     }
 
+    public boolean hasAll(List<String> names) {
+        return names.stream().allMatch(name -> find(name).isPresent());
+    }
+
     /** Whether the processes are on several hosts, so that packets are dear. */
     public boolean isSpread() {
         return processes.stream()

@@ -37,7 +37,9 @@ public final class Isolation {
     /** The venue with the next moves begun, or null if none is needed, or none can be made now. */
     public static @Nullable Venue plan(ClusterSpec spec, Venue venue, Census census) {
         Placement before = venue.placement();
-        if (before.isolated().isEmpty() || moves(before) > 0) {
+        if (before.isolated().isEmpty()
+                || moves(before) > 0
+                || !before.twins().stream().allMatch(spec::hasAll)) {
             return null;
         }
         Isolation plan = new Isolation(spec, before, census);
@@ -45,9 +47,7 @@ public final class Isolation {
         if (moves(plan.placement) == 0) {
             before.isolated().forEach(plan::moveNeighbours);
         }
-        return moves(plan.placement) == 0
-                ? null
-                : venue.withPlacement(plan.placement).nextVersion();
+        return moves(plan.placement) == 0 ? null : TwinReplacement.placed(spec, venue, plan.placement.twins());
     }
 
     /** No neighbour can leave a host by leaving a process, so the shard goes itself if an unused host is to be had. */

@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.pipeline.mesh.Relays;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +58,8 @@ public final class TwinReplacement {
                     twins.set(
                             service, moved(spec, census, venue.placement().withTwins(twins), service, copy, _ -> true));
                 } else if (census.sickNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
-                        && isSound(census, service, holders.get(1 - copy))) {
+                        && isSound(census, service, holders.get(1 - copy))
+                        && spec.hasAll(holders)) {
                     // A twin that still works is not given up for one that would fail together with the other.
                     ProcessSpec other = spec.process(holders.get(1 - copy));
                     int closeness = other.closeness(spec.process(holders.get(copy)));
@@ -64,9 +68,21 @@ public final class TwinReplacement {
                 }
             }
         }
-        return twins.equals(venue.placement().twins())
-                ? null
-                : venue.withPlacement(venue.placement().withTwins(twins)).nextVersion();
+        return twins.equals(venue.placement().twins()) ? null : placed(spec, venue, twins);
+    }
+
+    /** Enrols each process that is put to use, since the next leader's cluster file may lack it. */
+    static Venue placed(ClusterSpec spec, Venue venue, List<List<String>> twins) {
+        Placement before = venue.placement();
+        Stream<Enrolment> newlyUsed = twins.stream()
+                .flatMap(List::stream)
+                .distinct()
+                .filter(name -> !before.names(name))
+                .map(name -> spec.process(name).enrolment());
+        return venue.withPlacement(before.withTwins(twins)
+                        .withEnrolled(Stream.concat(before.enrolled().stream(), newlyUsed)
+                                .toList()))
+                .nextVersion();
     }
 
     /** Each service whose twins differ, with its new ones. */
@@ -114,7 +130,10 @@ public final class TwinReplacement {
         List<List<String>> twins = placement.twins();
         List<String> holders = twins.get(service);
         List<String> relays = Relays.of(spec);
-        ProcessSpec survivor = spec.process(holders.get(1 - copy));
+        String survivor = holders.get(1 - copy);
+        // A release up to 0.4.0 could give a twin to a process that had been removed.
+        ToIntFunction<ProcessSpec> closeness =
+                process -> spec.find(survivor).map(process::closeness).orElse(0);
         List<String> changed = new ArrayList<>(holders);
         spec.processes().stream()
                 .filter(process -> process.role() != Role.FUNDS && process.role() != Role.GATEWAY)
@@ -123,13 +142,13 @@ public final class TwinReplacement {
                         .shortfall(twins, service, process.name())
                         .isEmpty())
                 .filter(wanted.and(process -> !census.isDiskFull(process.name())))
-                .min(Comparator.comparingInt(survivor::closeness)
+                .min(Comparator.comparingInt(closeness)
                         .thenComparing(process -> census.isSick(process.name()))
                         .thenComparing(process -> relays.contains(process.name()))
                         .thenComparing(process -> placement.isReserved(process.name()))
                         .thenComparingInt(process -> placement.load(process.name())))
                 .ifPresent(process -> {
-                    changed.retainAll(List.of(survivor.name()));
+                    changed.retainAll(List.of(survivor));
                     changed.add(copy, process.name());
                 });
         return List.copyOf(changed);

@@ -2,13 +2,13 @@
 
 **Found** by a model tester that had not written the code.
 
-**How it showed.** An engine stored an order while it was disconnected, and sent it with `PossDupFlag`. Another session had used its `ClOrdID` for the same terms. It got neither a report nor a reject.
+**How it showed.** An engine stored an order while it was disconnected, and sent it with `PossDupFlag`. Another session had used its `ClOrdID` for the same terms. It got neither a report nor a reject. A mass cancel that reused its `ClOrdID` in this way was called accepted, and cancelled nothing.
 
 **Cause.** Any receipt under the id was taken for that of the message's own first copy.
 
-**Fix.** The tape has the number of the last message whose order may have left for funds. A copy with a higher number has had no earlier one there, so it is a duplicate like any other.
+**Fix.** The tape has the number of the last message whose order or mass cancel may have left for funds. A copy with a higher number has had no earlier one there, so it is a duplicate like any other.
 A duplicate whose rejection was lost with its gateway is still taken for a copy, and so is one from before the first Logon of an engine that brings its numbers from another session.
 
-**Cost.** A number in each block of the tape.
+**Cost.** A number in each block of the tape. A mass cancel now leaves behind its record on the tape, as an order does, and so waits if the tape is in another partition.
 
-**Test.** `FixNamesTest.anOrderThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken`.
+**Test.** `FixNamesTest.anOrderThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken`, and the same for a mass cancel.

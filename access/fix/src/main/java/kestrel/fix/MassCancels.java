@@ -39,6 +39,8 @@ final class MassCancels {
 
     void start(Ticket ticket, int pair, RequestOptions options) {
         Set<Long> accounts = ticket.account != 0 ? Set.of(ticket.account) : scope(ticket, pair);
+        store.scopes.put(ticket.seq, accounts);
+        store.noteOrder(ticket.seq);
         MassCancel mass = new MassCancel(pair, accounts, ticket.possDup && ticket.account == 0);
         ticket.mass = mass;
         open.add(mass);
@@ -69,7 +71,6 @@ final class MassCancels {
             // Only funds can judge the pair, and it needs a request for that.
             accounts = Set.of(Math.max(1, logon.accounts().slices().getFirst().first()));
         }
-        store.scopes.put(ticket.seq, accounts);
         return accounts;
     }
 

@@ -71,7 +71,7 @@ final class MessageStore {
     private long sendersEnd;
     private long nextSeq = 1;
     private long decidedSeq;
-    /** The last incoming message whose new order may have left for funds. */
+    /** The last incoming message whose new order or mass cancel may have left for funds. */
     private long lastOrderSeq;
     /** The MsgSeqNum of the Logon with which these sequences began. */
     private long firstLogonSeq;
@@ -246,10 +246,9 @@ final class MessageStore {
         return inUse;
     }
 
-    /** Before the order leaves, which it does only behind the block that says so. */
-    SentOrders.Sent noteOrder(long seq, Request order) {
+    /** For a new order or a mass cancel, which leaves only behind the block that says so. Write a record too. */
+    void noteOrder(long seq) {
         lastOrderSeq = Math.max(lastOrderSeq, seq);
-        return sent.add(order);
     }
 
     /** After {@link #resetIn}. An engine may bring its numbers from a session that this tape knows nothing of. */
@@ -263,7 +262,7 @@ final class MessageStore {
         return seq < firstLogonSeq;
     }
 
-    /** Whether an earlier copy of this incoming message, which is a new order, may have reached funds. */
+    /** Whether an earlier copy of this incoming message, which is a new order or a mass cancel, may have reached funds. */
     boolean mayHaveSentOrder(long seq) {
         return seq <= lastOrderSeq;
     }

@@ -18,6 +18,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
+import kestrel.protocol.Side;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
@@ -152,8 +153,8 @@ final class OrderEntry {
     private void onOrder(Fields message, Ticket ticket) {
         boolean mass = ticket.is(FIX44MsgTypes.OrderMassCancelRequest);
         ticket.clOrdId = message.text(FIX44Tags.ClOrdID);
-        ticket.mayHaveActed =
-                ticket.possDup && (!ticket.is(FIX44MsgTypes.NewOrderSingle) || store.mayHaveSentOrder(ticket.seq));
+        ticket.mayHaveActed = ticket.possDup
+                && (!(mass || ticket.is(FIX44MsgTypes.NewOrderSingle)) || store.mayHaveSentOrder(ticket.seq));
         ticket.possResend = message.flag(FIX44Tags.PossResend);
         if (mass) {
             ticket.massType = message.choice(FIX44Tags.MassCancelRequestType, "17");
@@ -302,7 +303,12 @@ final class OrderEntry {
 
     private void replace(Fields message, Ticket ticket, RequestOptions options) {
         int row = store.orders.find(ticket.account, ticket.target);
-        if (row != NONE && message.has(FIX44Tags.Side) && store.orders.side(row) != Terms.side(ticket)) {
+        Side side = row != NONE
+                ? store.orders.side(row)
+                : store.sent.isOnItsWay(ticket.account, ticket.target)
+                        ? store.sent.get(ticket.account, ticket.target).side
+                        : null;
+        if (side != null && message.has(FIX44Tags.Side) && side != Terms.side(ticket)) {
             throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
         }
         Terms.readReplace(message, ticket, context.markets(), request);
@@ -329,9 +335,10 @@ final class OrderEntry {
         undecided.add(ticket);
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
-            ticket.sent = store.noteOrder(ticket.seq, next);
-            context.wake();
+            store.noteOrder(ticket.seq);
+            ticket.sent = store.sent.add(next);
         }
+        context.wake();
         writeAhead.send(ticket, next);
     }
 

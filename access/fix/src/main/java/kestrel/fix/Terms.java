@@ -91,6 +91,9 @@ final class Terms {
         if (message.has(FIX44Tags.TimeInForce)) {
             message.choice(FIX44Tags.TimeInForce, "016");
         }
+        if (message.has(FIX44Tags.ExecInst)) {
+            message.choice(FIX44Tags.ExecInst, "6");
+        }
         replace.replace(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target, 0, 0);
         new TermsReader().require(replace, new Amounts(message), markets);
     }

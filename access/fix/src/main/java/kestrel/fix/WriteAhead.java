@@ -10,7 +10,7 @@ import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a new order back until it cannot reach the funds log before the tape's record of it, and what the client sent after
+ * Holds a new order or a mass cancel back until it cannot reach the funds log before the tape's record of it, and what the client sent after
  * it, so that nothing overtakes it. Every request also waits for the record of the number that it will carry in the shard logs.
  */
 final class WriteAhead {
@@ -40,13 +40,14 @@ final class WriteAhead {
         this.sender = sender;
     }
 
-    /** Copies the request if it must wait. A new order waits to follow all that is on the tape now. */
+    /** Copies the request if it must wait. One that the tape has a record of waits to follow all that is on it now. */
     void send(Ticket ticket, Request request) {
-        if (request.action != Action.NEW && held.isEmpty() && sendersEnd.getAsLong() <= tape.durable()) {
+        boolean isRecorded = request.action == Action.NEW || request.action == Action.MASS_CANCEL;
+        if (!isRecorded && held.isEmpty() && sendersEnd.getAsLong() <= tape.durable()) {
             sender.accept(ticket, request);
             return;
         }
-        Held next = hold(request.action == Action.NEW ? tape.end() : 0);
+        Held next = hold(isRecorded ? tape.end() : 0);
         next.ticket = ticket;
         next.request.copyFrom(request);
     }

@@ -235,4 +235,19 @@ class FixNamesTest extends FixScene {
         run(50);
         ann.logOn(0, "").expectOnly("35=9|41=my-order");
     }
+
+    @Test
+    void aMassCancelThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken() {
+        ann.send(buy("a", 1, 1, 10)).send(massCancel("KILL")).sync();
+        ann.send(buy("b", 1, 1, 10)).expectOnly("150=0");
+        ann.hangUp();
+        ann.note(massCancel("KILL"));
+        ann.logOn(1, "").expectOnly("35=r|531=0|58=duplicate_id");
+    }
+
+    @Test
+    void aReplaceCannotAskForAnotherSideOrAnInstructionThatTheVenueLacks() {
+        ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "11") + "|54=2").expectOnly("35=3|371=54", "150=0");
+        ann.send(replace("c", "a", 1, "11") + "|18=G").expectOnly("35=3|371=18");
+    }
 }

@@ -1,0 +1,11 @@
+# A FIX replace's Side and ExecInst were ignored
+
+**Found** by a model tester that had not written the code, on running processes.
+
+**How it showed.** A replace with the wrong `Side` was applied if it followed its order at once. One that asked for all or none filled in part.
+
+**Cause.** The side was checked only against orders that had been reported, and `ExecInst` was never read.
+
+**Fix.** Both get a Reject. The side of another session's order is still not known to the door, and that order keeps it.
+
+**Test.** `FixNamesTest.aReplaceCannotAskForAnotherSideOrAnInstructionThatTheVenueLacks`.

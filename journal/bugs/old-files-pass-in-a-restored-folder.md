@@ -12,7 +12,7 @@ The same fix had also made a bug: a restored member whose log was damaged before
 needs no replay and no inquiry: a file without the tag is refused. Other venues take the tag from the secret, and tag their files once `Provenance` has admitted them.
 
 Two more holes in that inquiry, both found by reading, are closed. Two members from before a restore no longer outvote a process with a later history: all wait, and say so, since only
-the operator can tell that case from one disk of a trial restore. And a member whose `cluster.toml` lacked the others' new addresses would have asked at the old ones for ever;
+the operator can tell that case from one disk of a trial restore. And a member whose `cluster.toml` lacked the others' new addresses asked at the old ones for ever, as a model tester then showed;
 it now also tries those in its own data.
 
 | Not chosen | Why |
@@ -22,7 +22,7 @@ it now also tries those in its own data.
 
 Left: on a venue that 0.4.0 restored, a twin's old files pass if they are already in place at the first start of 0.5.0. Nothing in them says which history they are of.
 
-**Tests.** `OtherHistoryTest`, `HistoryTagsTest` and `TestimonyTest`. The last required that two members outvote a later history, and now requires that they do not.
+**Tests.** `OtherHistoryTest`, `HistoryTagsTest`, `LostMemberTest` and `TestimonyTest`. The last required that two members outvote a later history, and now requires that they do not.
 
 **Cost.** The preamble's format. A start reads the first bytes of every file once more, and the first after an upgrade writes and syncs them. At that start, one disk from a trial restore
 keeps the venue down until it is moved away.

@@ -74,16 +74,42 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void write(long position, byte[] bytes, int offset, int length) {
-        ByteBuffer piece = PIECE.get();
         try {
-            for (int done = 0; done < length; ) {
-                piece.clear()
-                        .put(bytes, offset + done, Math.min(length - done, PIECE_BYTES))
-                        .flip();
-                done += channel.write(piece, position + done);
-            }
+            writeAll(position, bytes, offset, length);
         } catch (IOException e) {
-            throw FolderDisk.failed("write", path, e);
+            if (!zeroesUnreadable || !channel.isOpen() || !rewritePages(position, bytes, offset, length)) {
+                throw FolderDisk.failed("write", path, e);
+            }
+        }
+    }
+
+    private void writeAll(long position, byte[] bytes, int offset, int length) throws IOException {
+        ByteBuffer piece = PIECE.get();
+        for (int done = 0; done < length; ) {
+            piece.clear()
+                    .put(bytes, offset + done, Math.min(length - done, PIECE_BYTES))
+                    .flip();
+            done += channel.write(piece, position + done);
+        }
+    }
+
+    /** To change a part of a page the kernel first reads it, so only a write of the whole page reaches a bad sector. */
+    private boolean rewritePages(long position, byte[] bytes, int offset, int length) {
+        int before = (int) (position % PAGE_BYTES);
+        long start = position - before;
+        byte[] pages = new byte[Math.ceilDiv(before + length, PAGE_BYTES) * PAGE_BYTES];
+        long size = Math.max(size(), position + length);
+        read(start, pages, 0, pages.length);
+        System.arraycopy(bytes, offset, pages, before, length);
+        try {
+            writeAll(start, pages, 0, pages.length);
+            // Another process may have appended meanwhile.
+            if (size < start + pages.length && channel.size() == start + pages.length) {
+                channel.truncate(size);
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -16,6 +16,8 @@ import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FolderDiskTest {
     /** Every read of a folder fails, as that of a bad sector does. */
@@ -30,6 +32,22 @@ class FolderDiskTest {
                     .isEqualTo(5000);
         }
         assertThat(bytes).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aWriteToAPartOfAnUnreadablePageCuresIt(int page, @TempDir Path folder) throws IOException {
+        byte[] expected = new byte[10_000];
+        Arrays.fill(expected, (byte) 1);
+        Path path = Files.write(folder.resolve("segment"), expected);
+        int start = page * BadPageChannel.PAGE_BYTES;
+        try (DiskFile file = new ChannelFile(path, new BadPageChannel(path, page), true, true)) {
+            file.write(start + 10, new byte[] {7, 7}, 0, 2);
+        }
+
+        Arrays.fill(expected, start, Math.min(expected.length, start + BadPageChannel.PAGE_BYTES), (byte) 0);
+        Arrays.fill(expected, start + 10, start + 12, (byte) 7);
+        assertThat(path).hasBinaryContent(expected);
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -31,6 +32,7 @@ public final class SimDisk implements Disk {
     private long mostSyncNanos = 400_000;
     private long busyNanos;
     private boolean failNextSync;
+    private int readsUntilFailure = -1;
     private @Nullable Halt halt;
     private int changesUntilHalt;
 
@@ -109,6 +111,11 @@ public final class SimDisk implements Disk {
     /** Another program takes all of the device but this much. {@link Long#MAX_VALUE} has it give everything back. */
     public void leaveFree(long bytes) {
         foreignBytes = Math.max(0, capacityBytes - usedBytes() - bytes);
+    }
+
+    /** After so many more reads one fails, and gives zeros, as it does on a data disk. */
+    public void failReadAfter(int reads) {
+        readsUntilFailure = reads;
     }
 
     public long usedBytes() {
@@ -290,7 +297,11 @@ public final class SimDisk implements Disk {
         public int read(long position, byte[] into, int offset, int length) {
             requireOpen();
             Objects.checkFromIndexSize(offset, length, into.length);
-            return file.visible().read(position, into, offset, length);
+            int count = file.visible().read(position, into, offset, length);
+            if (readsUntilFailure >= 0 && readsUntilFailure-- == 0) {
+                Arrays.fill(into, offset, offset + count, (byte) 0);
+            }
+            return count;
         }
 
         @Override

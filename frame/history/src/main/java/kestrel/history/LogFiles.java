@@ -1,5 +1,6 @@
 package kestrel.history;
 
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import kestrel.log.Block;
 import kestrel.log.Entry;
@@ -40,17 +41,27 @@ final class LogFiles {
 
     /** Valid until the next call. If the entry is not in memory, about {@code wantedBytes} are read. */
     Entry at(long position, int wantedBytes) {
-        if (!block.holds(position) && !load(own, position, wantedBytes) && !load(archived, position, wantedBytes)) {
-            // The segment may have moved there since the archive was listed.
-            archived = archive.get();
-            if (!load(archived, position, wantedBytes)) {
-                throw new Unreadable(position);
+        if (!block.holds(position)) {
+            // A recycled file's old entries, or another history's, have checksums that hold among themselves.
+            OptionalInt chain = !block.isEmpty() && block.end() == position
+                    ? OptionalInt.of(block.chainAt(position))
+                    : OptionalInt.empty();
+            if (!load(own, position, chain, wantedBytes) && !load(archived, position, chain, wantedBytes)) {
+                // The segment may have moved there since the archive was listed.
+                archived = archive.get();
+                if (!load(archived, position, chain, wantedBytes)) {
+                    block.clear();
+                    throw new Unreadable(position);
+                }
             }
         }
         return entry.read(block, position);
     }
 
-    private boolean load(@Nullable Segments from, long position, int wantedBytes) {
-        return from != null && from.read(position, end, wantedBytes, block) && !block.isEmpty();
+    private boolean load(@Nullable Segments from, long position, OptionalInt chain, int wantedBytes) {
+        return from != null
+                && from.read(position, end, wantedBytes, block)
+                && !block.isEmpty()
+                && (chain.isEmpty() || block.chainAt(position) == chain.getAsInt());
     }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.platform.DiskFile;
 import kestrel.platform.Worker;
@@ -43,11 +44,7 @@ public final class Snapshots {
         List<Kept> found = new ArrayList<>();
         for (long number : folder.numbers(SUFFIX)) {
             nextNumber = number + 1;
-            try {
-                found.add(describe(number));
-            } catch (MalformedException e) {
-                drop(number, e);
-            }
+            readOrDrop(number, () -> describe(number)).ifPresent(found::add);
         }
         kept = List.copyOf(found);
     }
@@ -97,12 +94,11 @@ public final class Snapshots {
             if (candidate.header().output().position() > position) {
                 continue;
             }
-            try {
-                return SnapshotFile.load(folder, path(candidate.number()), factory, expectingBytes);
-            } catch (UnknownFormatException e) {
-                throw new ForeignDataException(path(candidate.number()) + ": " + e.getMessage());
-            } catch (MalformedException e) {
-                drop(candidate.number(), e);
+            Optional<Restored<M>> loaded = readOrDrop(
+                    candidate.number(),
+                    () -> SnapshotFile.load(folder, path(candidate.number()), factory, expectingBytes));
+            if (loaded.isPresent()) {
+                return loaded.get();
             }
         }
         return null;
@@ -112,14 +108,12 @@ public final class Snapshots {
     public boolean verify() {
         List<Kept> before = kept;
         for (Kept candidate : before) {
-            try {
+            var _ = readOrDrop(candidate.number(), () -> {
                 if (!folder.disk().exists(path(candidate.number()))) {
                     throw new MalformedException("it is gone");
                 }
-                SnapshotFile.verify(folder, path(candidate.number()));
-            } catch (MalformedException e) {
-                drop(candidate.number(), e);
-            }
+                return SnapshotFile.verify(folder, path(candidate.number()));
+            });
         }
         return before.size() == kept.size();
     }
@@ -135,11 +129,7 @@ public final class Snapshots {
         folder.disk().rename(partialPath, path(number));
         folder.sync();
         List<Kept> all = new ArrayList<>(kept);
-        try {
-            all.add(describe(number));
-        } catch (MalformedException e) {
-            drop(number, e);
-        }
+        readOrDrop(number, () -> describe(number)).ifPresent(all::add);
         List<Kept> surplus = new ArrayList<>();
         while (all.size() > KEPT) {
             surplus.add(all.remove(keepsOldest && all.size() == KEPT + 1 ? 1 : 0));
@@ -224,12 +214,30 @@ public final class Snapshots {
         }
     }
 
-    /** A file whose checksums hold is as it was written, so what cannot be read in it is another release's. */
-    private void drop(long number, MalformedException cause) {
-        if (SnapshotFile.isIntact(folder, path(number))) {
-            throw new ForeignDataException(
-                    path(number) + " is intact, but this release cannot read it: " + cause.getMessage());
+    /**
+     * A file whose checksums hold is as it was written. What cannot be read in it is another release's, unless a read failed
+     * only once.
+     */
+    private <T> Optional<T> readOrDrop(long number, Supplier<T> read) {
+        for (boolean again = false; ; again = true) {
+            try {
+                return Optional.of(read.get());
+            } catch (UnknownFormatException e) {
+                throw new ForeignDataException(path(number) + ": " + e.getMessage());
+            } catch (MalformedException e) {
+                if (!SnapshotFile.isIntact(folder, path(number))) {
+                    drop(number, e);
+                    return Optional.empty();
+                }
+                if (again) {
+                    throw new ForeignDataException(
+                            path(number) + " is intact, but this release cannot read it: " + e.getMessage());
+                }
+            }
         }
+    }
+
+    private void drop(long number, MalformedException cause) {
         kept = kept.stream().filter(snapshot -> snapshot.number() != number).toList();
         folder.disk().delete(path(number));
         onDamage.accept("dropped the damaged snapshot " + path(number) + ": " + cause.getMessage());

@@ -109,6 +109,17 @@ class SnapshotsTest {
     }
 
     @Test
+    void aReadThatFailsOnceCostsNeitherTheSnapshotNorTheProcess() {
+        take(1);
+        for (int reads = 0; reads < 12; reads++) {
+            disk.failReadAfter(reads);
+            assertThat(loadedVersion()).isEqualTo(1);
+            disk.failReadAfter(reads);
+            assertThat(open().verify()).isTrue();
+        }
+    }
+
+    @Test
     void aCancelledSnapshotNeverCountsAndFreesTheWriter() {
         ManualWorker worker = new ManualWorker();
         SnapshotWriter writer = new SnapshotWriter(worker);

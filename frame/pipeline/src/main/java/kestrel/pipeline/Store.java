@@ -77,7 +77,7 @@ public final class Store<M extends StateMachine> {
             return false;
         }
 
-        /** A snapshot was found with none of its log. A new log, which looks whole, is begun once this returns. */
+        /** A snapshot was found or fetched with none of its log. A new log, which looks whole, is begun once this returns. */
         default void onLogLost() {}
 
         /** The log and the state are about to be replaced. */
@@ -684,28 +684,39 @@ public final class Store<M extends StateMachine> {
         host.platform().reached(RarePath.COPIED_FROM_PEER);
         shut();
         snapshots = null;
+        boolean neverOpened = needsSnapshot;
         needsSnapshot = false;
 
-        host.snapshotWorker.submit(() -> install(old, fetched.output(), mayKeepLog), keptLog -> {
-            host.platform()
-                    .note(service + (keptLog ? " keeps its log, and takes" : " starts afresh from")
-                            + " the snapshot of " + peer.peer());
-            if (!closed) {
-                recover();
+        host.snapshotWorker.submit(() -> mayKeepLog && goesOnFrom(fetched.output()), keepsLog -> {
+            if (closed) {
+                return;
             }
+            // Not sooner, since the log is good again if its own snapshots are put back.
+            if (neverOpened && !keepsLog) {
+                owner.onLogLost();
+            }
+            host.snapshotWorker.submit(() -> install(old, keepsLog), () -> {
+                host.platform()
+                        .note(service + (keepsLog ? " keeps its log, and takes" : " starts afresh from")
+                                + " the snapshot of " + peer.peer());
+                if (!closed) {
+                    recover();
+                }
+            });
         });
     }
 
-    /** Returns whether the log was kept. Commits may rest on this copy of what follows the snapshot. */
-    private boolean install(Snapshots files, Cursor fetched, boolean mayKeepLog) {
-        boolean keepsLog = mayKeepLog
-                && new Segments(logFolder).readAfter(fetched, Long.MAX_VALUE, options.blockBytes(), new Block(0));
+    /** Commits may rest on this copy of what follows a snapshot. */
+    private boolean goesOnFrom(Cursor snapshot) {
+        return new Segments(logFolder).readAfter(snapshot, Long.MAX_VALUE, options.blockBytes(), new Block(0));
+    }
+
+    private void install(Snapshots files, boolean keepsLog) {
         if (keepsLog) {
             files.add(snapshotFolder.file(FETCHING));
         } else {
             files.replaceAll(snapshotFolder.file(FETCHING), replacedLog());
         }
-        return keepsLog;
     }
 
     private void shut() {

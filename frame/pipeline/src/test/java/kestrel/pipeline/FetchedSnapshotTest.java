@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.platform.RarePath;
+import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voter {@code a} takes the snapshot of voter {@code b}, and has a longer log. */
 class FetchedSnapshotTest {
@@ -44,6 +47,23 @@ class FetchedSnapshotTest {
         fetch();
 
         assertThat(a.visible()).isEqualTo(b.visible());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTrimmedLogWithNoSnapshotCountsAsLostOnlyIfItIsReplaced(boolean parted) {
+        if (parted) {
+            b.record(rangeClosed(1001, 1050));
+            rig.runMillis(1000);
+        }
+        rig.world.host("a").kill();
+        SimDisk disk = rig.world.host("a").disk();
+        disk.delete(disk.files(Store.logPath(Tape.VOTER)).getFirst());
+
+        Tape restarted = rig.tape("a", Tape.VOTER);
+        rig.await(() -> restarted.store().log() != null);
+
+        assertThat(restarted.lostLog).isEqualTo(parted);
     }
 
     /** A small snapshot comes as one piece and an empty one, and each is judged as it arrives. */

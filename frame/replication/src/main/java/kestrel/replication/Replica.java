@@ -222,9 +222,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }
 
-    /** Whether it has lost its log, and not recovered since. */
+    /** Whether it has lost its log, and not recovered since, or has no snapshot to use it with. */
     public boolean isRefilling() {
-        return group.isRefilling();
+        return group.isRefilling() || store.needsSnapshot();
     }
 
     /** The history that its log is in, or {@link History#UNKNOWN} while its state may be from before a restore. */

@@ -2,6 +2,7 @@ package kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,39 @@ class LostMemberTest {
                     .output();
 
             assertThat(ClusterFolder.open(dir).member(LOST).address().host()).isEqualTo("224.0.0.1");
+        }
+    }
+
+    /** Its folder has yet to be admitted, as at the first start after an upgrade. */
+    @Test
+    void aClusterFileFromBeforeTwoReplacementsDoesNotKeepAProcessFromBeingAdmitted(@TempDir Path otherHost)
+            throws Exception {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            String firstFile = Files.readString(dir.resolve("cluster.toml"));
+            for (String member : List.of("funds-1", LOST)) {
+                cluster.succeed("ready-to-stop", member);
+                cluster.handle.processes().kill(List.of(member));
+                ClusterFolder.deleteTree(cluster.folder.dataDir(member));
+                Invocation.of("process", "replace", member, "--dir=" + dir, "--host=127.0.0.2")
+                        .output();
+            }
+            cluster.succeed("down");
+            Files.writeString(otherHost.resolve("cluster.toml"), firstFile);
+        }
+        for (String shared : List.of("credentials", "data", "archive")) {
+            Files.createSymbolicLink(otherHost.resolve(shared), dir.resolve(shared));
+        }
+        Path mark = ClusterFolder.open(dir).dataDir("funds-0").resolve("admitted");
+        Files.delete(mark);
+
+        try (TestCluster moved = new TestCluster(ClusterFolder.open(dir));
+                TestCluster stale = new TestCluster(ClusterFolder.open(otherHost))) {
+            stale.handle.processes().start(List.of("funds-0"));
+            moved.handle.processes().start(List.of("funds-1", LOST));
+
+            TestCluster.await(() -> Files.exists(mark));
+            assertThat(stale.handle.processes().exitCause("funds-0")).isEmpty();
         }
     }
 

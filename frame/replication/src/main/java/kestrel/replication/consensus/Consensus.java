@@ -144,11 +144,11 @@ public final class Consensus {
 
     public long step(long nowNanos) {
         ReplicatedLog current = log;
-        if (current == null ? store.needsSnapshot() : current.log.end() == 0) {
-            group.setRefilling(true);
-        }
         if (current == null) {
             return Agent.IDLE;
+        }
+        if (current.log.end() == 0) {
+            group.setRefilling(true);
         }
         long deadline = Agent.IDLE;
         if (follower != null && nowNanos - follower.heardAt() >= group.patience.nanos(nowNanos)) {

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
+import kestrel.log.Proof;
 import kestrel.log.Segments;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Mesh;
@@ -156,6 +157,44 @@ class ConsensusTest {
         Trio.NAMES.forEach(trio::start);
 
         assertLeaderHolds(committed);
+    }
+
+    @Test
+    void twoMembersWhoseSnapshotsWereAwayForOneStartCountAgainOnceTheyAreBack() {
+        List<SimDisk> disks =
+                List.of(trio.host(leader).disk(), trio.host(follower).disk());
+        while (disks.stream().anyMatch(disk -> segments(disk).size() < 3)) {
+            trio.commit();
+        }
+        trio.await(() -> trio.member(leader).snapshot() && trio.member(follower).snapshot());
+        Cursor committed = trio.commit();
+        Trio.NAMES.forEach(name -> trio.host(name).kill());
+        List<Runnable> putBack = new ArrayList<>();
+        for (SimDisk disk : disks) {
+            disk.delete(segments(disk).getFirst());
+            for (String path : disk.files(Store.snapshotPath(ServiceNames.funds(0)))) {
+                byte[] bytes = disk.readAll(path);
+                putBack.add(() -> disk.create(path).write(0, bytes, 0, bytes.length));
+                disk.delete(path);
+            }
+        }
+        Trio.NAMES.forEach(trio::start);
+        trio.runSeconds(10);
+        assertThat(trio.leader()).isEmpty();
+
+        Trio.NAMES.forEach(name -> trio.host(name).kill());
+        putBack.forEach(Runnable::run);
+        Trio.NAMES.forEach(trio::start);
+
+        ReplicatedLog log = trio.member(trio.awaitLeader()).log();
+        assertThat(log.log.segments().prove(committed, Long.MAX_VALUE, 256, new Block(256)))
+                .isEqualTo(Proof.GENUINE);
+    }
+
+    private static List<String> segments(SimDisk disk) {
+        return disk.files(LOG).stream()
+                .filter(path -> path.endsWith(".segment"))
+                .toList();
     }
 
     @Test

@@ -10,4 +10,5 @@ Found by a model tester that had not written the code.
 **Fix.** A restore keeps every twin that it can, and gives each missing one to the process that is furthest from the other twin. For venues that are already so,
 the funds leader adds a second twin by itself, and a move is declined until it has.
 
-**Tests.** `RestoreTest.twinsOfProcessesThatTheBackupLacksGoToOthers`, `StandingTest.theOnlyTwinOfAServiceIsNotMoved`.
+**Tests.** `RestoreTest.twinsOfProcessesThatTheBackupLacksGoToOthers`, `StandingTest.theOnlyTwinOfAServiceIsNotMoved`, and the simulator's
+`ReplacementTest.aServiceThatWasGivenOneTwinGetsASecond`. A venue that 0.4.0 had restored so got its second twin on its first start.

@@ -33,6 +33,11 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts) {
         return timeOf(wholeStamp);
     }
 
+    /** Whether every partition is whole up to the same stamp. */
+    boolean isEven() {
+        return wholeStamp == stamp;
+    }
+
     /** Where each partition's log ends. */
     List<Cursor> fundsEnds() {
         return parts.stream()

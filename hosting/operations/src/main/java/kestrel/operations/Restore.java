@@ -47,7 +47,7 @@ public final class Restore {
     private final Manifest manifest;
     private final ArchivedLogs archived;
     private final ArchivedLogs.Reach reach;
-    private final boolean stoppedOnRequest;
+    private final long untilStamp;
     private long history;
     private @Nullable ClusterFolder restored;
 
@@ -70,8 +70,9 @@ public final class Restore {
             throw new CommandException(
                     "the backup itself reaches " + Manifest.timeOf(manifest.stamp()) + "; use an earlier one");
         }
-        reach = all.until(untilStamp - 1);
-        stoppedOnRequest = untilStamp <= all.stamp();
+        // A forced recovery has seen that a log went on, and has listed the others' later entries as undone.
+        reach = all.until(Math.min(untilStamp - 1, manifest.isEven() ? Long.MAX_VALUE : all.stamp()));
+        this.untilStamp = untilStamp;
     }
 
     public Instant backupTime() {
@@ -86,11 +87,11 @@ public final class Restore {
     /** A sentence for each partition whose archive has a gap, or ends before the others' do. */
     public List<String> shortfalls() {
         List<String> found = new ArrayList<>();
-        if (stoppedOnRequest) {
+        if (reach.stamp() == untilStamp - 1) {
             return found;
         }
         long lastWork = reach.stretches().values().stream()
-                .mapToLong(ArchivedLogs.Stretch::workStamp)
+                .mapToLong(stretch -> Math.min(stretch.workStamp(), untilStamp - 1))
                 .max()
                 .orElseThrow();
         String remedy = "; another host's archive, or a later backup, may go further";

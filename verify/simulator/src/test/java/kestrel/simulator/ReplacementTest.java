@@ -3,6 +3,7 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -11,6 +12,7 @@ import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Allowance;
+import kestrel.protocol.Venue;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,29 @@ class ReplacementTest {
         }
 
         assertThat(cluster.holders(SERVICE)).doesNotContain(absent);
+    }
+
+    /** A restore by an earlier release could leave a venue so. */
+    @Test
+    void aServiceThatWasGivenOneTwinGetsASecond() {
+        Venue venue = cluster.blueprint.venue();
+        List<List<String>> twins = new ArrayList<>(venue.placement().twins());
+        twins.set(twins.size() - 1, twins.getLast().subList(0, 1));
+        World other = new World(1);
+
+        Cluster lone = new Cluster(
+                other,
+                new Blueprint(
+                        cluster.blueprint.spec(),
+                        venue.withPlacement(venue.placement().withTwins(twins))));
+
+        assertThat(other.runUntil(
+                        () -> lone.holders(SERVICE).stream()
+                                        .filter(ReplacementTest::isWhole)
+                                        .count()
+                                == 2,
+                        Duration.ofSeconds(20)))
+                .isTrue();
     }
 
     private static boolean isWhole(Machine machine) {

@@ -195,7 +195,7 @@ final class LogShipper {
                 }
                 Cursor from = known != null ? known : segments.startCursor(segment);
                 Cursor reached = from == null ? null : archive.extend(segments, from, end, scratch);
-                if (!(visits && reached != null ? host.archiveVisits.onUse() : host.archiveVisits.isThere())) {
+                if (!((visits && reached != null) ? host.archiveVisits.onUse() : host.archiveVisits.isThere())) {
                     return Shipped.AWAY;
                 }
                 return new Shipped(reached, "the log after position " + position + " does not read back");

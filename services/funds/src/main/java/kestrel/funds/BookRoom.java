@@ -20,7 +20,8 @@ final class BookRoom {
                     .toArray();
             long[] places = new long[shards.length];
             for (int i = 0; i < shards.length; i++) {
-                places[i] = Math.max(holder.places().get(shards[i]) / partitions, most / KEPT_PART / shards.length);
+                places[i] = Math.max(
+                        holder.places().getOrDefault(shards[i], 0L) / partitions, most / KEPT_PART / shards.length);
             }
             return new Part(most, shards, places);
         }

@@ -162,7 +162,11 @@ public final class Cluster implements AutoCloseable {
 
     private ProcessState state(ProcessSpec member, StatusProbe.Answers answers) {
         OptionalLong pid = processes.pid(member.name());
-        ProcessStatus status = pid.isEmpty() && ThisMachine.hosts(member)
+        boolean answerIsSuccessors = answers.asked()
+                .find(member.name())
+                .filter(asked -> !asked.address().equals(member.address()))
+                .isPresent();
+        ProcessStatus status = (pid.isEmpty() || answerIsSuccessors) && ThisMachine.hosts(member)
                 ? null
                 : answers.statuses().get(member.name());
         boolean tellsShards =

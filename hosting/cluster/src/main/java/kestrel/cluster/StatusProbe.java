@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
@@ -20,9 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class StatusProbe implements Agent {
     private static final long RETRY_NANOS = 10_000_000;
 
-    /** @param refusal why a process would not open a link, if none has answered */
+    /**
+     * @param asked has the addresses that were asked, which follow the funds log
+     * @param refusal why a process would not open a link, if none has answered
+     */
     record Answers(
             Map<String, ProcessStatus> statuses,
+            ClusterSpec asked,
             @Nullable Venue venue,
             @Nullable String refusal) {}
 
@@ -79,6 +84,7 @@ final class StatusProbe implements Agent {
         }
         round.done.complete(new Answers(
                 Map.copyOf(round.statuses),
+                inspector.spec(),
                 inspector.venue(),
                 round.wanted > 0 && round.statuses.isEmpty() ? inspector.lastRefusal() : null));
         return true;

@@ -1,11 +1,15 @@
 package kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
 import org.junit.jupiter.api.Test;
@@ -81,6 +85,27 @@ class LostMemberTest {
 
             TestCluster.await(() -> Files.exists(mark));
             assertThat(stale.handle.processes().exitCause("funds-0")).isEmpty();
+        }
+    }
+
+    @Test
+    void aReplacedMemberThatIsStartedAgainIsNotTakenForItsSuccessor(@TempDir Path lostMachine) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            try (Stream<Path> files = Files.walk(dir)) {
+                for (Path file : files.skip(1).toList()) {
+                    Files.copy(file, lostMachine.resolve(dir.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+                }
+            }
+            cluster.upAndFund();
+            cluster.handle.processes().kill(List.of(LOST));
+            ClusterFolder.deleteTree(cluster.folder.dataDir(LOST));
+            Invocation.of("process", "replace", LOST, "--dir=" + dir, "--host=127.0.0.2")
+                    .output();
+
+            try (TestCluster returned = new TestCluster(ClusterFolder.open(lostMachine))) {
+                assertThatThrownBy(() -> returned.handle.start(List.of(LOST), Duration.ofMinutes(5)))
+                        .hasMessageContaining("has been replaced");
+            }
         }
     }
 

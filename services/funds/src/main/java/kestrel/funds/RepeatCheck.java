@@ -163,7 +163,7 @@ final class RepeatCheck {
     /** Holds back the copies with this id. The mark ages like any receipt, under an account that nobody can name. */
     private void mark(Throttle key, Request cause, long id) {
         miss.cancel(-cause.account, id, cause.pair, id);
-        keep(key, miss, Receipt.kind(miss, Fate.State.DONE, Outcome.TOO_LATE.ordinal()), context.micros());
+        keep(key, miss, Receipt.kindOfMark(miss, id > cause.clientOrderId), context.micros());
     }
 
     boolean hasRoomFor(Throttle key, Request request) {

@@ -221,6 +221,14 @@ class ResentTest extends Story {
     }
 
     @Test
+    void aCancelOfAnIdThatWasNeverUsedMakesNoOtherTooOld() {
+        answers(cancel(2, BTC_USD, 999_999).with(ONCE));
+        skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
+        failOver();
+        assertThat(answers(order(999_999, UNDATED), order(3, UNDATED))).containsExactly("too_old", "locked 1");
+    }
+
+    @Test
     void anOrderThatWasRejectedBeforeItsAccountExistedIsTooOldOnceThatIsForgotten() {
         long firstSent = group.micros;
         assertThat(answers(ofNewAccount(buy(1, BTC_USD, 1, 1).with(ONCE)))).containsExactly("unknown_account");

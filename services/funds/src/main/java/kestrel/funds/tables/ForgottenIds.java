@@ -7,6 +7,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
+import kestrel.state.RecordTable;
 import kestrel.state.Rules;
 
 /**
@@ -19,11 +20,17 @@ public final class ForgottenIds implements Consumer<Receipt> {
     /** Accounts that do not exist yet share so many words. */
     private static final int GROUP_BITS = 16;
 
+    /** Beyond so many, a stray id raises the highest like any other. */
+    private static final int MAX_STRAYS = 1 << 16;
+
     private final Rules rules;
     private final Balances balances;
     private final LongArray highestOfGroups;
     /** One more than the date of the latest page that was dropped. */
     private final LongArray endDate;
+
+    /** By account and id: targets that a cancel missed, and that lay above its own id. A wrong one says nothing of those below. */
+    private final RecordTable strays;
 
     private final Lookahead lookahead;
 
@@ -39,14 +46,16 @@ public final class ForgottenIds implements Consumer<Receipt> {
         this.rules = rules;
         highestOfGroups = memory.addedIn(Rulebook.V0_5).newArray();
         endDate = memory.addedIn(Rulebook.V0_5).newArray();
+        strays = memory.addedIn(Rulebook.V0_5).newTable(1);
         this.balances = balances;
         lookahead = balances.accountLookahead();
         highest = memory.newArray();
     }
 
     public boolean mayHold(long account, long clientOrderId) {
-        return clientOrderId
-                <= Math.max(highest.get(balances.findAccount(account)), highestOfGroups.get(groupOf(account)));
+        return strays.find(account, clientOrderId) != NONE
+                || clientOrderId
+                        <= Math.max(highest.get(balances.findAccount(account)), highestOfGroups.get(groupOf(account)));
     }
 
     /** No receipt with a later date has been dropped. Negative if none has. */
@@ -67,7 +76,11 @@ public final class ForgottenIds implements Consumer<Receipt> {
     /** It counts after {@link #flush}. A single cancel is never judged, since a second one does no harm, but the target that one missed is. */
     @Override
     public void accept(Receipt dropped) {
-        if (!dropped.isOfCancel() || (dropped.account < 0 && rules.traceEveryReceipt())) {
+        if (dropped.isOfStray() && strays.size() < MAX_STRAYS) {
+            if (!mayHold(-dropped.account, dropped.clientOrderId)) {
+                strays.insert(-dropped.account, dropped.clientOrderId);
+            }
+        } else if (!dropped.isOfCancel() || (dropped.account < 0 && rules.traceEveryReceipt())) {
             accounts[count] = Math.abs(dropped.account);
             lookahead.addKey(accounts[count], 0);
             ids[count++] = dropped.clientOrderId;

@@ -80,6 +80,15 @@ public final class Receipt {
                 && byteOf(kind, 0) == Reason.DUPLICATE_ID.ordinal();
     }
 
+    /** The kind of a mark. A stray one is for an id above that of the request which named it. */
+    public static long kindOfMark(Request miss, boolean isStray) {
+        return kind(miss, isStray ? Fate.State.UNKNOWN : Fate.State.DONE, Outcome.TOO_LATE.ordinal());
+    }
+
+    boolean isOfStray() {
+        return account < 0 && byteOf(kind, STATE_SHIFT) == Fate.State.UNKNOWN.ordinal();
+    }
+
     /** Of the mark that holds back an id's copies: when it was made, or zero if release 0.4.0 or earlier made it. */
     public long markedMicros() {
         return total;

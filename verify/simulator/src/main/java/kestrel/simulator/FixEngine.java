@@ -217,7 +217,8 @@ final class FixEngine implements Agent {
             String type = message.getOrDefault(35, "");
             if (type.equals("5")) {
                 lastLogout = message.getOrDefault(58, "");
-                if (!lastLogout.matches("|timed_out.*|tag 52 .*|malformed: a message took too long.*|not_ready.*")) {
+                if (!lastLogout.matches("|timed_out.*|tag 52 .*|malformed: a message took too long.*|not_ready.*"
+                        + "|shard_recovering: the funds partition that stores this session is away.*")) {
                     throw broken("it was logged out for no good reason", message);
                 }
                 hangUp();

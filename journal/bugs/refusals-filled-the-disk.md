@@ -12,6 +12,9 @@ it decides what waits key by key and connection by connection, so that a session
 Each key is charged for the bytes that it logged beyond its cancels. All keys together earn the room that is left in 12 hours, so that room never runs out, and a key in debt
 waits. A gateway's own questions log nothing, so its lease holds.
 
+The first version let the timer of a connected client fire while its renewal waited for the next serving. A timer now does not fire while its key has anything held back,
+so that of a dead client is late for as long as its key stays in debt.
+
 **Not taken.** Leaving refusals out of the log, or dropping the requests, breaks the promises about resends and about the order of a session's requests. One pace for all keys
 lets one that logs much hold up the cancels of all.
 

@@ -68,6 +68,11 @@ public interface LeaderContext {
     @Nullable
     Reason pressure();
 
+    /** Whether the frame is holding some of the key's messages back for want of disk. A timer's renewal may be among them. */
+    default boolean isRationing(long keyTag) {
+        return false;
+    }
+
     /** Whether long replies should wait: many bytes have yet to reach the gateway, or requests are queuing. */
     default boolean isCongested(int origin) {
         return false;

@@ -160,6 +160,11 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public boolean isRationing(long keyTag) {
+        return round.rationedKeys.contains(keyTag);
+    }
+
+    @Override
     public boolean isCongested(int origin) {
         return round.hurried || round.congestedOrigins.get(origin) || replies.size() > Replies.CONGESTED_BYTES;
     }

@@ -6,6 +6,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.state.Heaps;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ final class Round {
 
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
+    final LongHashSet rationedKeys = new LongHashSet();
 
     // What came of it.
     boolean leftWork;

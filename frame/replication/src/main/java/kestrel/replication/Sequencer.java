@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import kestrel.pipeline.health.DiskUse;
@@ -77,6 +78,10 @@ final class Sequencer {
     private long workAt;
     private long rounds;
     private boolean isRationed;
+
+    // What waited under rations takes some rounds to decide once they have ended.
+    private long rationsLingerUntil;
+    private boolean holdsTimers;
 
     // The open batch, which is the one after the last seal that was sent off.
     private boolean awaited = true;
@@ -204,6 +209,8 @@ final class Sequencer {
     /** The rest of a turn. */
     long work(long nowNanos) {
         isRationed = group.host.roomForRefusals() != DiskUse.AMPLE;
+        rationsLingerUntil = isRationed ? nowNanos + Rations.LONGEST_GAP_NANOS : rationsLingerUntil;
+        holdsTimers = nowNanos < rationsLingerUntil;
         inbox.setRationed(isRationed);
         inbox.tend(nowNanos, holdKey);
         long end = log.log.end();
@@ -361,6 +368,10 @@ final class Sequencer {
         round.heaps = census.heaps();
         census.copyLive(round.liveShards);
         replies.findCongested(round.congestedOrigins);
+        round.rationedKeys.clear();
+        if (holdsTimers) {
+            Arrays.stream(inbox.keys()).forEach(round.rationedKeys::add);
+        }
         long saved = Math.min(log.commit(), log.log.durable());
         round.pressure = census.isShortOfDisk()
                 ? Reason.DISK_FULL

@@ -17,6 +17,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Allowance;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -25,9 +26,12 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shard stays away, so the funds log cannot be trimmed, while clients go on sending what is refused. */
+@Tag("slow")
 class FullBudgetTest {
     private static final long BUDGET_BYTES = 1 << 20;
     private static final long MILLI = 1_000_000;
@@ -43,6 +47,7 @@ class FullBudgetTest {
     private final Map<Long, List<Event>> events = new HashMap<>();
     private long lastId = CANCEL;
     private long refusals;
+    private @Nullable Outcome outcomeOfCancel;
 
     @Test
     void refusalsStayWithinTheBudgetAndCancelsStillWork() {
@@ -54,6 +59,9 @@ class FullBudgetTest {
         within(5, funded::isDone);
         trader.offer(new Request().limit(ACCOUNT, ORDER, pair.id(), Side.BUY, TimeInForce.GTC, 1, 1));
         within(5, () -> eventsOf(ORDER).contains(Event.RESTING));
+
+        var armed = trader.client.cancelOnDisconnect(ACCOUNT, 1, Duration.ofMillis(150));
+        within(5, armed::isDone);
 
         cluster.holders(ServiceNames.shard(0)).forEach(twin -> twin.stop(false, OUTAGE));
         senders.forEach(Sender::flood);
@@ -72,6 +80,9 @@ class FullBudgetTest {
                 () -> cluster.isLive()
                         && cluster.machines.stream().allMatch(machine -> machine.vital(Vital.DISK_SHORT) == 0));
         within(5, () -> eventsOf(CANCEL).contains(Event.DONE));
+        assertThat(outcomeOfCancel)
+                .as("no timer took the order while its renewal waited")
+                .isEqualTo(Outcome.APPLIED);
     }
 
     private static Blueprint blueprint(World world) {
@@ -118,6 +129,9 @@ class FullBudgetTest {
 
         private void onReport(Report report) {
             refusals += report.reason == Reason.DISK_FULL ? 1 : 0;
+            if (report.clientOrderId == CANCEL && report.event == Event.DONE) {
+                outcomeOfCancel = report.outcome;
+            }
             if (report.clientOrderId <= CANCEL) {
                 eventsOf(report.clientOrderId).add(report.event);
             }

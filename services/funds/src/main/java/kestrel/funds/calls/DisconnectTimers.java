@@ -56,7 +56,7 @@ public final class DisconnectTimers {
     private final Deadlines deadlines = new Deadlines(new Memory());
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
 
-    /** Due, and set aside for one turn while their accounts' orders are searched for or wait to be sent. */
+    /** Due, and set aside for one turn while their accounts' orders are searched for or wait to be sent, or while a renewal may be held back. */
     private final IntArrayList searching = new IntArrayList();
 
     /**
@@ -160,7 +160,7 @@ public final class DisconnectTimers {
             if (!state.owns(account)) {
                 // It runs on in the partition that has the account now.
                 stop(timer);
-            } else if (removals.isReady(account, Request.ALL_PAIRS)) {
+            } else if (!context.isRationing(timers.keyTag(timer)) && removals.isReady(account, Request.ALL_PAIRS)) {
                 queues.refuseWaitingOrders(account);
                 int sent = removals.removeAll(account, Request.ALL_PAIRS, Removal.DISCONNECT);
                 left -= sent;

@@ -13,6 +13,8 @@ The venue receives the same from both, and owes the first `false` and the second
 
 A first try asked about pauses as the call was served, and failed on real processes: a door's thread that had to start first came too late. A connection is now judged as it is accepted, and bytes as they are read.
 
+A model tester then had a renewal and a later stop wait in one gateway. Both had the start of the pause as their time, and the renewal undid the stop. An accepted call now counts from its acceptance, so of two that waited together the second changes nothing and gets 503.
+
 A call can still be overtaken unseen in the network, as any HTTP request can.
 
 **Not taken.** Dating each call by the venue's clock would also cover a stalled link to funds. It takes a second round trip, and a slow reply would make a prompt call look late.

@@ -123,6 +123,21 @@ class ResentTest extends Story {
     }
 
     @Test
+    void aLaterMassCancelHidesNothingThatAnEarlierOneShowed() {
+        answers(massCancel(7, BTC_USD), streamed(resent(massCancel(200, BTC_USD), UNDATED)));
+        assertThat(answers(streamed(order(201, UNDATED)))).containsExactly(HELD);
+
+        answers(buy(5000, ETH_USD, 1, 1), massCancel(100, ETH_USD));
+        answers(massCancel(101, ETH_USD));
+        assertThat(answers(resent(buy(5001, ETH_USD, 1, 1), group.micros + 2_000_000)))
+                .containsExactly(HELD);
+        answers(massCancel(5002, ETH_USD));
+        assertThat(answers(resent(buy(5003, ETH_USD, 1, 1), group.micros)))
+                .as("the ids have only raced")
+                .containsExactly("locked 1");
+    }
+
+    @Test
     void aFixSessionsNumbersOrderItsRequestsWhateverTheirDatesAndIds() {
         long early = group.micros - 10_000_000;
         answers(numbered(massCancel(HASH, BTC_USD), 900));

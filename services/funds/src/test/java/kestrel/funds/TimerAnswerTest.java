@@ -99,6 +99,14 @@ class TimerAnswerTest extends Story {
     }
 
     @Test
+    void ofTwoCallsThatHaveWaitedTogetherTheSecondUndoesNothing() {
+        set(5000, 11);
+        passMillis(1000);
+        assertThat(setLate(0, 13)).isEqualTo(RUNNING);
+        assertThat(setLate(5000, 12)).isEqualTo(STALE);
+    }
+
+    @Test
     void aCallThatOnlyRenewsStartsNoTimer() {
         AccountCall.CancelAfter renewal = new AccountCall.CancelAfter(1, ANN, 0, 200, 0, 0, true, 0);
         set(200, 11);

@@ -120,7 +120,7 @@ public final class DisconnectTimers {
             return new Reply.Failed(call.callId(), obstacle);
         }
         if (call.token() != 0) {
-            order.note(keyTag, call.name(), call.account(), askedNanos);
+            order.note(keyTag, call.name(), call.account(), clock.now());
         }
         boolean answer = answers.wasRunning(keyTag, call, wasRunning);
         if (changes && timer != NONE) {

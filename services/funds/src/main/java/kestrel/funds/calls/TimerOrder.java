@@ -3,7 +3,7 @@ package kestrel.funds.calls;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * When each timer was last asked for or fired, by the time for which this leader has run. Calls without a session can overtake
+ * When each timer was last set or fired, by the time for which this leader has run. Calls without a session can overtake
  * each other, and one that has waited must not undo a later one. What is not remembered counts as having happened just before
  * the memory began.
  */
@@ -20,13 +20,13 @@ final class TimerOrder {
         return askedNanos + GRACE_NANOS < Math.max(sinceNanos, latestNanos.get(keyOf(keyTag, name, account)));
     }
 
-    void note(long keyTag, long name, long account, long askedNanos) {
+    /** A call counts from now, and not from the earliest time at which it may have been asked for, which others can share. */
+    void note(long keyTag, long name, long account, long nowNanos) {
         if (latestNanos.size() >= MAX_ENTRIES) {
-            sinceNanos = latestNanos.values().stream().reduce(sinceNanos, Math::max);
+            sinceNanos = nowNanos;
             latestNanos.clear();
         }
-        long key = keyOf(keyTag, name, account);
-        latestNanos.put(key, Math.max(latestNanos.get(key), askedNanos));
+        latestNanos.put(keyOf(keyTag, name, account), nowNanos);
     }
 
     private static long keyOf(long keyTag, long name, long account) {

@@ -31,8 +31,10 @@ public final class Successors {
     private static final int SURE_STAMP = 5;
     /** So is one with this stamp or a higher one, if its id agrees. */
     private static final int LIKELY_STAMP = 6;
+    /** When the latest was accepted that did not come on the latest one's stream. */
+    private static final int OFF_STREAM_MICROS = 7;
     /** Of a mass cancel, as a receipt's. */
-    private static final int DATE = 7;
+    private static final int DATE = 8;
 
     private static final int BYTES = RecordTable.bytesPerRecord(DATE + 1);
 
@@ -73,6 +75,9 @@ public final class Successors {
     /** It is the newest if its source has surely sent nothing since, whatever stamps it has given before. */
     public void noteMassCancel(long account, int pair, Sending sending, boolean isNewest, long date) {
         int slot = massCancels.findOrInsert(account, pair);
+        if (massCancels.get(slot, STREAM) != sending.stream()) {
+            massCancels.set(slot, OFF_STREAM_MICROS, massCancels.get(slot, MICROS));
+        }
         note(massCancels, slot, sending, isNewest);
         massCancels.set(slot, DATE, date);
     }
@@ -115,7 +120,10 @@ public final class Successors {
         }
         boolean isStamped = sending.stamp() != 0;
         table.set(slot, STREAM, sending.stream());
-        table.set(slot, ID, sending.id() < 0 ? sending.id() : Math.max(table.get(slot, ID), sending.id()));
+        // So the sign of two counters stays until a later one's id has passed the other counter's.
+        long id = table.get(slot, ID);
+        long highestId = Math.max(Math.abs(id), Math.abs(sending.id()));
+        table.set(slot, ID, sending.id() < 0 || (id < 0 && sending.id() < highestId) ? -highestId : highestId);
         table.set(slot, MICROS, Math.max(table.get(slot, MICROS) + 1, sending.micros()));
         raise(table, slot, SURE_STAMP, isStamped ? sending.stamp() : sending.micros() + Fate.SKEW_MICROS);
         raise(table, slot, LIKELY_STAMP, isStamped ? sending.stamp() : sending.micros());
@@ -127,7 +135,10 @@ public final class Successors {
 
     /** On a stream, what was lost before a mass cancel is resent before it too, so an id that agrees is a second sign. */
     private boolean followsMassCancel(int slot, Sending copy) {
-        return follows(massCancels, slot, copy, copy.stream() != 0 && copy.stream() == massCancels.get(slot, STREAM));
+        boolean areAllOfItsStream = copy.stream() != 0
+                && copy.stream() == massCancels.get(slot, STREAM)
+                && copy.micros() > massCancels.get(slot, OFF_STREAM_MICROS);
+        return follows(massCancels, slot, copy, areAllOfItsStream);
     }
 
     private static boolean follows(RecordTable table, int slot, Sending copy, boolean isIdEnough) {

@@ -3,7 +3,8 @@
 Found by a model tester that had not written the code, with a loop device whose sectors fail until they are written, in the fix for [an unreadable sector](unreadable-sector-stopped-every-start.md).
 
 **How it showed.** With a bad first or last sector in a segment, the process fetched the entries and then ended with `cannot write`, after every start. A bad sector in the
-archive was never mended, although other copies had its entries, and for the funds log nothing said so until a restore failed.
+archive was never mended, although other copies had its entries, and for the funds log nothing said so until a restore failed. After a few seconds of failed writes, ext4 could leave
+the end of the growing file unreadable in the same way, and funds never archived again.
 
 **Cause.** To change a part of a page the kernel first reads it, so a header or an end of a file never reached the sector. And only data folders took a failed read for damage: the archive
 took it for storage that is away.

@@ -55,6 +55,11 @@ public interface Disk {
         return true;
     }
 
+    /** Whether storage is known to be mounted for it, so that it is not the bare mount point. */
+    default boolean isMounted() {
+        return false;
+    }
+
     /** The empty string names the top folder. */
     void syncFolder(String folder);
 

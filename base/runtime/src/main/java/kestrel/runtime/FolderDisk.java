@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A disk that is a folder of the file system. The folder is created with the first file. */
 public final class FolderDisk implements Disk {
     private final Path root;
+    private final Path mountPoint;
     private final Shredder shredder = new Shredder();
     private final Set<OpenOption> openOptions;
     private final boolean syncs;
@@ -38,6 +40,12 @@ public final class FolderDisk implements Disk {
     }
 
     private FolderDisk(Path root, Set<OpenOption> openOptions, boolean syncs, boolean zeroesUnreadable) {
+        this(root, root, openOptions, syncs, zeroesUnreadable);
+    }
+
+    private FolderDisk(
+            Path root, Path mountPoint, Set<OpenOption> openOptions, boolean syncs, boolean zeroesUnreadable) {
+        this.mountPoint = mountPoint;
         this.zeroesUnreadable = zeroesUnreadable;
         this.syncs = syncs;
         this.root = root.toAbsolutePath().normalize();
@@ -49,7 +57,12 @@ public final class FolderDisk implements Disk {
      * and so as damage. Writing over it is what cures a bad sector.
      */
     public static FolderDisk ofCopies(Path root) {
-        return new FolderDisk(root, Set.of(READ, WRITE), true, true);
+        return ofCopies(root, root);
+    }
+
+    /** The same, on storage that belongs at a folder above it. */
+    public static FolderDisk ofCopies(Path root, Path mountPoint) {
+        return new FolderDisk(root, mountPoint, Set.of(READ, WRITE), true, true);
     }
 
     /** Its files open without the right to write them. */
@@ -173,6 +186,19 @@ public final class FolderDisk implements Disk {
             shredder.delete(resolve(path));
         } catch (IOException e) {
             throw failed("delete", resolve(path), e);
+        }
+    }
+
+    /** The fifth field of Linux's table is the mount point. A bind mount can have its parent's device. */
+    @Override
+    public boolean isMounted() {
+        try {
+            String listed = mountPoint.toRealPath().toString().replace(" ", "\\040");
+            return new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), StandardCharsets.UTF_8)
+                    .lines()
+                    .anyMatch(line -> line.split(" ", -1)[4].equals(listed));
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -15,6 +15,8 @@ import java.util.Random;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,17 @@ class FolderDiskTest {
         Arrays.fill(expected, start, Math.min(expected.length, start + BadPageChannel.PAGE_BYTES), (byte) 0);
         Arrays.fill(expected, start + 10, start + 12, (byte) 7);
         assertThat(path).hasBinaryContent(expected);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void itIsMountedOnlyIfStorageIsAtItsMountPoint(@TempDir Path folder) throws IOException {
+        Path link = Files.createSymbolicLink(folder.resolve("link"), Path.of("/proc"));
+
+        assertThat(FolderDisk.ofCopies(link.resolve("inside"), link).isMounted())
+                .isTrue();
+        assertThat(FolderDisk.ofCopies(link.resolve("self")).isMounted()).isFalse();
+        assertThat(FolderDisk.ofCopies(folder.resolve("missing")).isMounted()).isFalse();
     }
 
     @Test

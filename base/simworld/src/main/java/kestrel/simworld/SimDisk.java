@@ -32,6 +32,7 @@ public final class SimDisk implements Disk {
     private long mostSyncNanos = 400_000;
     private long busyNanos;
     private boolean failNextSync;
+    private boolean mounted;
     private int readsUntilFailure = -1;
     private @Nullable Halt halt;
     private int changesUntilHalt;
@@ -111,6 +112,15 @@ public final class SimDisk implements Disk {
     /** Another program takes all of the device but this much. {@link Long#MAX_VALUE} has it give everything back. */
     public void leaveFree(long bytes) {
         foreignBytes = Math.max(0, capacityBytes - usedBytes() - bytes);
+    }
+
+    @Override
+    public boolean isMounted() {
+        return mounted;
+    }
+
+    public void setMounted(boolean value) {
+        mounted = value;
     }
 
     /** After so many more reads one fails, and gives zeros, as it does on a data disk. */

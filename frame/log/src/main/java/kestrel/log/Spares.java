@@ -31,9 +31,11 @@ final class Spares {
         }
     }
 
+    /** They hold nothing, so an operator who is short of disk may have deleted some. */
     @Nullable
     String take() {
-        return ready.poll();
+        String spare = ready.poll();
+        return spare == null || folder.disk().exists(spare) ? spare : take();
     }
 
     int count() {
@@ -62,7 +64,8 @@ final class Spares {
      * like this means that a log's own sync never waits behind much of it.
      */
     void prepare(long segmentUsed) {
-        if (preparedBytes == 0) {
+        if (preparedBytes == 0 || !folder.disk().exists(preparing)) {
+            preparedBytes = 0;
             preparing = folder.numbered(nextNumber++, SUFFIX);
             folder.disk().create(preparing).close();
         }

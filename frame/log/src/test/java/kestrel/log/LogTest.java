@@ -208,6 +208,21 @@ class LogTest {
     }
 
     @Test
+    void goesOnWithoutSparesThatWereDeleted() {
+        Cursor end = test.fill(40).getLast().end();
+        test.log.trim(2048);
+        test.upkeep.finish();
+
+        for (int round = 0; round < 40; round++) {
+            test.folder.numbers(".spare").forEach(number -> test.disk.delete(test.folder.numbered(number, ".spare")));
+            test.fill(1);
+            test.upkeep.finish();
+        }
+
+        assertThat(test.scanFiles(end)).isEqualTo(end.position() + 40 * 64);
+    }
+
+    @Test
     void aHoleTakesNoDiskUntilItIsFilled() {
         List<Item> items = new TestLog(2).fill(40);
         test.disk.wipe();

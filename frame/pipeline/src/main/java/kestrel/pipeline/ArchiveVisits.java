@@ -12,7 +12,7 @@ import kestrel.log.Segments;
  * So the process counts its visits, first in the archive and then in its data folder, and an archive with a lower count is not
  * the one. Only the operator can tell that storage is lost for good, and says so by deleting the mark.
  *
- * <p>The count stays at zero until the process first relies on the archive. Every call blocks, and throws {@link
+ * <p>The count stays at zero until the process relies on the archive, or sees that storage is mounted there. Every call blocks, and throws {@link
  * UncheckedIOException} while the archive cannot be reached.
  */
 public final class ArchiveVisits {
@@ -39,7 +39,7 @@ public final class ArchiveVisits {
     /** At each start, so that a process which has yet to use its archive knows it, and a copy made before falls behind. */
     synchronized void onStart() {
         try {
-            var _ = count(home.get().orElse(0) > 0);
+            var _ = count(home.get().orElse(0) > 0 || log.disk().isMounted());
         } catch (UncheckedIOException _) {
             // Whoever needs the archive says so.
         }
@@ -55,12 +55,14 @@ public final class ArchiveVisits {
         return count(true);
     }
 
-    /** A first start may have seen the mount point. Storage that has the log can then take its place. */
+    /** A first start may have seen the mount point. Storage that is mounted later, or has the log, can then take its place. */
     private boolean isThere(List<Long> counted) {
         OptionalLong known = home.get();
         return known.isEmpty()
                 || (!counted.isEmpty() && counted.getLast() >= known.getAsLong())
-                || (known.getAsLong() == 0 && !new Segments(log).starts().isEmpty());
+                || (known.getAsLong() == 0
+                        && (log.disk().isMounted()
+                                || !new Segments(log).starts().isEmpty()));
     }
 
     private boolean count(boolean used) {

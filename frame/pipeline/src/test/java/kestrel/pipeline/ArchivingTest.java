@@ -44,6 +44,26 @@ class ArchivingTest {
     }
 
     @Test
+    void emptyStorageThatIsMountedBeforeAnythingWasArchivedIsUsed() {
+        start(true);
+        ofA.wipe();
+        ofA.setMounted(true);
+
+        record();
+        awaitTrimming();
+    }
+
+    @Test
+    void anEmptyMountDoesNotTakeThePlaceOfStorageThatWasMountedBefore() {
+        ofA.setMounted(true);
+        start(true);
+        ofA.wipe();
+
+        record();
+        assertThat(ofA.list("")).isEmpty();
+    }
+
+    @Test
     void anOlderCopyUnderTheMountPointIsNotTakenForTheArchive() {
         start(true);
         record();

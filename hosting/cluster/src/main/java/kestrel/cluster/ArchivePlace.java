@@ -89,7 +89,7 @@ public final class ArchivePlace {
 
     public Disk open() {
         Optional<BucketSpec> bucket = bucket();
-        return bucket.isPresent() ? disk(bucket.get()) : FolderDisk.ofCopies(folder);
+        return bucket.isPresent() ? disk(bucket.get()) : FolderDisk.ofCopies(folder, HistoryFolders.storageOf(folder));
     }
 
     /** Checks that the bucket behaves as an archive needs, and makes it the archive of processes that start later. */

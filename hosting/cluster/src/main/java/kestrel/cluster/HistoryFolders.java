@@ -26,6 +26,10 @@ public final class HistoryFolders {
         return history == History.UNKNOWN ? storage : storage.resolve(PREFIX + history);
     }
 
+    static Path storageOf(Path archive) {
+        return String.valueOf(archive.getFileName()).matches(NAME) ? archive.resolveSibling("") : archive;
+    }
+
     /** The archive that is meant by a folder which may be the whole storage: the backup's own, or else the only one. */
     static Path meant(Path named, long backupsHistory) {
         Path own = of(named, backupsHistory);

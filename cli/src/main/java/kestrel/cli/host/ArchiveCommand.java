@@ -88,7 +88,11 @@ public final class ArchiveCommand implements Runnable {
         if (bucket.isEmpty()) {
             System.out.println("the archive is in " + folder.archiveDir());
         } else {
+            // Before the upload, since the twins go on trimming.
+            long archived =
+                    folder.names().stream().mapToLong(folder::ledgerStart).max().orElse(0);
             int copied = place.upload(bucket.get());
+            place.requireLedger(bucket.get(), archived);
             System.out.println("the archive is in " + bucket.get() + "; segments copied from the folder: " + copied);
         }
     }

@@ -21,6 +21,7 @@ import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
+import kestrel.protocol.History;
 import kestrel.runtime.FolderDisk;
 
 /** Where a cluster's archive is: in the bucket that {@code credentials/archive.toml} names, or else in a folder. */
@@ -32,11 +33,13 @@ public final class ArchivePlace {
     private static final int READ_BYTES = 1 << 20;
 
     private final long clusterId;
+    private final long history;
     private final Path folder;
     private final Path file;
 
     public ArchivePlace(ClusterFolder cluster) {
         clusterId = cluster.file().id();
+        history = cluster.file().history();
         folder = cluster.archiveDir();
         file = cluster.path().resolve(ClusterFolder.CREDENTIALS).resolve("archive.toml");
     }
@@ -46,7 +49,7 @@ public final class ArchivePlace {
     }
 
     public Optional<BucketSpec> bucket() {
-        return Files.notExists(file) ? Optional.empty() : Optional.of(TomlFile.read(file, ArchivePlace::read));
+        return Files.notExists(file) ? Optional.empty() : Optional.of(TomlFile.read(file, this::readOwn));
     }
 
     /** Records in a backup where the archive is. A bucket's file is among the credentials that it holds. */
@@ -116,7 +119,8 @@ public final class ArchivePlace {
                     + " cluster's, copy credentials/archive.toml from the host that has it");
         }
         try {
-            DurableFiles.replace(file, toml(spec), DurableFiles.PRIVATE);
+            String restored = history == History.UNKNOWN ? "" : "history = " + history + "\n";
+            DurableFiles.replace(file, toml(spec) + restored, DurableFiles.PRIVATE);
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
         }
@@ -135,6 +139,15 @@ public final class ArchivePlace {
             }
         }
         return copied;
+    }
+
+    /** Fails unless the bucket has the ledger just before a position. A folder that is not mounted has nothing to upload. */
+    public void requireLedger(BucketSpec spec, long end) {
+        if (end > 0 && new Segments(new Folder(disk(spec), "ledger", clusterId)).fileEnd(end - 1) < end) {
+            throw new CommandException(
+                    "neither the bucket nor " + folder + " has the ledger before position " + end
+                            + ", so keep every folder; mount this one's storage, or run this on the other twin's host, and run it again");
+        }
     }
 
     public boolean hasSegmentsInFolder() {
@@ -202,8 +215,17 @@ public final class ArchivePlace {
         return new BucketDisk(spec, new FolderDisk(folder.resolve(STAGING)));
     }
 
+    /** A restored folder that is copied over an old one keeps that one's file. */
+    private BucketSpec readOwn(TomlFile toml) {
+        if (history != History.UNKNOWN && !(toml.has("history") && toml.number("history") == history)) {
+            throw new CommandException(file + " names the archive of the venue before its restore; move it away."
+                    + " kestrel archive gives this history a prefix of its own");
+        }
+        return read(toml);
+    }
+
     private static BucketSpec read(TomlFile toml) {
-        toml.only("version", "endpoint", "region", "bucket", "prefix", "access_key", "secret_key");
+        toml.only("version", "history", "endpoint", "region", "bucket", "prefix", "access_key", "secret_key");
         return new BucketSpec(
                 toml.text("endpoint"),
                 toml.text("region"),

@@ -12,12 +12,15 @@ import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ailment.Ailing;
 import kestrel.log.Folder;
+import kestrel.log.Segments;
 import kestrel.node.Defect;
 import kestrel.node.Node;
 import kestrel.node.Quirks;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
@@ -167,6 +170,12 @@ public final class ClusterFolder {
     /** Holds {@code log/} and {@code snapshots/}. A process can rejoin without it. */
     public Path dataDir(String name) {
         return path.resolve("data").resolve(name);
+    }
+
+    /** Where the ledger starts in a process's data on this host, all before it being archived. Zero if it has none. */
+    public long ledgerStart(String name) {
+        Folder log = new Folder(new FolderDisk(dataDir(name)), Store.logPath(ServiceNames.SETTLEMENT), file.id());
+        return new Segments(log).starts().stream().findFirst().orElse(0L);
     }
 
     /** Where a process that was started in the background writes its notes. */

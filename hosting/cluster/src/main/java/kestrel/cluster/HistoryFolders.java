@@ -4,9 +4,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import kestrel.log.Folder;
-import kestrel.log.Segments;
-import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.History;
 import kestrel.runtime.FolderDisk;
@@ -52,21 +49,13 @@ public final class HistoryFolders {
         boolean needed = folder.file().history() != History.UNKNOWN
                 && new ArchivePlace(folder).bucket().isEmpty()
                 && processes.stream()
-                        .anyMatch(name -> Files.notExists(folder.outputFile(name)) && ledgerStart(folder, name) > 0);
+                        .anyMatch(name -> Files.notExists(folder.outputFile(name)) && folder.ledgerStart(name) > 0);
         Path ledger = folder.archiveDir().resolve("ledger");
         return needed && Files.notExists(ledger)
                 ? Optional.of("the restore left the older part of the ledger in " + ledger + ", which is not there."
                         + " Storage that is mounted at archive/ hides it: copy "
                         + folder.archiveDir().getFileName() + " onto that storage first")
                 : Optional.empty();
-    }
-
-    private static long ledgerStart(ClusterFolder folder, String process) {
-        Folder log = new Folder(
-                new FolderDisk(folder.dataDir(process)),
-                Store.logPath(ServiceNames.SETTLEMENT),
-                folder.file().id());
-        return new Segments(log).starts().stream().findFirst().orElse(0L);
     }
 
     private static List<Path> in(Path storage, long afterHistory) {

@@ -202,7 +202,9 @@ final class ArchivedLogs {
 
     private static CommandException unreadable(UncheckedIOException cause) {
         return new CommandException(
-                "the archive cannot be read: " + cause.getMessage() + "; --no-archive does without it", cause);
+                "the archive cannot be read: " + cause.getMessage()
+                        + "; if it has moved or has a new key, name it with --archive. --no-archive loses all that followed the backup",
+                cause);
     }
 
     /** Releases up to 0.3.0 added a partition with no fork, so no log leads to its first state. */

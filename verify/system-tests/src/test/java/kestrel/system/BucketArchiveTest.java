@@ -138,7 +138,13 @@ class BucketArchiveTest {
             Disk folder = new FolderDisk(cluster.folder.archiveDir());
             TestCluster.await(() ->
                     !folder.list("ledger").isEmpty() && !folder.list("funds-0").isEmpty());
+            TestCluster.await(() -> cluster.logOf("settlement-0", "settlement").start() > 0);
             cluster.succeed("down");
+            Path storage = Files.move(cluster.folder.archiveDir(), scratch.resolve("unmounted"));
+            assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY).err())
+                    .contains("keep every folder");
+            cluster.deleteArchiveFolder();
+            Files.move(storage, cluster.folder.archiveDir());
             assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY).out())
                     .contains("/archive/venue;")
                     .doesNotContain("folder: 0");
@@ -225,6 +231,12 @@ class BucketArchiveTest {
                         "--archive=" + scratch.resolve("grown/credentials/archive.toml"))
                 .output();
         try (TestCluster cluster = new TestCluster(ClusterFolder.open(found))) {
+            // As if it had been copied over the old folder.
+            Path stale = Files.copy(
+                    scratch.resolve("grown/credentials/archive.toml"), cluster.folder.credentialFile("archive"));
+            assertThat(cluster.run("up").err()).contains("names the archive of the venue before its restore");
+            Files.delete(stale);
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "found").output();
             cluster.succeed("up");
             assertThat(cluster.succeed("trades")).isEqualTo(trades);
         }

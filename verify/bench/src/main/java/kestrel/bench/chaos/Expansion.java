@@ -14,6 +14,7 @@ import kestrel.operations.HotShards;
 import kestrel.operations.Partitions;
 import kestrel.operations.Site;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Listing;
 
@@ -39,8 +40,8 @@ enum Expansion implements Scenario {
         switch (this) {
             case ADD_PARTITION -> addUndisturbed(stage, scale);
             case ADD_PARTITION_KILLS -> {
-                addAmongKills(stage);
-                addAmongKills(stage);
+                addAmongKills(stage, false);
+                addAmongKills(stage, true);
             }
             case HOT_PAIR -> isolate(stage);
         }
@@ -68,13 +69,17 @@ enum Expansion implements Scenario {
         }
     }
 
-    /** The command fails if it loses a member that it started, and is then run again. */
-    private static void addAmongKills(Stage stage) {
+    /** The command fails if it loses a member that it started, and is then run again. Starting those takes most of its time. */
+    private static void addAmongKills(Stage stage, boolean onceCopying) {
         int added = stage.target.folder().spec().partitions();
         boolean done = false;
         while (!done) {
             CompletableFuture<Integer> command =
                     CompletableFuture.supplyAsync(() -> add(stage, -1), Thread.ofPlatform()::start);
+            if (onceCopying) {
+                stage.run.await(Load.PATIENCE, () -> command.isDone() || isCopying(stage, added));
+                killOne(stage, stage.processes(Role.FUNDS));
+            }
             killUntilEnd(stage, command);
             Throwable failure = command.isCompletedExceptionally() ? command.exceptionNow() : null;
             if (failure != null && !(failure instanceof CommandException || failure instanceof ClientException)) {
@@ -91,12 +96,21 @@ enum Expansion implements Scenario {
     private static void killUntilEnd(Stage stage, CompletableFuture<?> command) {
         while (!stage.run.await(
                 Duration.ofNanos(stage.random.nextLong(LONGEST_GAP_BETWEEN_KILLS.toNanos())), command::isDone)) {
-            List<String> candidates = stage.random.nextInt(3) == 0 ? stage.processes() : stage.processes(Role.FUNDS);
-            List<String> victim = List.of(stage.pick(stage.target.processes().running(candidates)));
-            stage.kill(victim);
-            stage.start(victim);
-            stage.awaitLive(victim, Load.PATIENCE);
+            killOne(stage, stage.random.nextInt(3) == 0 ? stage.processes() : stage.processes(Role.FUNDS));
         }
+    }
+
+    private static void killOne(Stage stage, List<String> candidates) {
+        List<String> victim = List.of(stage.pick(stage.target.processes().running(candidates)));
+        stage.kill(victim);
+        stage.start(victim);
+        stage.awaitLive(victim, Load.PATIENCE);
+    }
+
+    private static boolean isCopying(Stage stage, int added) {
+        return stage.processes(process -> process.role() == Role.FUNDS && process.partition() == added).stream()
+                .flatMap(member -> stage.status(member, ServiceNames.funds(added)).stream())
+                .anyMatch(copy -> copy.end() > 0);
     }
 
     private static int add(Stage stage, int from) {

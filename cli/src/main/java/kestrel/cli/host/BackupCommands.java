@@ -111,6 +111,11 @@ public final class BackupCommands {
         @Override
         public void run() {
             Map<String, Disk> found = findArchives();
+            List<Path> folders = found.keySet().stream()
+                    .map(Path::of)
+                    .filter(Files::isDirectory)
+                    .toList();
+            HistoryFolders.requireOneHistory(folders);
             Restore restore = new Restore(
                     from,
                     List.copyOf(found.values()),
@@ -123,9 +128,7 @@ public final class BackupCommands {
                         "no archive that was found goes on from the backup, so all that came after it is lost; if there is one, name it with --archive");
             }
             restore.shortfalls().forEach(Progress::say);
-            found.keySet().stream()
-                    .map(Path::of)
-                    .filter(Files::isDirectory)
+            folders.stream()
                     .flatMap(archive -> HistoryFolders.after(archive).stream())
                     .forEach(
                             later -> Progress.say(

@@ -4,7 +4,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.History;
 import kestrel.runtime.FolderDisk;
 
@@ -30,17 +29,30 @@ public final class HistoryFolders {
     /** The archive that is meant by a folder which may be the whole storage: the backup's own, or else the only one. */
     static Path meant(Path named, long backupsHistory) {
         Path own = of(named, backupsHistory);
-        if (Files.isDirectory(own.resolve(ServiceNames.funds(0)))) {
+        if (hasFundsLog(own)) {
             return own;
         }
         List<Path> all = in(named, History.UNKNOWN);
-        return all.size() == 1 && Files.notExists(named.resolve(ServiceNames.funds(0))) ? all.getFirst() : named;
+        return all.size() == 1 && !hasFundsLog(named) ? all.getFirst() : named;
+    }
+
+    /** Two histories can both follow on from a backup, so no checksum would keep one partition's from joining another's. */
+    public static void requireOneHistory(List<Path> archives) {
+        long histories = archives.stream()
+                .map(HistoryFolders::nameOf)
+                .map(name -> name.matches(NAME) ? name : "")
+                .distinct()
+                .count();
+        if (histories > 1) {
+            throw new CommandException("the archives " + archives + " are of different histories; name the same "
+                    + PREFIX + "N for each host, or leave out a host that has none of the one you want");
+        }
     }
 
     /** The archives on the same storage of venues that were restored later. */
     public static List<Path> after(Path archive) {
         Path whole = archive.toAbsolutePath().normalize();
-        String name = String.valueOf(whole.getFileName());
+        String name = nameOf(whole);
         return name.matches(NAME) ? in(whole.resolveSibling(""), number(name)) : in(whole, History.UNKNOWN);
     }
 
@@ -56,6 +68,15 @@ public final class HistoryFolders {
                         + " Storage that is mounted at archive/ hides it: copy "
                         + folder.archiveDir().getFileName() + " onto that storage first")
                 : Optional.empty();
+    }
+
+    private static String nameOf(Path archive) {
+        return String.valueOf(archive.toAbsolutePath().normalize().getFileName());
+    }
+
+    /** A host's own storage has only the partitions that it runs. */
+    private static boolean hasFundsLog(Path archive) {
+        return FolderDisk.readOnly(archive).list("").stream().anyMatch(name -> name.startsWith("funds-"));
     }
 
     private static List<Path> in(Path storage, long afterHistory) {

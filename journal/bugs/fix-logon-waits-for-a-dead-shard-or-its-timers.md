@@ -7,7 +7,7 @@
 **Cause.** The listing of open orders had to be no older than the subscription, and so waited for every shard. All timers were started at once, and a call that timed out ended the session.
 
 **Fix.** After a second without a page, a drop copy lists the orders as far as funds has got, and subscribes from there, so the listing need not be new. A trading session that changes its accounts lists nothing: it goes on from its cursor, since it can
-have no orders in an account that it adds. Timers that the rate refuses are started one at a time, that of a waiting order first, and no call of theirs ends the session.
+have no orders in an account that it adds. Timers that the rate refuses are started one at a time, that of a waiting order first, and no call of theirs ends the session. A Logon that found no room for a timer said nothing, and now sends a News message.
 
 **Cost.** A trading session that changes its accounts now gets the reports that it was owed for those that it keeps. An order waits at most 2 s for its timer.
 

@@ -8,10 +8,10 @@
 
 **Fix.** A cancel or replace that is turned down before the book, and whose order the session does not know, stays undecided while `Inquiries` asks funds. If funds does not know the order either, the
 reject says so as the standard asks, with `CxlRejReason` 1. If funds cannot tell in 2 s, the answer is a BusinessMessageReject, which has no status. A trade cancel that cannot learn how its order ended says Calculated,
-which the standard defines as filled or otherwise over.
+which the standard defines as filled or otherwise over. After a gap it asks funds even about an order that the session has, which may have ended unannounced.
 
 A cancel that reaches the book too late is not looked up. Its order is not open, "unknown order" is true, and a wait for funds there would hold up every report behind it.
 
 **Cost.** One call to funds, at the key's rate, for each such reject.
 
-**Tests.** `FixNamesTest.aCancelRejectSaysWhatAnOrderFromElsewhereIs` and `aChangeIsRefusedWithoutAStatusIfNobodyCanTellIt`; `FixResumeTest.aTradeCancelDoesNotGuessHowAForgottenOrderEnded`.
+**Tests.** `FixNamesTest.aCancelRejectSaysWhatAnOrderFromElsewhereIs` and `aChangeIsRefusedWithoutAStatusIfNobodyCanTellIt`; `FixResumeTest.aTradeCancelDoesNotGuessHowAForgottenOrderEnded`; `FixGapTest.aTradeCancelDoesNotCallAnOrderOpenThatEndedInTheGap`.

@@ -65,6 +65,13 @@ final class Calls {
                     || call instanceof AccountCall.CancelAfter;
         }
 
+        boolean readsAccount() {
+            return call instanceof Call.ReadBalances
+                    || call instanceof AccountCall.ReadOrders
+                    || call instanceof AccountCall.ReadFills
+                    || (call instanceof AccountCall.ReadFate read && !read.ofRepeat());
+        }
+
         /** As opposed to renewing one. */
         boolean setsTimer() {
             return call instanceof AccountCall.CancelAfter timer && timer.token() != 0;
@@ -90,6 +97,7 @@ final class Calls {
     private final Dialer gateway;
     private final long timeoutNanos;
     private final boolean pacesTimers;
+    private final boolean refusesStuckReads;
     private final IntPredicate mayCall;
     private final Runnable wake;
     private final TreeMap<Long, Open> open = new TreeMap<>();
@@ -107,6 +115,7 @@ final class Calls {
         this.gateway = gateway;
         timeoutNanos = options.callTimeoutNanos;
         pacesTimers = options.pacesTimers;
+        refusesStuckReads = options.refusesStuckReads;
         this.mayCall = mayCall;
         this.wake = wake;
     }
@@ -220,6 +229,13 @@ final class Calls {
                     1);
         } else if (reason == Reason.RATE_LIMITED && pacesTimers && call.setsTimer()) {
             remove(call).completeExceptionally(new ClientException(reason, "the key's rate allows no new timer now"));
+        } else if (reason == Reason.RESULTS_PENDING
+                && refusesStuckReads
+                && call.readsAccount()
+                && gateway.lacksPartition()) {
+            remove(call)
+                    .completeExceptionally(new ClientException(
+                            reason, "the account's fills cannot be known while a funds partition is away"));
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;

@@ -30,6 +30,7 @@ public final class ClientOptions {
     boolean shared;
     boolean promptAnswers;
     boolean pacesTimers;
+    boolean refusesStuckReads;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
     long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
@@ -177,6 +178,12 @@ public final class ClientOptions {
      */
     public ClientOptions needsOnly(Accounts accountsNeeded) {
         needed = accountsNeeded;
+        return this;
+    }
+
+    /** For the venue's own doors: a read that funds puts off while a partition is away fails then, and is not sent again. */
+    public ClientOptions refusesStuckReads() {
+        refusesStuckReads = true;
         return this;
     }
 

@@ -104,6 +104,10 @@ final class Dialer {
         return current != null && current.impairment > 0;
     }
 
+    boolean lacksPartition() {
+        return current != null && current.impairment >= GatewayMessage.Status.PARTITION_IMPAIRMENT;
+    }
+
     long reconnects() {
         return Math.max(0, connections - 1);
     }

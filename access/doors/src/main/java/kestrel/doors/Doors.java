@@ -197,7 +197,7 @@ public final class Doors implements AutoCloseable {
     }
 
     public ClientOptions clientOptions(Login login) {
-        return site.clientOptions(login.key().id(), login.secret());
+        return site.clientOptions(login.key().id(), login.secret()).refusesStuckReads();
     }
 
     /** Closes a connection at once. Left to itself, TLS would wait for a slow peer to take its farewell. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,9 @@ final class CancelOnDisconnect {
             armed.add(account);
         } else {
             orders.setGuarded(account, false);
+            if (waiter == null || waiter.account != account) {
+                store.send(StatusMessages.news("no_timer", "account=" + account + " reason=" + Words.of(denial)));
+            }
         }
         release(account, denial);
     }

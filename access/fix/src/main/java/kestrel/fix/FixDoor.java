@@ -15,17 +15,20 @@ import kestrel.doors.Door;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
 import kestrel.fix.wire.Wire;
+import kestrel.platform.MemoryBudget;
 import kestrel.platform.Platform;
 
 /** Serves FIX 4.4: trading sessions and drop copies. */
 public final class FixDoor implements Door {
     private final Map<DoorLoop, Wire> wires = new ConcurrentHashMap<>();
-    private final Seats seats = new Seats(Runtime.getRuntime().maxMemory() / 4);
+    private final Map<MemoryBudget, Seats> seatsByBudget = new ConcurrentHashMap<>();
 
     @Override
     public void accept(Channel channel, DoorLoop loop) {
         DoorThread thread = new LoopThread(loop, channel.eventLoop());
         Wire wire = wires.computeIfAbsent(loop, _ -> new Wire());
+        Seats seats =
+                seatsByBudget.computeIfAbsent(loop.doors().memory(), memory -> new Seats(memory.fixSessionsBytes()));
         channel.pipeline()
                 .addLast(new NettySocket(
                         channel,

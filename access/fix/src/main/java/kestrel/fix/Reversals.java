@@ -46,6 +46,9 @@ final class Reversals {
         char status = OrdStatusValues.Calculated;
 
         boolean hasOrder;
+        /** As funds has said. */
+        boolean hasEnded;
+
         boolean isOwn;
         boolean hasFill;
         long firstMillis = Long.MAX_VALUE;
@@ -112,7 +115,12 @@ final class Reversals {
         EndedOrders.Ended ended = store.ended.find(reversal.account, reversal.clientOrderId);
         if (row != NONE) {
             found.order = store.orders.state(row);
-            found.status = Execution.openStatus(found.order);
+            found.status = found.hasEnded ? found.status : Execution.openStatus(found.order);
+            if (store.tableState() != TableState.EXACT) {
+                // Only funds knows whether it ended in the gap.
+                found.isOwn = true;
+                return found.hasOrder && found.hasEnded;
+            }
         } else if (ended != null && ended.pair() == reversal.pair) {
             found.order = ended.state();
             found.status = ended.status();
@@ -125,6 +133,10 @@ final class Reversals {
     }
 
     private static void adopt(Found found, Fate fate) {
+        if (fate.state() == Fate.State.UNKNOWN || fate.outcome() != null) {
+            found.hasEnded = true;
+            found.status = Execution.isFinal(found.status) ? found.status : OrdStatusValues.Calculated;
+        }
         if (fate.action() == Action.NEW && fate.pair() == found.reversal.pair) {
             if (fate.outcome() != null) {
                 found.status = Execution.finalStatus(fate.outcome());

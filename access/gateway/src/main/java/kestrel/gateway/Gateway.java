@@ -7,6 +7,7 @@ import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
+import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.MemoryBudget;
@@ -39,7 +40,10 @@ public final class Gateway implements Agent {
                 new MeshBackend(mesh, leaders),
                 address,
                 Limits.DEFAULT,
-                new MemoryBudget(platform.heapBytes(), mesh.spec().tls() != null));
+                new MemoryBudget(
+                        MemoryBudget.usableBytes(
+                                platform.heapBytes(), mesh.spec().tuning().get(Setting.MEMORY_BYTES)),
+                        mesh.spec().tls() != null));
         isSick = () -> condition.sickness() != null;
         isStalled = leaders::isStalled;
         // Clients must hear of a new partition before any reply that assumes they have.

@@ -7,12 +7,11 @@ import java.util.stream.IntStream;
 import kestrel.platform.Agent;
 import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.GatewayMessage;
 import org.jspecify.annotations.Nullable;
 
 /** What every door shares, once the venue is known: keys, the way to funds, reports, and the gateway's health. */
 final class Services implements Agent {
-    /** Losing a funds partition is worse than losing all the shards that a venue can have. */
-    private static final int PARTITION_IMPAIRMENT = 2048;
 
     private static final long DRAIN_CHECK_NANOS = 1_000_000;
 
@@ -72,7 +71,10 @@ final class Services implements Agent {
         int partitions = Math.max(forwarder.unreachablePartitions(), lease.isHeld() ? 0 : 1);
         // No order waits for the last two logs, so clients are spared the search while every gateway lacks them.
         int others = (reach.isCutFrom(ledger() - 1) ? 1 : 0) + (reach.isCutFrom(ledger()) ? 1 : 0);
-        return partitions * PARTITION_IMPAIRMENT + reports.unreachableShards() + others + (sick ? 1 : 0);
+        return partitions * GatewayMessage.Status.PARTITION_IMPAIRMENT
+                + reports.unreachableShards()
+                + others
+                + (sick ? 1 : 0);
     }
 
     private int ledger() {

@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.platform.Agent;
@@ -97,7 +98,8 @@ final class Publisher implements Agent {
 
     Publisher(Platform platform, ClusterSpec spec, String gateway, Queues queues, Runnable onIdle) {
         this.queues = queues;
-        maxQueuedBytes = MemoryBudget.marketDataBytes(platform.heapBytes());
+        maxQueuedBytes = MemoryBudget.marketDataBytes(
+                MemoryBudget.usableBytes(platform.heapBytes(), spec.tuning().get(Setting.MEMORY_BYTES)));
         this.onIdle = onIdle;
         mesh = new Mesh(platform, spec, "(market data of " + gateway + ")");
         leaders = new Leaders(mesh);

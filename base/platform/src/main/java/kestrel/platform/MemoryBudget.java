@@ -17,6 +17,7 @@ public final class MemoryBudget {
     /** A gateway's young generation, in which nothing stays. */
     private static final long YOUNG_BYTES = 192 << 20;
 
+    private static final long LEAST_HEAP_BYTES = 384 << 20;
     private static final long PLAIN_CONNECTION_BYTES = 16 << 10;
     private static final long TLS_CONNECTION_BYTES = 32 << 10;
     private static final long HANDSHAKE_BYTES = 64 << 10;
@@ -121,14 +122,26 @@ public final class MemoryBudget {
     private final MemoryPool waiting;
     private final ByteShares answers;
     private final long connectionBytes;
+    private final long heapBytes;
 
     /** {@code encrypted} is whether clients' connections use TLS. */
     public MemoryBudget(long heapBytes, boolean encrypted) {
+        this.heapBytes = heapBytes;
         strangers = new MemoryPool(heapBytes / 16);
         fixed = new ByteShares(Math.max(heapBytes - YOUNG_BYTES, heapBytes / 4) / 3);
         waiting = new MemoryPool(heapBytes / 6);
         answers = new ByteShares(heapBytes / 16);
         connectionBytes = encrypted ? TLS_CONNECTION_BYTES : PLAIN_CONNECTION_BYTES;
+    }
+
+    /** The part of its heap that a gateway counts on, if it may count on only so much, or on all with zero. */
+    public static long usableBytes(long heapBytes, long allowedBytes) {
+        return allowedBytes == 0 ? heapBytes : Math.min(heapBytes, Math.max(LEAST_HEAP_BYTES, allowedBytes));
+    }
+
+    /** FIX sessions' copies of their stored messages are bounded apart. */
+    public long fixSessionsBytes() {
+        return heapBytes / 4;
     }
 
     /** The queues of market data are bounded apart: subscribers share what is in them, and a slow one need not be closed. */

@@ -94,4 +94,12 @@ class MemoryBudgetTest {
         var _ = holder.newMeter().set(bytes);
         return holder;
     }
+
+    @Test
+    void aGatewayCountsOnNoMoreThanItIsAllowed() {
+        assertThat(MemoryBudget.usableBytes(6L << 30, 0)).isEqualTo(6L << 30);
+        assertThat(MemoryBudget.usableBytes(6L << 30, 1 << 30)).isEqualTo(1 << 30);
+        assertThat(MemoryBudget.usableBytes(6L << 30, 1)).isEqualTo(384 << 20);
+        assertThat(MemoryBudget.usableBytes(1 << 30, 6L << 30)).isEqualTo(1 << 30);
+    }
 }

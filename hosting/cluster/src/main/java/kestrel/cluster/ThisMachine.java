@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,8 @@ public final class ThisMachine {
     /** Fills in what the cluster file leaves open, for a process or, with null, for a tool. */
     static Tuning tune(ClusterFile file, @Nullable ProcessSpec process) {
         Tuning tuning = file.tuning();
-        if (process != null && tuning.get(Setting.MEMORY_BYTES) == 0) {
+        // A host's memory is divided for tables. A gateway has none, and would be left too little for its clients.
+        if (process != null && process.role() != Role.GATEWAY && tuning.get(Setting.MEMORY_BYTES) == 0) {
             tuning = tuning.with(Setting.MEMORY_BYTES, MemoryShares.ofThisHost(process, file.members()));
         }
         // A process that waits for a core looks dead.

@@ -60,6 +60,22 @@ class LongWorkTest extends Story {
     }
 
     @Test
+    void aKeyWithNoRateGetsItsOrdersAtAPaceThatAGatewayCanKeep() {
+        FakeClient reader = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1);
+        long[] rows = {0};
+        reader.onReply = reply -> rows[0] +=
+                reply instanceof AccountReply.OrdersPart part ? part.rows().size() : 0;
+        for (int call = 0; call < 100; call++) {
+            reader.call(new AccountCall.ReadOrders(call, ANN, Request.ALL_PAIRS));
+        }
+        venue.run();
+        assertThat(rows[0]).isBetween(250_000L, 270_000L);
+
+        passMillis(400);
+        assertThat(rows[0]).isBetween(340_000L, 380_000L);
+    }
+
+    @Test
     void aListingThatTakesManyTurnsShowsOneMoment() {
         FakeClient reader = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1);
         List<OpenOrder> before = new ArrayList<>();

@@ -3,7 +3,11 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +80,23 @@ class FixAbsentPartitionTest extends FixScene {
                 .send(buy("hit", BOB, 1, 10).replace("|54=1", "|54=2"))
                 .sync();
         copy.expectOnly("150=F|11=even");
+    }
+
+    @Test
+    void aDoorsReadThatNeedsTheShardsIsRefusedAndOthersAreAnswered() {
+        ann.send(buy("even", 2, 1, 10)).expectOnly("150=0");
+        stopPartition();
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        world.host("door").start(platform -> {
+            Client door =
+                    new Client(platform, cluster.blueprint.clientOptions(0).refusesStuckReads(), _ -> {});
+            reads.addAll(List.of(door.balances(2), door.balances(4)));
+            return door;
+        });
+        run(4000);
+
+        assertThat(reads.getLast()).isCompleted();
+        assertThat(reads.getFirst().exceptionNow()).hasMessageStartingWith("results_pending");
     }
 
     @Test

@@ -51,6 +51,21 @@ class FixGapTest extends FixScene {
         assertThat(labelsOf(1)).isEmpty();
     }
 
+    @Test
+    void aTradeCancelDoesNotCallAnOrderOpenThatEndedInTheGap() {
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        copy.logOut();
+        fromDesk(new Request().limit(2, 1, 0, Side.SELL, TimeInForce.GTC, 10, 4));
+        fromDesk(new Request().limit(1, 1, 0, Side.BUY, TimeInForce.IOC, 10, 10));
+        outlastLogs();
+        reverse(1);
+
+        assertThat(copy.logOn(1, "|9002=1").sync())
+                .filteredOn(report -> ScriptedFirm.has(report, "150=H"))
+                .singleElement()
+                .matches(report -> ScriptedFirm.has(report, "39=B|151=0"));
+    }
+
     private void outlastLogs() {
         for (long id = 1; id <= 300; id++) {
             fromDesk(new Request().limit(4, id, 0, Side.BUY, TimeInForce.IOC, 1, 1));

@@ -51,6 +51,8 @@ class FixHindranceTest extends FixScene {
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> true));
         firm("GUARDED").logOn(0, "|9001=60000").send(buy("a", 1, 1, 10)).expectOnly("150=8|58=at_capacity retry=Y");
+        ann.send(buy("b", 1, 1, 10)).expectOnly("150=0");
+        ann.logOn(1, "|9001=60000").expectOnly("148=no_timer|58=account=1 reason=at_capacity");
     }
 
     @ParameterizedTest

@@ -72,6 +72,9 @@ public sealed interface GatewayMessage {
      * @param cursor every report up to here came before this frame; it has no shards without a subscription
      */
     record Status(int impairment, int paceMillis, ReportCursor cursor) implements GatewayMessage {
+        /** What each funds leader that is out of reach adds to the impairment. All else together adds less. */
+        public static final int PARTITION_IMPAIRMENT = 2048;
+
         static final int TYPE = 4;
 
         @Override

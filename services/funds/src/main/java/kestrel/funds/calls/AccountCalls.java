@@ -108,6 +108,7 @@ public final class AccountCalls {
         private @Nullable OrdersAtAMoment orders;
         private ReportCursor cursor = new ReportCursor(0);
         private int index;
+        private int rows;
 
         OrdersAnswer(Caller caller, Throttle throttle, AccountCall.ReadOrders read) {
             this.caller = caller;
@@ -132,12 +133,18 @@ public final class AccountCalls {
             }
             int parts = orders.parts(ROWS_PER_PART);
             List<OpenOrder> some = orders.part(index, ROWS_PER_PART);
+            rows += some.size();
             Reply part = new AccountReply.OrdersPart(read.callId(), index++, parts, cursor, some);
             if (index == parts) {
                 return part;
             }
             outbox.reply(caller, part);
             return null;
+        }
+
+        @Override
+        public int pacedRows() {
+            return rows;
         }
 
         @Override

@@ -25,11 +25,24 @@ public final class ReadQueues {
     /** As much as a turn has, so that the other waiters come between two pieces. */
     private static final int LONG_WORK = 1024;
 
+    /**
+     * A gateway takes far longer to pass a row on than funds takes to read it, and all its replies share one link. So a key gets
+     * 250,000 orders a second, and may run a second ahead.
+     */
+    private static final long NANOS_PER_PACED_ROW = 4000;
+
+    private static final long BURST_NANOS = 1_000_000_000;
+
     @FunctionalInterface
     interface Answer {
         /** Null while there is none yet. */
         @Nullable
         Reply get();
+
+        /** How many rows it has sent that count towards its key's pace, or negative if it is not paced. */
+        default int pacedRows() {
+            return -1;
+        }
 
         /** The read has ended, with or without its reply. */
         default void close() {}
@@ -102,6 +115,7 @@ public final class ReadQueues {
     private final class KeyReads implements Waiters.Waiter {
         private final ArrayDeque<Read> longReads = new ArrayDeque<>();
         private int count;
+        private long pacedUntilNanos;
 
         boolean enqueue(Read read) {
             if (longReads.isEmpty()) {
@@ -116,6 +130,12 @@ public final class ReadQueues {
                 Read head = longReads.element();
                 if (head.isWanted() && context.isCongested(head.caller.origin())) {
                     return false;
+                }
+                if (!head.ended && head.replies.pacedRows() == 0 && pacedUntilNanos > waiters.now() + BURST_NANOS) {
+                    if (!waiters.hasPassed(head.deadline)) {
+                        return false;
+                    }
+                    head.end(new Reply.Failed(head.callId, Reason.OVERLOADED));
                 }
                 if (!head.ended && !head.answer(LONG_WORK)) {
                     waiters.wake();
@@ -182,6 +202,8 @@ public final class ReadQueues {
         private void end(@Nullable Reply reply) {
             ended = true;
             replies.close();
+            key.pacedUntilNanos = Math.max(key.pacedUntilNanos, waiters.now())
+                    + NANOS_PER_PACED_ROW * Math.max(0, replies.pacedRows());
             reads--;
             key.count--;
             if (--connection.reads == 0) {

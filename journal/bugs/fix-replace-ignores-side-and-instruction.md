@@ -6,6 +6,6 @@
 
 **Cause.** The side was checked only against orders that had been reported, and `ExecInst` was never read.
 
-**Fix.** Both get a Reject. The side of another session's order is still not known to the door, and that order keeps it.
+**Fix.** Both get a Reject, and so does post only for an order that is not. The door still does not know these terms of another session's order, which keeps them.
 
 **Test.** `FixNamesTest.aReplaceCannotAskForAnotherSideOrAnInstructionThatTheVenueLacks`.

@@ -29,6 +29,11 @@ final class MassCancels {
         this.store = store;
     }
 
+    /** The same for every copy of the message, and for no other. */
+    static long venueIdOf(Logon logon, Ticket ticket) {
+        return Ids.of(logon.name() + "\1" + ticket.seq + "\1" + ticket.clOrdId);
+    }
+
     boolean isEmpty() {
         return open.isEmpty();
     }
@@ -94,8 +99,7 @@ final class MassCancels {
 
     /** It has begun in time, so its ValidUntilTime no longer counts. */
     private void retry(Ticket ticket, MassCancel mass, long account) {
-        long id =
-                mass.isRenamed(account) ? Ids.of(logon.name() + "\1" + ticket.seq + "\1" + ticket.clOrdId) : ticket.id;
+        long id = mass.isRenamed(account) ? venueIdOf(logon, ticket) : ticket.id;
         part.massCancel(account, id, mass.pair)
                 .with(RequestOptions.NONE.withOnce().withLabel(ticket.clOrdId));
         entry.offerAsItIs(ticket, part);

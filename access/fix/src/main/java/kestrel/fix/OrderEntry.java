@@ -81,7 +81,7 @@ final class OrderEntry {
         this.store = store;
         this.rejects = rejects;
         this.statusRequests = statusRequests;
-        writeAhead = new WriteAhead(store.tape, venue::noteSenders, this::send);
+        writeAhead = new WriteAhead(context, logon, store.tape, venue::noteSenders, this::send);
         cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store);
     }
 
@@ -303,11 +303,14 @@ final class OrderEntry {
 
     private void replace(Fields message, Ticket ticket, RequestOptions options) {
         int row = store.orders.find(ticket.account, ticket.target);
-        Side side = row != NONE
-                ? store.orders.side(row)
-                : store.sent.isOnItsWay(ticket.account, ticket.target)
-                        ? store.sent.get(ticket.account, ticket.target).side
-                        : null;
+        SentOrders.Sent sent = store.sent.isOnItsWay(ticket.account, ticket.target)
+                ? store.sent.get(ticket.account, ticket.target)
+                : null;
+        if (message.has(FIX44Tags.ExecInst)
+                && (row != NONE ? store.orders.mayTake(row) : sent != null && sent.mayTake)) {
+            throw new InvalidField(FIX44Tags.ExecInst, InvalidField.Fault.VALUE);
+        }
+        Side side = row != NONE ? store.orders.side(row) : sent == null ? null : sent.side;
         if (side != null && message.has(FIX44Tags.Side) && side != Terms.side(ticket)) {
             throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
         }

@@ -19,6 +19,7 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -59,7 +60,10 @@ final class OrderTable {
     /** Once the order has another name: a check on the text whose hash its id is. Otherwise zero. */
     private static final int FIRST_NAME = 7;
 
-    private static final int FIELDS = 8;
+    /** One if the order is known not to be post only. */
+    private static final int MAY_TAKE = 8;
+
+    private static final int FIELDS = 9;
 
     /** A label's characters, eight to a field. */
     private static final int LABEL_FIELDS = RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
@@ -186,12 +190,23 @@ final class OrderTable {
     }
 
     void putOrder(long account, long id, int pair, Side side, OrderState state) {
-        putOrder(account, id, pair, side, state, 0);
+        putOrder(account, id, pair, side, state, 0, false);
     }
 
     void putPlaced(Request order, OrderState state) {
         removeOrder(order.account, order.clientOrderId, order.pair);
-        putOrder(order.account, order.clientOrderId, order.pair, order.side, state, 0);
+        putOrder(
+                order.account,
+                order.clientOrderId,
+                order.pair,
+                order.side,
+                state,
+                0,
+                order.tif != TimeInForce.POST_ONLY);
+    }
+
+    boolean mayTake(int row) {
+        return rows.get(row, MAY_TAKE) != 0;
     }
 
     /** Takes the venue's word for an order, and keeps a value that only this table has. */
@@ -203,14 +218,16 @@ final class OrderTable {
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(account, id, order.pair(), order.side(), state, position);
+        putOrder(account, id, order.pair(), order.side(), state, position, false);
         putAlias(account, state.label(), id);
     }
 
-    private void putOrder(long account, long id, int pair, Side side, OrderState state, long listedAt) {
+    private void putOrder(
+            long account, long id, int pair, Side side, OrderState state, long listedAt, boolean placedToTake) {
         int old = find(account, id, pair);
         String oldLabel = old == NONE || !hasAliases ? "" : label(old);
         boolean renamed = old != NONE && hasAliases && !oldLabel.equals(state.label());
+        boolean mayTake = placedToTake || (old != NONE && mayTake(old));
         long firstName = old == NONE ? 0 : rows.get(old, FIRST_NAME);
         if (renamed && firstName == 0 && !oldLabel.isEmpty() && idOf(account, oldLabel) == id) {
             firstName = checkOf(oldLabel);
@@ -224,6 +241,7 @@ final class OrderTable {
         rows.set(row, VALUE, state.filledValue());
         rows.set(row, LISTED_AT, listedAt);
         rows.set(row, FIRST_NAME, firstName);
+        rows.set(row, MAY_TAKE, mayTake ? 1 : 0);
         putLabel(account, key, state.label());
         log(row);
         if (renamed) {

@@ -11,6 +11,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class SentOrders {
         int pair;
         Side side = Side.BUY;
         long quantity;
+        boolean mayTake;
 
         private int undecidedCopies;
         /** By {@link #mark}. An order from an earlier connection may have been accepted at any time before. */
@@ -61,6 +63,7 @@ final class SentOrders {
         sent.pair = order.pair;
         sent.side = order.side;
         sent.quantity = order.quantity;
+        sent.mayTake = order.tif != TimeInForce.POST_ONLY;
         return sent;
     }
 

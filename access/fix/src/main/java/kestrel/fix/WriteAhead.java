@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import kestrel.client.RemoteTape;
 import kestrel.protocol.Action;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class WriteAhead {
     private static final int MAX_SPARES = 256;
 
+    /** How long a mass cancel waits for a tape in another partition, which may be away while the account's is not. */
+    private static final long MASS_CANCEL_PATIENCE_NANOS = 500_000_000;
+
     /** A request, or else an action. Reused. */
     private static final class Held {
         final Request request = new Request();
         long position;
+        long sinceNanos;
 
         @Nullable
         Ticket ticket;
@@ -28,13 +34,22 @@ final class WriteAhead {
         Runnable action;
     }
 
+    private final SessionContext context;
+    private final Logon logon;
     private final Tape tape;
     private final LongSupplier sendersEnd;
     private final BiConsumer<Ticket, Request> sender;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private final ArrayDeque<Held> spares = new ArrayDeque<>();
 
-    WriteAhead(Tape tape, LongSupplier sendersEnd, BiConsumer<Ticket, Request> sender) {
+    WriteAhead(
+            SessionContext context,
+            Logon logon,
+            Tape tape,
+            LongSupplier sendersEnd,
+            BiConsumer<Ticket, Request> sender) {
+        this.context = context;
+        this.logon = logon;
         this.sendersEnd = sendersEnd;
         this.tape = tape;
         this.sender = sender;
@@ -50,6 +65,7 @@ final class WriteAhead {
         Held next = hold(isRecorded ? tape.end() : 0);
         next.ticket = ticket;
         next.request.copyFrom(request);
+        next.sinceNanos = request.action == Action.MASS_CANCEL ? context.nanos() : 0;
     }
 
     /** Runs the action as soon as nothing is held before it. */
@@ -62,9 +78,7 @@ final class WriteAhead {
     }
 
     void release() {
-        while (!held.isEmpty()
-                && tape.precedes(
-                        Math.max(held.element().position, sendersEnd.getAsLong()), held.element().request.account)) {
+        while (!held.isEmpty() && (isDue(held.element()) || goesUnrecorded(held.element()))) {
             Held next = held.remove();
             if (next.action == null) {
                 sender.accept(requireNonNull(next.ticket), next.request);
@@ -82,6 +96,27 @@ final class WriteAhead {
     /** The requests stay undecided, so the next connection asks for them again. */
     void drop() {
         held.clear();
+    }
+
+    private boolean isDue(Held next) {
+        return tape.precedes(Math.max(next.position, sendersEnd.getAsLong()), next.request.account);
+    }
+
+    /** One that the tape may never have takes an id of the venue's, or its copy would be called a duplicate although it has acted. */
+    private boolean goesUnrecorded(Held next) {
+        Ticket ticket = next.ticket;
+        Listing listing = context.markets().listing();
+        if (ticket == null
+                || next.request.action != Action.MASS_CANCEL
+                || context.nanos() - next.sinceNanos < MASS_CANCEL_PATIENCE_NANOS
+                || listing.partitionOf(next.request.account) == RemoteTape.partitionOf(logon.name(), listing)
+                || sendersEnd.getAsLong() > tape.durable()) {
+            return false;
+        }
+        if (!ticket.mayHaveActed) {
+            next.request.clientOrderId = MassCancels.venueIdOf(logon, ticket);
+        }
+        return true;
     }
 
     private Held hold(long position) {

@@ -100,6 +100,19 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
+    void aMassCancelActsAlthoughTheSessionIsStoredThere() {
+        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
+        firm.send(buy("even", 2, 1, 10)).expectOnly("150=0");
+        stopPartition();
+        firm.send(massCancel("KILL"));
+        await(cluster::isLive);
+        run(1000);
+        assertThat(labelsOf(2)).isEmpty();
+
+        assertThat(firm.logOn(1, "|9002=2").sync()).anyMatch(report -> ScriptedFirm.has(report, "35=r|531=7"));
+    }
+
+    @Test
     void aSessionThatIsStoredThereIsToldSo() {
         stopPartition();
         storedIn(1, "KESTREL").dial(0, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");

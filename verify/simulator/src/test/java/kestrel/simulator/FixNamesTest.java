@@ -249,5 +249,8 @@ class FixNamesTest extends FixScene {
     void aReplaceCannotAskForAnotherSideOrAnInstructionThatTheVenueLacks() {
         ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "11") + "|54=2").expectOnly("35=3|371=54", "150=0");
         ann.send(replace("c", "a", 1, "11") + "|18=G").expectOnly("35=3|371=18");
+        ann.logOn(1, "").send(replace("d", "a", 1, "11") + "|18=6").expectOnly("35=3|371=18");
+        ann.send(buy("p", 1, 10, 10) + "|18=6").expectOnly("150=0");
+        ann.send(replace("q", "p", 1, "11") + "|18=6").expectOnly("150=5");
     }
 }

@@ -9,7 +9,8 @@ the end of the growing file unreadable in the same way, and funds never archived
 **Cause.** To change a part of a page the kernel first reads it, so a header or an end of a file never reached the sector. And only data folders took a failed read for damage: the archive
 took it for storage that is away.
 
-**Fix.** `ChannelFile` repeats a failed write as one of whole pages, and then gives the file its size back. Processes open an archive's folder as they do their data folders.
+**Fix.** `ChannelFile` repeats a failed write as one of whole pages, and then gives the file its size back. Processes open an archive's folder as they do their data folders, and so does `restore`,
+which then goes on from another archive, or stops there and says that there is a gap.
 
 Two leads from reading the same fix were real too. A read that failed only once made an intact snapshot look like another release's, which ended the process; it is now read again.
 And searches of the ledger did not check that each block follows the one before, so a recycled file's old entries could have passed where a write was lost.

@@ -7,9 +7,11 @@ And as soon as a bucket was named, it left out every archive, although a host's 
 
 **Cause.** Only settlement's archive counted, since an archive of the funds log may lack its start for good. A bucket was taken to hold everything from the moment that it was named.
 
-**Fix.** A member is whole once it has read back its archive from the last backup on, and can write to it. With `archive_funds_log` it is judged as settlement is, which now
+**Fix.** A member is whole once it has read back its archive from the last backup on, and can write to it. With `archive_funds_log` it is also judged as settlement is, which now
 [allows for a gap that nobody can fill](gap-in-the-archive-blocked-every-move.md). A bucket excuses the wait only where the command sees that the host's folder has no segments.
 
-**Tests.** `WholeCopiesTest.aBackupDoesNotMakeAnUnmountedArchivePassForTheStorage` and `BucketArchiveTest.aTwinMayNotGoWhileItsFolderHasWhatTheBucketLacks`.
+A model tester broke the first version by turning that setting on one member at a time: the others had no archive, and so could not say that they lacked its start. They now answer from their logs.
+
+**Tests.** `ArchivingTest`, `WholeCopiesTest.aBackupDoesNotMakeAnUnmountedArchivePassForTheStorage` and `BucketArchiveTest.aTwinMayNotGoWhileItsFolderHasWhatTheBucketLacks`.
 
 **Cost.** `ready-to-stop` waits until the other members have read their archives since their own starts. `restart` does not.

@@ -70,6 +70,11 @@ public final class FolderDisk implements Disk {
         return new FolderDisk(root, Set.of(READ), true, false);
     }
 
+    /** As {@link #ofCopies}, for a reader that goes on from another copy, or says where it stopped. */
+    public static FolderDisk readOnlyCopies(Path root) {
+        return new FolderDisk(root, Set.of(READ), true, true);
+    }
+
     /** Only for files that nobody would miss. Their writes stay in the page cache, and out of the way of real logs. */
     public static FolderDisk unsynced(Path root) {
         return new FolderDisk(root, Set.of(READ, WRITE), false, false);

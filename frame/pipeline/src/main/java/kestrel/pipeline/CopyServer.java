@@ -16,6 +16,7 @@ import kestrel.platform.DiskFile;
 import kestrel.platform.Worker;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** Gives other copies, and tools, pieces of this process's logs and snapshots. An empty answer means "not here". */
 final class CopyServer {
@@ -108,16 +109,23 @@ final class CopyServer {
 
     private void tellIfLacking(Store<?> store, Cursor from, Encoder out, Consumer<Encoder> answer) {
         Log log = store.log();
-        if (store.archiver == null || log == null || !store.wholeness().hasLog()) {
-            send(out, answer);
-            return;
-        }
-        store.archiver.lookPast(from, log, remains -> {
+        Consumer<@Nullable Remains> tell = remains -> {
             if (remains != null) {
                 remains.write(out.u8(LACKING));
             }
             send(out, answer);
-        });
+        };
+        if (log == null || !store.wholeness().hasLog() || from.position() >= log.start()) {
+            tell.accept(null);
+        } else if (store.archiver != null) {
+            store.archiver.lookPast(from, log, tell);
+        } else {
+            // The archiving of a funds log is turned on one member at a time.
+            long start = log.start();
+            host.readWorker.submit(
+                    () -> Optional.ofNullable(log.segments().startCursor(start)),
+                    first -> tell.accept(first.map(next -> new Remains(0, next)).orElse(null)));
+        }
     }
 
     private static void readForArchive(Store<?> store, Cursor from, long limit, Block into, Consumer<Boolean> done) {

@@ -534,7 +534,8 @@ public final class Store<M extends StateMachine> {
         if (!scrubber.isWhole() || !schedule.hasFirst()) {
             return scrubber.hasHole() ? Wholeness.LOG_HOLE : Wholeness.LOG_UNCHECKED;
         }
-        return archiver != null ? archiver.wholeness(log) : owner.shippedWholeness(log);
+        Wholeness shipped = owner.shippedWholeness(log);
+        return archiver != null && shipped.isWhole() ? archiver.wholeness(log) : shipped;
     }
 
     /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */

@@ -65,7 +65,7 @@ public final class ArchivePlace {
             if (Files.exists(note)
                     && Files.isDirectory(Path.of(Files.readString(note).stripTrailing()))) {
                 String folder = Files.readString(note).stripTrailing();
-                found.put(folder, FolderDisk.readOnly(Path.of(folder)));
+                found.put(folder, FolderDisk.readOnlyCopies(Path.of(folder)));
             }
         } catch (IOException e) {
             throw CommandException.cannot("read", note, e);
@@ -82,7 +82,7 @@ public final class ArchivePlace {
     public static Map.Entry<String, Disk> named(Path path, ClusterFolder backup) {
         if (Files.isDirectory(path)) {
             Path meant = HistoryFolders.meant(path, backup.file().history());
-            return Map.entry(meant.toString(), FolderDisk.readOnly(meant));
+            return Map.entry(meant.toString(), FolderDisk.readOnlyCopies(meant));
         }
         return Map.entry(
                 path.toString(),

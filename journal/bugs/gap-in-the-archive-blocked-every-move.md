@@ -3,7 +3,7 @@
 Found by reading, by the model that made [settlement's archive count](settlement-was-whole-without-the-old-ledger.md).
 
 **How it showed.** With a segment lost from every archive, no twin was ever whole, so `ready-to-stop` and moves of settlement waited for ever. Nothing after the gap was checked or copied either.
-Two archives that were damaged at different places of one file stayed so.
+Two archives whose damaged places in one file alternated stayed so. With one place each, the later one was mended first.
 
 **Cause.** The check stopped at the first gap until it was filled. A patch must cover the rest of its file, and took all of that from one other copy.
 

@@ -126,7 +126,8 @@ class ArchivingTest {
         stop();
         String file = ofA.files("ledger").get(1);
         ofA.flipBit(file, Segments.HEADER_BYTES + 100, 0);
-        ofB.flipBit(file, Segments.HEADER_BYTES + 400, 0);
+        ofB.flipBit(file, Segments.HEADER_BYTES + 250, 0);
+        ofA.flipBit(file, Segments.HEADER_BYTES + 400, 0);
 
         start(false);
         awaitAll(Wholeness.WHOLE);

@@ -14,6 +14,9 @@ therefore summed by sign. In a chunk that mixes deposits and withdrawals, each w
 What an earlier release left on its way to the ledger was never counted so. When the rules begin, funds notes how many movements each lane has
 made, and settles that many in the old way. The reducer ends its sums at that place. The audit follows the same count.
 
+The first version guarded those earlier proceeds by the net `unsettled` alone. A second model tester withdrew them in steps, since each withdrawal now lowers that figure.
+So the amounts that are unsettled when the rules begin are kept apart, until the ledger has them.
+
 **Not taken.** Holding every withdrawal until settlement has caught up needs no new state, but would stop those of money that settled long ago.
 
 **Cost.** 8 bytes for each balance, so the largest heap is 25 GiB and not 24. One more row is written for each credit, and the funds log has a

@@ -245,6 +245,7 @@ public final class FundsState {
         rules.begin(rulebook);
         if (!countedAll && rules.countAllUnsettled() && listing != null) {
             lanes.endEarlier(listing.lanes());
+            balances.keepEarlierUnsettled();
         }
     }
 
@@ -441,13 +442,16 @@ public final class FundsState {
     /** The units are a sum of postings of one sign, and of movements that were all made under the same rules. */
     void settle(int lane, int balance, long units) {
         boolean isEarlier = lanes.earlierLeft(lane) > 0;
+        if (isEarlier && lane == listing().transferLane()) {
+            return;
+        }
         if (!isEarlier && units > 0) {
             balances.addCredits(balance, -units);
+        } else if (isEarlier && rules.countAllUnsettled()) {
+            balances.settleEarlier(balance, units);
         }
-        if (!isEarlier || lane != listing().transferLane()) {
-            balances.settle(balance, units);
-            lanes.addUnsettled(lane, balance, -units);
-        }
+        balances.settle(balance, units);
+        lanes.addUnsettled(lane, balance, -units);
     }
 
     void transfer(int batch, long account, int asset, long units) {

@@ -40,6 +40,9 @@ public final class Balances {
     /** By balance, all that it has received and the ledger lacks. Unlike in its unsettled amount, no payment hides any. */
     private final LongArray credits;
 
+    /** By balance, the net amount that is unsettled from an earlier release, which counted no credits. It wraps. */
+    private final LongArray earlierUnsettled;
+
     private final Carries carries;
 
     /** By asset, as far as they have been used. It is no part of the state. */
@@ -52,6 +55,7 @@ public final class Balances {
         carries = new Carries(memory);
         addedRoom = memory.addedIn(Rulebook.V0_5).newArray();
         credits = memory.addedIn(Rulebook.V0_5).newArray();
+        earlierUnsettled = memory.addedIn(Rulebook.V0_5).newArray();
     }
 
     public Lookahead lookahead() {
@@ -104,13 +108,23 @@ public final class Balances {
     }
 
     public long withdrawable(int slot) {
-        long carry = carries.of(slot, UNSETTLED);
-        if (slot == NONE || carry > 0 || carries.of(slot, CREDITS) > 0) {
+        if (slot == NONE || carries.of(slot, UNSETTLED) > 0 || carries.of(slot, CREDITS) > 0) {
             return 0;
         }
-        // The unsettled amount is the larger only through trades that an earlier release took.
-        long unsettled = carry < 0 ? 0 : Math.max(0, balances.get(slot, UNSETTLED));
-        return available(slot) - Math.max(credits.get(slot), unsettled);
+        return Math.max(0, available(slot) - credits.get(slot)) - Math.max(0, earlierUnsettled.get(slot));
+    }
+
+    /** Notes what is unsettled as credits begin to be counted. */
+    public void keepEarlierUnsettled() {
+        for (int slot = 1; slot < balances.slotLimit(); slot++) {
+            if (balances.get(slot, UNSETTLED) != 0) {
+                earlierUnsettled.set(slot, balances.get(slot, UNSETTLED));
+            }
+        }
+    }
+
+    public void settleEarlier(int slot, long units) {
+        earlierUnsettled.set(slot, earlierUnsettled.get(slot) - units);
     }
 
     public long netDeposits(int asset) {

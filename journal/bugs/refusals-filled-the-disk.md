@@ -13,12 +13,15 @@ Each key is charged for the bytes that it logged beyond its cancels. All keys to
 waits. A gateway's own questions log nothing, so its lease holds.
 
 The first version let the timer of a connected client fire while its renewal waited for the next serving. A timer now does not fire while its key has anything held back,
-so that of a dead client is late for as long as its key stays in debt.
+unless that is of another connection in debt.
+It also charged keys alone. A second model tester showed that one FIX session, whose rejects all go to its tape, then shut out every cancel of its key. So the debt is now each
+connection's, and a key as a whole is stopped only once it owes ten minutes of the rate. And it refused orders when the next snapshot would pass seven eighths of the budget, which a simulated
+venue with large snapshots never got below again.
 
 **Not taken.** Leaving refusals out of the log, or dropping the requests, breaks the promises about resends and about the order of a session's requests. One pace for all keys
 lets one that logs much hold up the cancels of all.
 
-**Cost.** While rations hold, every answer of that partition can take half a second, cancels do not go ahead of their connection's other requests, and a key that floods
-waits longer. The log still grows by up to 50 MB a day, for which the last sixteenth of the default budget lasts about three weeks. Only the leader's own disk is looked at.
+**Cost.** While rations hold, every answer of that partition can take half a second, cancels do not go ahead of their connection's other requests, and a connection that floods
+waits longer, its own cancels included. The log still grows by up to 50 MB a day, for which the last sixteenth of the default budget lasts about three weeks. Only the leader's own disk is looked at.
 
 **Test.** `FullBudgetTest` in the simulator, `RationsTest` and `DiskUseTest`.

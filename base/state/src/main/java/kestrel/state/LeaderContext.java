@@ -68,8 +68,8 @@ public interface LeaderContext {
     @Nullable
     Reason pressure();
 
-    /** Whether the frame is holding some of the key's messages back for want of disk. A timer's renewal may be among them. */
-    default boolean isRationing(long keyTag) {
+    /** Whether, for want of disk, the frame holds back messages of this connection, or others of the key for a moment. A timer's renewal may be among them. */
+    default boolean isRationing(long keyTag, int origin, long connection) {
         return false;
     }
 

@@ -17,7 +17,8 @@ class DiskUseTest {
         "12000, 0, 8000, false, , three quarters are free to use",
         "12001, 0, 8000, true, , refusals are not rationed at once",
         "13500, 0, 8000, true, 1500, a sixteenth is kept for cancels",
-        "10000, 4001, 8000, true, 999, the next snapshot must fit",
+        "10000, 6001, 8000, true, 0, the next snapshot must fit",
+        "10000, 6000, 8000, false, , and nothing is refused while it does",
         "11000, 0, 2500, true, 1500, the device can be the tighter bound",
         "5000, 0, 2500, false, , unless something else has filled it"
     })

@@ -160,8 +160,9 @@ final class Decider implements LeaderContext {
     }
 
     @Override
-    public boolean isRationing(long keyTag) {
-        return round.rationedKeys.contains(keyTag);
+    public boolean isRationing(long keyTag, int origin, long connection) {
+        return round.rationedKeys.contains(keyTag)
+                || round.rationedConnections.contains(FairQueue.idOf(origin, connection));
     }
 
     @Override

@@ -62,16 +62,6 @@ final class FairQueue {
             return message;
         }
 
-        /** From the part that has the turn, which keeps it until it is empty. */
-        Message takeOn() {
-            Message message = turns.element().take();
-            bytes -= message.weight;
-            if (turns.element().bytes == 0) {
-                parts.remove(turns.remove().id);
-            }
-            return message;
-        }
-
         private Message takeInTurn() {
             while (turns.element().creditBytes <= 0) {
                 turns.element().creditBytes += CREDIT_BYTES;
@@ -108,7 +98,7 @@ final class FairQueue {
         int requests = RequestRun.isNext(message) ? run.checkMessage(message) : 0;
         copy.weight = Math.max(copy.length, requests * LEAST_REQUEST_BYTES);
         Line key = all.part(sender.keyTag());
-        Line connection = key.part((long) origin << 40 ^ sender.connection);
+        Line connection = key.part(idOf(origin, sender.connection));
         connection.messages.add(copy);
         connection.bytes += copy.weight;
         key.bytes += copy.weight;
@@ -124,26 +114,45 @@ final class FairQueue {
         return all.turns.stream().mapToLong(key -> key.id).toArray();
     }
 
-    boolean has(long keyTag) {
-        return all.parts.containsKey(keyTag);
+    /** Those of a key that has something waiting, in turn, as {@link #idOf} names them. */
+    long[] connectionsOf(long keyTag) {
+        return all.parts.get(keyTag).turns.stream()
+                .mapToLong(connection -> connection.id)
+                .toArray();
     }
 
-    /** As {@link #take}, for a key that has some, one connection after another. */
-    Message takeOf(long keyTag) {
+    static long idOf(int origin, long connection) {
+        return (long) origin << 40 ^ connection;
+    }
+
+    boolean has(long keyTag, long connection) {
         Line key = all.parts.get(keyTag);
-        Message message = key.takeOn();
+        return key != null && key.parts.containsKey(connection);
+    }
+
+    /** As {@link #take}, for a connection that has some. */
+    Message takeOf(long keyTag, long connection) {
+        Line key = all.parts.get(keyTag);
+        Line line = key.parts.get(connection);
+        Message message = line.messages.remove();
+        line.bytes -= message.weight;
+        key.bytes -= message.weight;
         all.bytes -= message.weight;
+        if (line.bytes == 0) {
+            key.turns.remove(key.parts.remove(connection));
+        }
         if (key.bytes == 0) {
             all.turns.remove(all.parts.remove(keyTag));
         }
         return recycled(message);
     }
 
-    /** Has {@link #takeOf} go on with the key's next connection. */
-    void passTurn(long keyTag) {
-        Line key = all.parts.get(keyTag);
-        if (key != null) {
-            key.turns.add(key.turns.remove());
+    /** Puts the connection behind its key's others. */
+    void passTurn(long keyTag, long connection) {
+        if (has(keyTag, connection)) {
+            Line key = all.parts.get(keyTag);
+            key.turns.remove(key.parts.get(connection));
+            key.turns.add(key.parts.get(connection));
         }
     }
 

@@ -68,17 +68,20 @@ final class Inbox {
         return behind.keys();
     }
 
-    boolean has(long keyTag) {
-        return behind.has(keyTag);
+    long[] connectionsOf(long keyTag) {
+        return behind.connectionsOf(keyTag);
     }
 
-    /** See {@link FairQueue#takeOf}. */
-    Decoder takeOf(long keyTag) {
-        return noteTaken(behind.takeOf(keyTag));
+    boolean has(long keyTag, long connection) {
+        return behind.has(keyTag, connection);
     }
 
-    void passTurn(long keyTag) {
-        behind.passTurn(keyTag);
+    Decoder takeOf(long keyTag, long connection) {
+        return noteTaken(behind.takeOf(keyTag, connection));
+    }
+
+    void passTurn(long keyTag, long connection) {
+        behind.passTurn(keyTag, connection);
     }
 
     boolean isFlooded() {

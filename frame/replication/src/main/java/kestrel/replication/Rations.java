@@ -2,12 +2,13 @@ package kestrel.replication;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 
 /**
  * Keeps a log that cannot be trimmed within its disk. Every answer takes a logged batch, and a refusal a record too, so refusing
  * orders only slows the log's growth. With little room left, requests are therefore decided in <em>servings</em>, up to half a
- * second apart, in which a session's refusals share one record. Each key is charged for what it has logged beyond its cancels,
- * and one that is in debt waits.
+ * second apart, in which a session's refusals share one record. Each connection is charged for what it has logged beyond its cancels,
+ * and one that is in debt waits. Keys earn equal parts.
  */
 final class Rations {
     /** The room falls to a third in this time, at the most. */
@@ -23,8 +24,25 @@ final class Rations {
     private static final long EMPTY_BATCH_BYTES = 40;
     private static final double SECOND_NANOS = 1e9;
 
-    /** In bytes, by key tag. */
-    private final Map<Long, Double> debts = new TreeMap<>();
+    /** What a key may owe through connections that each owe little, in nanoseconds of the whole rate. */
+    private static final long OVERDRAFT_NANOS = 600_000_000_000L;
+
+    /** What one key's connections owe, in bytes. */
+    private static final class Debts {
+        final Map<Long, Double> byConnection = new TreeMap<>();
+        double total;
+
+        void repay(double bytes) {
+            double each = fairShare(bytes, byConnection.values().stream().mapToDouble(Double::doubleValue));
+            byConnection.replaceAll((_, debt) -> debt - each);
+            byConnection.values().removeIf(debt -> debt <= 0);
+            total = byConnection.values().stream()
+                    .mapToDouble(Double::doubleValue)
+                    .sum();
+        }
+    }
+
+    private final Map<Long, Debts> byKey = new TreeMap<>();
 
     private double bytesPerNano;
     private long servedAtNanos;
@@ -33,31 +51,49 @@ final class Rations {
     /** Begins a serving, with this much room left. */
     void serve(long nowNanos, long roomBytes) {
         bytesPerNano = Math.max(LEAST_BYTES_PER_SECOND, roomBytes / LASTS_SECONDS) / SECOND_NANOS;
-        double repaid =
-                Math.max(0, (nowNanos - servedAtNanos) * bytesPerNano - EMPTY_BATCH_BYTES) / Math.max(1, debts.size());
-        debts.replaceAll((_, debt) -> debt - repaid);
-        debts.values().removeIf(debt -> debt <= 0);
+        double earned = Math.max(0, (nowNanos - servedAtNanos) * bytesPerNano - EMPTY_BATCH_BYTES);
+        double each = fairShare(earned, byKey.values().stream().mapToDouble(debts -> debts.total));
+        byKey.values().forEach(debts -> debts.repay(each));
+        byKey.values().removeIf(debts -> debts.byConnection.isEmpty());
         servedAtNanos = nowNanos;
     }
 
-    boolean allows(long keyTag) {
-        return debts.getOrDefault(keyTag, 0.0) <= bytesPerNano * LONGEST_GAP_NANOS;
+    boolean allows(long keyTag, long connection) {
+        Debts debts = byKey.get(keyTag);
+        return debts == null
+                || (debts.total <= bytesPerNano * OVERDRAFT_NANOS
+                        && debts.byConnection.getOrDefault(connection, 0.0) <= bytesPerNano * LONGEST_GAP_NANOS);
     }
 
-    void charge(long keyTag, long bytes) {
+    void charge(long keyTag, long connection, long bytes) {
         if (bytes > 0) {
-            debts.merge(keyTag, (double) bytes, Double::sum);
+            Debts debts = byKey.computeIfAbsent(keyTag, _ -> new Debts());
+            debts.byConnection.merge(connection, (double) bytes, Double::sum);
+            debts.total += bytes;
         }
     }
 
     /** The next is due once all that is owed has been earned. */
     void endServing() {
         double owed = EMPTY_BATCH_BYTES
-                + debts.values().stream().mapToDouble(Double::doubleValue).sum();
+                + byKey.values().stream().mapToDouble(debts -> debts.total).sum();
         dueAtNanos = servedAtNanos + Math.clamp((long) (owed / bytesPerNano), SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
     }
 
     long dueAtNanos() {
         return dueAtNanos;
+    }
+
+    /** The most that any one debt gets of the bytes, if what the small ones leave goes to the others. */
+    private static double fairShare(double bytes, DoubleStream debts) {
+        double[] rising = debts.sorted().toArray();
+        double left = bytes;
+        for (int i = 0; i < rising.length; i++) {
+            if (rising[i] * (rising.length - i) > left) {
+                return left / (rising.length - i);
+            }
+            left -= rising[i];
+        }
+        return bytes;
     }
 }

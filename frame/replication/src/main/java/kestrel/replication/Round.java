@@ -51,6 +51,9 @@ final class Round {
 
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
+
+    // The connections with messages that wait for rations, and the keys of those that are not in debt.
+    final LongHashSet rationedConnections = new LongHashSet();
     final LongHashSet rationedKeys = new LongHashSet();
 
     // What came of it.

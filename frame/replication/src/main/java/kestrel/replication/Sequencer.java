@@ -1,7 +1,6 @@
 package kestrel.replication;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import kestrel.pipeline.health.DiskUse;
@@ -44,8 +43,8 @@ final class Sequencer {
 
     private static final int LARGE_ROUND_BYTES = 2048;
 
-    /** The most that a serving of {@link Rations} decides, and the part that a key is charged for at once. */
-    private static final int SERVING_BYTES = 512 * 1024;
+    /** The most portions that a serving of {@link Rations} decides. Each is of one connection, which is then charged. */
+    private static final int SERVING_PORTIONS = 512;
 
     private static final int PORTION_BYTES = 4096;
 
@@ -278,7 +277,7 @@ final class Sequencer {
         }
     }
 
-    /** Decides each key's requests apart, to see what they cost, and seals them together. */
+    /** Decides each connection's requests apart, to see what they cost, and seals them together. */
     private void serveRations(long nowNanos) {
         rations.serve(nowNanos, group.host.roomForRefusals());
         while (inbox.hasAnyAhead()) {
@@ -287,20 +286,38 @@ final class Sequencer {
         runAlone(nowNanos);
         long[] keys = inbox.keys();
         for (long key : keys) {
-            long downTo = inbox.bytes() - SERVING_BYTES / keys.length;
-            while (inbox.has(key) && rations.allows(key) && inbox.bytes() >= downTo) {
-                while (inbox.has(key) && filling.inputs.size() < PORTION_BYTES && inbox.bytes() >= downTo) {
-                    fill(inbox.takeOf(key));
+            long left = Math.max(1, SERVING_PORTIONS / keys.length);
+            for (long connection : inbox.connectionsOf(key)) {
+                for (; left > 0 && inbox.has(key, connection) && rations.allows(key, connection); left--) {
+                    servePortion(key, connection, nowNanos);
+                    inbox.passTurn(key, connection);
                 }
-                long version = decidedVenue.version();
-                int cost = runAlone(nowNanos);
-                // An operator's action logs the whole venue, and may be what ends the shortage.
-                rations.charge(key, decidedVenue.version() == version ? cost : 0);
             }
-            inbox.passTurn(key);
         }
         rations.endServing();
         sealNow();
+    }
+
+    private void servePortion(long key, long connection, long nowNanos) {
+        long downTo = inbox.bytes() - PORTION_BYTES;
+        while (inbox.has(key, connection) && inbox.bytes() > downTo) {
+            fill(inbox.takeOf(key, connection));
+        }
+        long version = decidedVenue.version();
+        int cost = runAlone(nowNanos);
+        // An operator's action logs the whole venue, and may be what ends the shortage.
+        rations.charge(key, connection, decidedVenue.version() == version ? cost : 0);
+    }
+
+    private void noteRationed(Round round) {
+        for (long key : inbox.keys()) {
+            for (long connection : inbox.connectionsOf(key)) {
+                round.rationedConnections.add(connection);
+                if (rations.allows(key, connection)) {
+                    round.rationedKeys.add(key);
+                }
+            }
+        }
     }
 
     private int runAlone(long nowNanos) {
@@ -369,8 +386,9 @@ final class Sequencer {
         census.copyLive(round.liveShards);
         replies.findCongested(round.congestedOrigins);
         round.rationedKeys.clear();
+        round.rationedConnections.clear();
         if (holdsTimers) {
-            Arrays.stream(inbox.keys()).forEach(round.rationedKeys::add);
+            noteRationed(round);
         }
         long saved = Math.min(log.commit(), log.log.durable());
         round.pressure = census.isShortOfDisk()

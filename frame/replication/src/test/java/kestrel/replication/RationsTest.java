@@ -10,21 +10,36 @@ class RationsTest {
     private static final long LIGHT = 2;
 
     @Test
+    void newConnectionsBuyAKeyOnlyASmallPartOfTheRoom() {
+        Rations rations = new Rations();
+        rations.serve(0, 1 << 30);
+        long connections = 0;
+        while (rations.allows(HEAVY, connections)) {
+            rations.charge(HEAVY, connections++, 30_000);
+        }
+        assertThat(connections * 30_000).isLessThan((1 << 30) / 64);
+    }
+
+    @Test
     void aKeyThatLogsAllItCanForADayStaysWithinTheRoomAndHoldsUpNoOther() {
         Rations rations = new Rations();
         long room = 1 << 30;
         for (long now = 0; now < Duration.ofDays(1).toNanos(); now = rations.dueAtNanos()) {
             rations.serve(now, room);
-            while (rations.allows(HEAVY)) {
-                rations.charge(HEAVY, 30_000);
+            while (rations.allows(HEAVY, 1)) {
+                rations.charge(HEAVY, 1, 30_000);
                 room -= 30_000;
             }
-            assertThat(rations.allows(LIGHT)).isTrue();
-            rations.charge(LIGHT, 16);
-            room -= 56;
+            assertThat(rations.allows(LIGHT, 2)).isTrue();
+            assertThat(rations.allows(HEAVY, 3))
+                    .as("the key's other connection")
+                    .isTrue();
+            rations.charge(LIGHT, 2, 16);
+            rations.charge(HEAVY, 3, 16);
+            room -= 72;
             rations.endServing();
             assertThat(rations.dueAtNanos() - now).isLessThanOrEqualTo(Rations.LONGEST_GAP_NANOS);
         }
-        assertThat(room).isBetween((1L << 30) / 8, (1L << 30) / 2);
+        assertThat(room).isBetween((1L << 30) / 8, (1L << 30) / 6);
     }
 }

@@ -100,7 +100,9 @@ class UnsettledTest extends Story {
         assertThat(venue.balance(BOB, USD)).isEqualTo(new Balance(BOB, USD, 737, 0, 707));
         assertThat(withdraws(BOB, 31)).isFalse();
         assertThat(withdraws(BOB, 30)).isTrue();
-        assertThat(withdraws(BOB, 1)).as("a withdrawal frees no earlier proceeds").isFalse();
+        assertThat(withdraws(BOB, 1))
+                .as("a withdrawal frees no earlier proceeds")
+                .isFalse();
         venue.settlementStopped = false;
         assertThat(withdraws(BOB, 707)).isTrue();
     }

@@ -17,7 +17,7 @@ public record DiskUse(long heldBytes, long nextSnapshotBytes, long freeBytes, lo
 
     /** Whether no more orders may be added to its logs. */
     public boolean isShort() {
-        return heldBytes > sixteenths(12) || heldBytes + nextSnapshotBytes > sixteenths(14) || fillsDevice();
+        return heldBytes > sixteenths(12) || heldBytes + nextSnapshotBytes > sixteenths(16) || fillsDevice();
     }
 
     /** {@link #AMPLE} until refusals have gone on for a while, and then what they may still take. The rest is for cancels. */

@@ -23,6 +23,7 @@ import kestrel.protocol.funds.Reply;
 import kestrel.state.Deadlines;
 import kestrel.state.LeaderContext;
 import kestrel.state.Memory;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,8 @@ public final class DisconnectTimers {
     private final Waiters clock;
     private final Deadlines deadlines = new Deadlines(new Memory());
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
+    /** By timer, who last set it in this term. */
+    private final Int2ObjectHashMap<Caller> renewers = new Int2ObjectHashMap<>();
 
     /** Due, and set aside for one turn while their accounts' orders are searched for or wait to be sent, or while a renewal may be held back. */
     private final IntArrayList searching = new IntArrayList();
@@ -138,6 +141,7 @@ public final class DisconnectTimers {
             }
             deadlines.remove(timer, 0);
             unanswered.putLast(timer, context.stampFloor());
+            renewers.put(timer, caller);
         }
         return new AccountReply.TimerSet(call.callId(), answer);
     }
@@ -160,7 +164,7 @@ public final class DisconnectTimers {
             if (!state.owns(account)) {
                 // It runs on in the partition that has the account now.
                 stop(timer);
-            } else if (!context.isRationing(timers.keyTag(timer)) && removals.isReady(account, Request.ALL_PAIRS)) {
+            } else if (!mayBeRenewed(timer) && removals.isReady(account, Request.ALL_PAIRS)) {
                 queues.refuseWaitingOrders(account);
                 int sent = removals.removeAll(account, Request.ALL_PAIRS, Removal.DISCONNECT);
                 left -= sent;
@@ -192,6 +196,12 @@ public final class DisconnectTimers {
             return Reason.AT_CAPACITY;
         }
         return throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
+    }
+
+    private boolean mayBeRenewed(int timer) {
+        Caller last = renewers.get(timer);
+        return context.isRationing(
+                timers.keyTag(timer), last == null ? -1 : last.origin(), last == null ? 0 : last.connection());
     }
 
     private void schedule(int timer, long extraNanos) {

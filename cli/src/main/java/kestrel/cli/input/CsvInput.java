@@ -34,8 +34,9 @@ final class CsvInput {
             "((grand|sub)[ ._-]?)?(totals?|totale|totaal|totaux|sum|summe|somme|suma|gesamt|count|average)( .*|:)?",
             Pattern.CASE_INSENSITIVE);
 
-    private static final Pattern DECIMAL_COMMA = Pattern.compile("[+-]?([0-9]*|[0-9]{1,3}([. ][0-9]{3})+),[0-9]+");
-    private static final Pattern CENTS = Pattern.compile("[+-]?[0-9]+,[0-9]{2}");
+    private static final String WHOLE_PART = "[+-]?([0-9]*|[0-9]{1,3}([.\\h][0-9]{3})+)";
+    private static final Pattern DECIMAL_COMMA = Pattern.compile(WHOLE_PART + ",[0-9]+");
+    private static final Pattern CENTS = Pattern.compile(WHOLE_PART + ",[0-9]{2}");
 
     private record Layout(char separator, long headerLine, List<String> names) {}
 

@@ -101,6 +101,7 @@ class InputFilesTest {
                 Arguments.of("account,asset,amount,note\n1,USD,12,50\n", "'12,50' could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,12,5\n2,USD,7\n", "'12,5' could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,1.250,5\n2,USD,7\n", "could be one number"),
+                Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,1.250,00\n", "could be one number"),
                 Arguments.of("account\tasset\tamount\n1\tUSD\t1.500\n", "'1.500' could mean 1500"),
                 Arguments.of("account|asset|amount\n1|USD|1.500\n", "'1.500' could mean 1500"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,-5\n", "is not positive"),

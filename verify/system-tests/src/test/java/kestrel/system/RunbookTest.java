@@ -325,14 +325,14 @@ class RunbookTest {
         assertThat(succeed("balances --dir " + dir)).contains("\n1,BTC,99,98,1,", "\n3,USD,6,", "\n4,USD,2,");
         assertThat(succeed("audit --dir " + dir)).contains("1 trades and 5 transfers", "audit passed");
 
-        // The archive carries a backup from after the split on, and one from before it only as far as the fork.
+        // The archive carries a backup from after the split on, and one from before it through the fork.
         succeed("down --dir " + dir);
         Path halved = restore("halved", "from-halved", " --archive " + dir.resolve("archive"));
         assertThat(succeed("audit --dir " + halved)).contains("1 trades and 5 transfers", "audit passed");
         succeed("down --dir " + halved);
         Path whole = restore("whole", "from-whole", " --archive " + dir.resolve("archive"));
-        assertThat(succeed("partition add --dir " + whole)).contains("partition 1");
-        assertThat(succeed("audit --dir " + whole)).contains("0 trades and 3 transfers", "audit passed");
+        assertThat(succeed("partition add --dir " + whole)).contains("partition 2");
+        assertThat(succeed("audit --dir " + whole)).contains("1 trades and 5 transfers", "audit passed");
     }
 
     private Path folder(String name) {

@@ -10,4 +10,6 @@ Found by a model tester that had not written the code.
 **Fix.** The leader enrols each process that it puts to use, so such a process rejoins for everyone. Planning no longer needs to know the other twin.
 The log still does not say that a process of the first cluster file has gone. That would take a running process out of its own spec, which much code assumes that it is in.
 
+The first form pinned the spare's address, so that a later change in `cluster.toml` stopped it; a model tester of the fix found that. Such an enrolment, and that of an operator's move, now counts only where a file lacks the name.
+
 **Test.** `GrowthTest.aSpareThatIsPutToUseIsLoggedForLeadersWhoseFileLacksIt`. Planning beside an unknown twin, which only an earlier release's log can hold, has no test.

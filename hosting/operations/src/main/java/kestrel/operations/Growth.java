@@ -274,7 +274,8 @@ public final class Growth {
         for (MoveTwin move : moves) {
             Wiring wiring = site.survey().wiring();
             if (!wiring.venue().placement().names(move.to())) {
-                site.operate(new Enrol(wiring.spec().process(move.to()).enrolment()));
+                site.operate(
+                        new Enrol(wiring.spec().process(move.to()).enrolment().ifMissing()));
             }
             long version = site.operate(move).version();
             site.await(

@@ -9,15 +9,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.platform.Address;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Enrolment;
@@ -144,6 +147,20 @@ class GrowthTest {
                 .containsExactlyElementsOf(after.settlement().stream()
                         .filter(twin -> !before.holdsTwin(twin))
                         .toList());
+        ProcessSpec readdressed =
+                ProcessSpec.of(after.enrolled().getFirst()).movedTo(new Address("elsewhere", 1), "zone");
+        assertThat(filed(market, Stream.of())
+                        .with(after)
+                        .hasAll(after.enrolled().stream().map(Enrolment::name).toList()))
+                .isTrue();
+        assertThat(filed(market, Stream.of(readdressed)).with(after).processes())
+                .contains(readdressed);
+    }
+
+    private static ClusterSpec filed(Market market, Stream<ProcessSpec> besideFunds) {
+        Stream<ProcessSpec> funds =
+                market.cluster.wiring().spec().processes().stream().filter(process -> process.role() == Role.FUNDS);
+        return new ClusterSpec(1, "secret", Stream.concat(funds, besideFunds).toList(), Tuning.DEFAULT);
     }
 
     @Tag("slow")

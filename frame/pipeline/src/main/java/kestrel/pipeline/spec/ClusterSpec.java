@@ -66,7 +66,7 @@ public record ClusterSpec(
             ProcessSpec process = ProcessSpec.of(enrolment);
             if (known == null && process.role() != Role.FUNDS) {
                 byName.put(process.name(), process);
-            } else if (known != null && known.role() == process.role()) {
+            } else if (known != null && known.role() == process.role() && !enrolment.onlyIfMissing()) {
                 byName.put(process.name(), known.movedTo(process.address(), process.zone()));
             }
         }

@@ -78,7 +78,7 @@ public final class TwinReplacement {
                 .flatMap(List::stream)
                 .distinct()
                 .filter(name -> !before.names(name))
-                .map(name -> spec.process(name).enrolment());
+                .map(name -> spec.process(name).enrolment().ifMissing());
         return venue.withPlacement(before.withTwins(twins)
                         .withEnrolled(Stream.concat(before.enrolled().stream(), newlyUsed)
                                 .toList()))

@@ -4,10 +4,12 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.UnlistedPair;
+import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
 /** Sees a session's mass cancels through, and says which accounts' later orders they could still take. */
@@ -49,8 +51,15 @@ final class MassCancels {
         MassCancel mass = new MassCancel(pair, accounts, ticket.possDup && ticket.account == 0);
         ticket.mass = mass;
         open.add(mass);
-        accounts.forEach(account ->
-                entry.offer(ticket, part.massCancel(account, ticket.id, pair).with(options)));
+        for (long account : accounts) {
+            Runnable offer = () -> entry.offer(
+                    ticket, part.massCancel(account, ticket.id, pair).with(options));
+            if (ticket.possDup && venue.writeAhead.isApartFromTape(account)) {
+                unlessItWentUnrecorded(ticket, account, offer);
+            } else {
+                offer.run();
+            }
+        }
         if (accounts.isEmpty()) {
             conclude(ticket, mass);
         }
@@ -61,6 +70,19 @@ final class MassCancels {
         if (!mass.isWaiting()) {
             conclude(ticket, mass);
         }
+    }
+
+    /** The first copy may have acted under the venue's id, which funds cannot tell from this one's. */
+    private void unlessItWentUnrecorded(Ticket copy, long account, Runnable offer) {
+        entry.keepUndecided(copy);
+        venue.persist(() -> Answer.of(venue.client().fateOfRepeat(account, venueIdOf(logon, copy))), answer -> {
+            Fate first = answer.value();
+            if (first != null && first.action() == Action.MASS_CANCEL && first.state() != Fate.State.REJECTED) {
+                entry.onDecided(copy, account, null);
+            } else {
+                offer.run();
+            }
+        });
     }
 
     private Set<Long> scope(Ticket ticket, int pair) {

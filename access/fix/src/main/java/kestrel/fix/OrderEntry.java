@@ -334,6 +334,10 @@ final class OrderEntry {
         offerAsItIs(ticket, next);
     }
 
+    void keepUndecided(Ticket ticket) {
+        undecided.add(ticket);
+    }
+
     void offerAsItIs(Ticket ticket, Request next) {
         undecided.add(ticket);
         if (next.action == Action.NEW) {
@@ -403,7 +407,7 @@ final class OrderEntry {
         }
     }
 
-    private void onDecided(Ticket ticket, long account, @Nullable Reason denial) {
+    void onDecided(Ticket ticket, long account, @Nullable Reason denial) {
         if (ticket.mass != null) {
             massCancels.onAnswer(ticket, ticket.mass, account, denial);
             waitedInVain &= !massCancels.isEmpty();

@@ -93,6 +93,12 @@ final class WriteAhead {
         }
     }
 
+    /** Whether the account's partition can be there while the tape's is away. */
+    boolean isApartFromTape(long account) {
+        Listing listing = context.markets().listing();
+        return listing.partitionOf(account) != RemoteTape.partitionOf(logon.name(), listing);
+    }
+
     /** The requests stay undecided, so the next connection asks for them again. */
     void drop() {
         held.clear();
@@ -105,11 +111,10 @@ final class WriteAhead {
     /** One that the tape may never have takes an id of the venue's, or its copy would be called a duplicate although it has acted. */
     private boolean goesUnrecorded(Held next) {
         Ticket ticket = next.ticket;
-        Listing listing = context.markets().listing();
         if (ticket == null
                 || next.request.action != Action.MASS_CANCEL
                 || context.nanos() - next.sinceNanos < MASS_CANCEL_PATIENCE_NANOS
-                || listing.partitionOf(next.request.account) == RemoteTape.partitionOf(logon.name(), listing)
+                || !isApartFromTape(next.request.account)
                 || sendersEnd.getAsLong() > tape.durable()) {
             return false;
         }

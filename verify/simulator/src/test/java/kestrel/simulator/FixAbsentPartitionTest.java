@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 
 /** Even accounts are in partition 0. Partition 1, with the odd ones, goes away for a while. */
@@ -100,7 +104,7 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
-    void aMassCancelActsAlthoughTheSessionIsStoredThere() {
+    void aMassCancelActsOnceAlthoughTheSessionIsStoredThere() {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
         firm.send(buy("even", 2, 1, 10)).expectOnly("150=0");
         stopPartition();
@@ -109,7 +113,13 @@ class FixAbsentPartitionTest extends FixScene {
         run(1000);
         assertThat(labelsOf(2)).isEmpty();
 
-        assertThat(firm.logOn(1, "|9002=2").sync()).anyMatch(report -> ScriptedFirm.has(report, "35=r|531=7"));
+        fromDesk(new Request().limit(2, 77, 0, Side.BUY, TimeInForce.GTC, 10, 1));
+        List<Map<Integer, String>> told =
+                new ArrayList<>(firm.logOn(1, "|9002=2").sync());
+        run(100);
+        told.addAll(firm.sync());
+        assertThat(told).anyMatch(report -> ScriptedFirm.has(report, "35=r|531=7"));
+        assertThat(labelsOf(2)).hasSize(1);
     }
 
     @Test

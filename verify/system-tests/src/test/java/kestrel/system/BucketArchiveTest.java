@@ -248,8 +248,13 @@ class BucketArchiveTest {
                 scratch.resolve("moving"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=200")) {
             cluster.upAndFund();
             useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "moving").output();
-            while (cluster.logOf("settlement-1", "settlement").start() == 0
-                    || cluster.logOf("settlement-0", "settlement").start() == 0) {
+            // The deposits' segments may have been archived in time to be uploaded.
+            List<String> twins = List.of("settlement-0", "settlement-1");
+            long uploaded = twins.stream()
+                    .mapToLong(twin -> cluster.logOf(twin, "settlement").end())
+                    .max()
+                    .orElseThrow();
+            while (twins.stream().anyMatch(twin -> cluster.firstLedgerFile(twin) <= uploaded)) {
                 cluster.trade(1000);
             }
             cluster.succeed("down");

@@ -14,8 +14,13 @@ import kestrel.cli.input.ListingFiles;
 import kestrel.cli.trial.DemoFiles;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
+import kestrel.log.Folder;
+import kestrel.log.Segments;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Listing;
+import kestrel.runtime.FolderDisk;
 
 /** The fewest real processes, with the demo's four pairs and its traffic. */
 final class TestCluster implements AutoCloseable {
@@ -71,6 +76,15 @@ final class TestCluster implements AutoCloseable {
                         .status())
                 .service(service)
                 .orElseThrow();
+    }
+
+    /** Where a twin's ledger would start after a restart. Its status tells of trimming before the files have gone. */
+    long firstLedgerFile(String twin) {
+        Folder log = new Folder(
+                new FolderDisk(folder.dataDir(twin)),
+                Store.logPath(ServiceNames.SETTLEMENT),
+                folder.file().id());
+        return new Segments(log).starts().stream().findFirst().orElse(0L);
     }
 
     void deleteArchiveFolder() {

@@ -60,7 +60,7 @@ class WholeCopiesTest {
         try (TestCluster cluster =
                 new TestCluster(dir.resolve("k"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
             cluster.upAndFund();
-            while (TWINS.stream().anyMatch(twin -> ledger(cluster, twin).start() < 3 * 4096)) {
+            while (TWINS.stream().anyMatch(twin -> cluster.firstLedgerFile(twin) < 3 * 4096)) {
                 cluster.trade(1000);
             }
             long end = TWINS.stream()

@@ -8,6 +8,6 @@ had listed it with fees that overcharge. `pair state NAME open` said `done`, and
 **Cause.** Funds holds such a pair back by its fees, and its stored state stays as the operator left it.
 
 **Fix.** Gateways give clients and the console the listing as it trades, in which that pair is `cancel_only`. Opening it is declined, with the way out.
-The stored state is untouched, so `pair fees` alone opens it again. A notice of a change to such a pair, as after `venue open`, still repeats the stored state.
+The stored state is untouched, so `pair fees` alone opens it again. Notices and market data about such a pair, as after `venue open`, say `cancel_only` too.
 
-**Test.** `ListingRulesTest.aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreMended`.
+**Test.** `ListingRulesTest.aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreMended` and `NoticeQueueTest`.

@@ -52,7 +52,14 @@ final class NoticeQueue {
         }
         entries.remove();
         events -= first.notices.events().size();
-        return first.notices;
+        GatewayMessage.Notices due = first.notices;
+        return new GatewayMessage.Notices(
+                due.position(),
+                due.chain(),
+                due.stamp(),
+                due.events().stream()
+                        .map(event -> event.asTraded(venue.listing()))
+                        .toList());
     }
 
     /** The cursor without its place in the lane, for as long as that is ahead of what has been sent. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -208,7 +209,8 @@ final class Publisher implements Agent {
                 : ((Notice.PairChanged) event).pair().id();
         Shard shard = pair < pairs.size() ? shards.get(pairs.get(pair).shard()) : null;
         if (shard != null && !shard.feeds.isEmpty()) {
-            shard.news.add(event);
+            shard.news.add(
+                    event.asTraded(Objects.requireNonNull(leaders.venue()).listing()));
         }
     }
 

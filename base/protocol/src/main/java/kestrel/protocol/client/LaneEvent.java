@@ -2,6 +2,7 @@ package kestrel.protocol.client;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
 
@@ -16,6 +17,11 @@ public sealed interface LaneEvent permits Notice, ReversedFill {
     long account();
 
     void write(Encoder out);
+
+    /** As clients are told of it, by a listing that has its pair. See {@link kestrel.protocol.operate.ListingRules#asTraded}. */
+    default LaneEvent asTraded(Listing listing) {
+        return this;
+    }
 
     static LaneEvent read(Decoder in) {
         int type = in.u8();

@@ -1,8 +1,10 @@
 package kestrel.protocol.client;
 
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Transfer;
+import kestrel.protocol.operate.ListingRules;
 
 /** A status message: news that no order caused. */
 public sealed interface Notice extends LaneEvent {
@@ -22,6 +24,11 @@ public sealed interface Notice extends LaneEvent {
         @Override
         public long account() {
             return EVERYONE;
+        }
+
+        @Override
+        public LaneEvent asTraded(Listing listing) {
+            return new PairChanged(timeMicros, change, ListingRules.asTraded(pair, listing));
         }
 
         @Override

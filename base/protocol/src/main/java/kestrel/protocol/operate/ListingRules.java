@@ -55,10 +55,15 @@ public final class ListingRules {
         Listing traded = listing;
         for (Pair pair : listing.pairs()) {
             if (isHeldBack(pair, listing)) {
-                traded = traded.with(pair.withState(PairState.CANCEL_ONLY));
+                traded = traded.with(asTraded(pair, listing));
             }
         }
         return traded;
+    }
+
+    /** The same for a pair's terms of any time, given a listing that has its assets. */
+    public static Pair asTraded(Pair pair, Listing listing) {
+        return isHeldBack(pair, listing) ? pair.withState(PairState.CANCEL_ONLY) : pair;
     }
 
     static boolean isHeldBack(Pair pair, Listing listing) {

@@ -69,11 +69,15 @@ final class FundsLeader implements Leadership {
         throttles = new Throttles(waiters);
         finder = new OrderFinder(state, waiters);
         recorder = new Recorder(state, context, finder);
-        if (state.venue() != null && !state.rules.areLatest()) {
+        boolean upgrades = state.venue() != null && !state.rules.areLatest();
+        if (upgrades) {
             recorder.beginRules(state.listing());
         }
         removals = new Removals(state, context, recorder, finder, waiters);
         receipts = new RepeatCheck(state, context, recorder, capacity);
+        if (upgrades) {
+            receipts.onUpgrade();
+        }
         outbox = new Outbox(context);
         barriers = new Barriers(state, context);
 

@@ -4,6 +4,7 @@ import kestrel.funds.tables.Sending;
 import kestrel.funds.tables.Successors;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.LeaderContext;
 import kestrel.state.RecordTable;
@@ -38,7 +39,8 @@ final class Precedence {
             case REPLACE -> successors.followsReplaces(state.orders.findTarget(copy), sending);
             default -> true;
         };
-        return follows || refusals.showLatest(copy);
+        boolean followsUpgrade = copy.cancels() || successors.followsUpgrade(sending);
+        return (follows && followsUpgrade) || refusals.showLatest(copy);
     }
 
     /** Those of the orders that a mass cancel's first copy would have taken, as far as that is known. */
@@ -69,6 +71,12 @@ final class Precedence {
         }
         recorder.noteMassCancel(
                 request.account, request.pair, accepted(from, request, highestId), isNewest(request), date);
+    }
+
+    /** Earlier releases noted no mass cancel or replace, so any account may have had one in their last batch. */
+    void onUpgrade(long date) {
+        Sending last = new Sending(0, 0, 0, 0, Stamp.micros(context.stampFloor()));
+        recorder.noteMassCancel(Successors.EVERY_ACCOUNT, Request.ALL_PAIRS, last, false, date);
     }
 
     /** An id that is below an earlier request's is from another counter. */

@@ -142,6 +142,12 @@ final class RepeatCheck {
         return precedence.scopeOf(from, massCancel, orders);
     }
 
+    void onUpgrade() {
+        if (receipts.bytes() > 0) {
+            precedence.onUpgrade(seconds);
+        }
+    }
+
     void onRefused(Attachment from, Request request) {
         precedence.onRefused(from, request);
     }

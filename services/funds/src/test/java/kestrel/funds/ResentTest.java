@@ -10,6 +10,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.RecordTable;
@@ -265,6 +266,24 @@ class ResentTest extends Story {
         skipSeconds(6);
         failOver();
         assertThat(answers(order(1, toTheOldCluster), order(2, group.micros))).containsExactly("too_old", "locked 1");
+    }
+
+    @Test
+    void aCopyFromBeforeAnUpgradeIsRefusedAsTheEarlierReleaseMayHaveOvertakenIt() {
+        long before = group.micros - 1;
+        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
+        group.goBackTo(Rulebook.V0_4);
+        failOver();
+        skipSeconds(6);
+        failOver();
+        assertThat(answers(
+                        order(2, before),
+                        order(3, UNDATED),
+                        resent(replace(4, BTC_USD, 1, 2, 1), before),
+                        order(5, group.micros)))
+                .containsExactly(HELD, HELD, HELD, "locked 1");
+        skipSeconds(Fate.MIN_WINDOW_SECONDS);
+        assertThat(answers(order(6, UNDATED))).containsExactly("locked 1");
     }
 
     @Test

@@ -16,6 +16,9 @@ import kestrel.state.RecordTable;
  * the stamps of the latest source, and of the earlier ones only a time.
  */
 public final class Successors {
+    /** As the account of the row that stands for all that an earlier release accepted. No request can name it. */
+    public static final long EVERY_ACCOUNT = 0;
+
     /** Ids that are further apart are hashes or random numbers, whose order means nothing. */
     private static final long MAX_ID_STEP = 1L << 40;
 
@@ -65,9 +68,14 @@ public final class Successors {
         return follows(replaces, replaces.find(order, 0), copy, true);
     }
 
-    /** Changes whenever one of the two above gets something later to follow. */
+    public boolean followsUpgrade(Sending copy) {
+        return copy.micros() > upgradeMicros();
+    }
+
+    /** Changes whenever one of the three above gets something later to follow. */
     public long versionFor(Request request, int target) {
-        return massCancels.get(massCancels.find(request.account, request.pair), MICROS)
+        return upgradeMicros()
+                + massCancels.get(massCancels.find(request.account, request.pair), MICROS)
                 + massCancels.get(massCancels.find(request.account, Request.ALL_PAIRS), MICROS)
                 + replaces.get(replaces.find(target, 0), MICROS);
     }
@@ -105,6 +113,10 @@ public final class Successors {
     public void forget(int massCancel) {
         forgotten.raise(massCancels.keyA(massCancel), Math.abs(massCancels.get(massCancel, ID)));
         massCancels.remove(massCancel);
+    }
+
+    private long upgradeMicros() {
+        return massCancels.get(massCancels.find(EVERY_ACCOUNT, Request.ALL_PAIRS), MICROS);
     }
 
     private static void note(RecordTable table, int slot, Sending sending, boolean isNewest) {

@@ -87,6 +87,11 @@ public final class RemoteTape {
         return opened.keyHasLostTapes();
     }
 
+    /** Of an empty tape: whether another key for its accounts has one of this name, or may have had. */
+    public boolean mayHavePredecessor() {
+        return opened.mayHavePredecessor();
+    }
+
     /** How long funds could let the tape be, when it was opened. */
     public long roomBytes() {
         return opened.roomBytes();

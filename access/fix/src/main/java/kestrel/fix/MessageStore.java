@@ -73,7 +73,7 @@ final class MessageStore {
     private long decidedSeq;
     /** The last incoming message whose new order or mass cancel may have left for funds. */
     private long lastOrderSeq;
-    /** The MsgSeqNum of the Logon with which these sequences began. */
+    /** The MsgSeqNum of the Logon with which these sequences began, if they may have been another key's. */
     private long firstLogonSeq;
     /** One that waits for the requests before it to be decided. */
     private @Nullable Confirmation confirmation;
@@ -254,10 +254,10 @@ final class MessageStore {
     /** After {@link #resetIn}. An engine may bring its numbers from a session that this tape knows nothing of. */
     void beginAt(long logonSeq) {
         lastOrderSeq = logonSeq;
-        firstLogonSeq = logonSeq;
+        firstLogonSeq = tape.mayHavePredecessor() ? logonSeq : 0;
     }
 
-    /** Whether this incoming message may have been sent, and answered, in such a session. */
+    /** Whether this incoming message may have been sent, and answered, under another key. */
     boolean predatesSession(long seq) {
         return seq < firstLogonSeq;
     }

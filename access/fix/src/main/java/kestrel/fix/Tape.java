@@ -118,6 +118,10 @@ final class Tape {
         return remote.keyHasLostTapes();
     }
 
+    boolean mayHavePredecessor() {
+        return remote.mayHavePredecessor();
+    }
+
     /** How long funds could let it be, when it was taken over. */
     long roomBytes() {
         return remote.roomBytes();

@@ -165,7 +165,7 @@ final class FundsLeader implements Leadership {
                     limitedByVenue(caller, envelope, call.callId(), () -> operators.operate(caller, envelope, call));
                 case Call.ReadVenue call ->
                     limitedByVenue(caller, envelope, call.callId(), () -> operators.readVenue(caller, envelope, call));
-                case TapeCall call -> outbox.reply(caller, tapes.answer(envelope.keyTag(), call));
+                case TapeCall call -> outbox.reply(caller, tapes.answer(caller, call));
                 case Call.Transfers chunk ->
                     transfer(caller, envelope, chunk, () -> sessions.hasLostItsSession(caller));
                 case Call.SessionTransfers(long session, Call.Transfers chunk) ->

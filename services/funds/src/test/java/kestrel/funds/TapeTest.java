@@ -195,8 +195,15 @@ class TapeTest extends Story {
     private static void assertOpened(Reply reply, long generation, long start, long end) {
         TapeReply.Opened opened = (TapeReply.Opened) reply;
         assertThat(opened)
-                .isEqualTo(
-                        new TapeReply.Opened(1, generation, start, end, false, opened.roomBytes(), opened.nowMicros()));
+                .isEqualTo(new TapeReply.Opened(
+                        1,
+                        generation,
+                        start,
+                        end,
+                        false,
+                        opened.roomBytes(),
+                        opened.nowMicros(),
+                        opened.mayHavePredecessor()));
     }
 
     private boolean exists(long name) {

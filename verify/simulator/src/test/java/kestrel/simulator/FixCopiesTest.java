@@ -9,6 +9,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.operate.RevokeKey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,9 +94,18 @@ class FixCopiesTest extends FixScene {
         ann.send(buy("a", 1, 1, 10)).expectOnly("150=0|11=a");
     }
 
-    @Test
-    void aSessionThatBeginsWithAnotherKeysNumbersActsOnNoCopyFromBefore() {
-        ScriptedFirm firm = firm("REKEYED").note(buy("refused then", 1, 1, 10));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSessionThatBeginsWithAnotherKeysNumbersActsOnNoCopyFromBefore(boolean revoked) {
+        ScriptedFirm firm = limited(firm("REKEYED"), 1000).logOn(0, "");
+        firm.hangUp();
+        if (revoked) {
+            ask(client -> client.operate(new RevokeKey("slow")));
+            run(500);
+        }
+        firm.note(buy("refused then", 1, 1, 10));
+        firm.credential = ann.credential;
+        firm.lastIn = 0;
         firm.dial(0, "").pauseReading(true);
         run(500);
         firm.hangUp();

@@ -55,7 +55,14 @@ public sealed interface Reply
             case AccountReply.TimerSet.TYPE -> new AccountReply.TimerSet(in.varint(), in.flag());
             case TapeReply.Opened.TYPE ->
                 new TapeReply.Opened(
-                        in.varint(), in.varint(), in.varint(), in.varint(), in.flag(), in.varint(), in.varint());
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.flag(),
+                        in.varint(),
+                        in.varint(),
+                        in.flag());
             case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
             case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag());
             default -> throw new MalformedException("unknown reply " + type);

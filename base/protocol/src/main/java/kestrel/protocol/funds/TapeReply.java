@@ -12,9 +12,17 @@ public sealed interface TapeReply extends Reply {
      *
      * @param roomBytes how long the tape could be, beside the others
      * @param nowMicros the venue's time
+     * @param mayHavePredecessor for an empty tape: whether another key for its accounts has one of this name, or may have had
      */
     record Opened(
-            long callId, long generation, long start, long end, boolean keyHasLostTapes, long roomBytes, long nowMicros)
+            long callId,
+            long generation,
+            long start,
+            long end,
+            boolean keyHasLostTapes,
+            long roomBytes,
+            long nowMicros,
+            boolean mayHavePredecessor)
             implements TapeReply {
         static final int TYPE = 48;
 
@@ -27,7 +35,8 @@ public sealed interface TapeReply extends Reply {
                     .varint(end)
                     .flag(keyHasLostTapes)
                     .varint(roomBytes)
-                    .varint(nowMicros);
+                    .varint(nowMicros)
+                    .flag(mayHavePredecessor);
         }
     }
 

@@ -5,15 +5,18 @@ import static kestrel.state.RecordTable.NONE;
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import kestrel.funds.Caller;
 import kestrel.funds.Capacity;
 import kestrel.funds.FundsState;
 import kestrel.funds.Recorder;
 import kestrel.funds.tables.Tapes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
@@ -64,12 +67,13 @@ public final class TapeCalls {
         });
     }
 
-    public Reply answer(long keyTag, TapeCall call) {
+    public Reply answer(Caller caller, TapeCall call) {
+        long keyTag = caller.keyTag();
         followKeys();
         int tape = tapes.find(keyTag, call.name());
         long before = tapes.length(tape);
         Reply reply = switch (call) {
-            case TapeCall.Open open -> open(keyTag, tape, open);
+            case TapeCall.Open open -> open(caller, tape, open);
             case TapeCall.Read read -> read(tape, read);
             case TapeCall.Append append -> append(tape, append);
         };
@@ -82,19 +86,20 @@ public final class TapeCalls {
         return !isFenced(tape, need.generation()) && tapes.sealed(tape) >= need.position();
     }
 
-    private Reply open(long keyTag, int found, TapeCall.Open call) {
+    private Reply open(Caller caller, int found, TapeCall.Open call) {
+        long keyTag = caller.keyTag();
         if (call.pass() != pass) {
             return new Reply.Failed(call.callId(), Reason.FORBIDDEN);
         }
         int tape = found;
         if (call.writer() == TapeCall.Open.READER) {
-            return opened(call, keyTag, tape);
+            return opened(call, caller, tape);
         }
         if (tape != NONE && tapes.writer(tape) != call.writer() && tapes.generation(tape) != call.seenGeneration()) {
             return new Reply.Failed(call.callId(), Reason.STALE);
         }
         if (tape == NONE && !makeRoomForTape(keyTag)) {
-            return opened(call, keyTag, NONE);
+            return opened(call, caller, NONE);
         }
         if (tape == NONE || tapes.writer(tape) != call.writer()) {
             Reason pressure = pressure(keyTag, 0);
@@ -105,10 +110,11 @@ public final class TapeCalls {
             tape = recorder.openTape(keyTag, call.name(), call.writer());
             recorder.noteTapeUse(tape, context.micros(), false);
         }
-        return opened(call, keyTag, tape);
+        return opened(call, caller, tape);
     }
 
-    private Reply opened(TapeCall.Open call, long keyTag, int tape) {
+    private Reply opened(TapeCall.Open call, Caller caller, int tape) {
+        long keyTag = caller.keyTag();
         long room = capacity.limits().tapeBytes();
         long free = Math.min(room / KEY_PART - bytesByKey.get(keyTag), room - tapes.bytes());
         return new TapeReply.Opened(
@@ -118,7 +124,22 @@ public final class TapeCalls {
                 tapes.sealed(tape),
                 tapes.hasLostTapes(keyTag),
                 Math.max(0, free) + tapes.length(tape),
-                context.micros());
+                context.micros(),
+                tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()));
+    }
+
+    /** A revoked key's tapes have gone, so it may have had any. */
+    private boolean mayHavePredecessor(Caller caller, long name) {
+        Venue venue = state.venue();
+        return venue != null
+                && venue.keys().stream()
+                        .filter(key -> key.access().includes(Key.Access.TRADE)
+                                && key.firstAccount() <= caller.lastAccount()
+                                && key.lastAccount() >= caller.firstAccount())
+                        .anyMatch(key -> {
+                            long tag = Envelope.keyTagOf(key);
+                            return tag != caller.keyTag() && (key.revoked() || tapes.find(tag, name) != NONE);
+                        });
     }
 
     private boolean makeRoomForTape(long keyTag) {

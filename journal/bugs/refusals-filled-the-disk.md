@@ -16,7 +16,8 @@ The first version let the timer of a connected client fire while its renewal wai
 unless that is of another connection in debt.
 It also charged keys alone. A second model tester showed that one FIX session, whose rejects all go to its tape, then shut out every cancel of its key. So the debt is now each
 connection's, and a key as a whole is stopped only once it owes ten minutes of the rate. And it refused orders when the next snapshot would pass seven eighths of the budget, which a simulated
-venue with large snapshots never got below again.
+venue with large snapshots never got below again. Rationing that venue's short log also kept its FIX sessions from trimming the tapes that made the snapshots large
+(`sim --seed 519270366569 --fix`), so a log is now rationed only if it is a quarter of what the leader holds.
 
 **Not taken.** Leaving refusals out of the log, or dropping the requests, breaks the promises about resends and about the order of a session's requests. One pace for all keys
 lets one that logs much hold up the cancels of all.

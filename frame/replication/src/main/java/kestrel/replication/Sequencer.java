@@ -207,7 +207,9 @@ final class Sequencer {
 
     /** The rest of a turn. */
     long work(long nowNanos) {
-        isRationed = group.host.roomForRefusals() != DiskUse.AMPLE;
+        // A short log is not what fills the disk, and rations would keep sessions from letting go of their tapes.
+        isRationed = group.host.roomForRefusals() != DiskUse.AMPLE
+                && log.log.end() - log.log.start() >= group.host.diskBytes() / 4;
         rationsLingerUntil = isRationed ? nowNanos + Rations.LONGEST_GAP_NANOS : rationsLingerUntil;
         holdsTimers = nowNanos < rationsLingerUntil;
         inbox.setRationed(isRationed);

@@ -6,6 +6,6 @@
 
 **Cause.** A copy's name was never stored, since its outcome might have come already, and nothing would then remove it.
 
-**Fix.** It is stored once funds accepts the copy as new.
+**Fix.** It is stored once funds accepts the copy as new. A second model tester found the name lost too if the target was on its way and then refused, so it is now stored for such a target.
 
 **Test.** `FixNamesTest.aCancelThatFirstArrivesAsACopyKeepsItsTargetsNameThroughAMove`.

@@ -15,11 +15,11 @@ def stage(cluster):
     cluster.start().deposit([(2, "EUR", 10**7)], "opening")
     key = cluster.key()
     maker = Stream(cluster.http[1], key, accounts="none")
+    maker.until(lambda message: message["type"] == "ready", 20)
     for first in range(1, 10_001, 250):
         maker.send([{"op": "new", **order(2, number)} for number in range(first, first + 250)])
-    maker.send({"op": "sync"})
-    if not maker.until(lambda message: message["type"] == "reply", 60):
-        raise NotStaged("the orders were not placed")
+        if not maker.until(lambda message: any(each["client_order_id"] == first + 249 for each in message.get("reports", [])), 20):
+            raise NotStaged("the orders were not placed")
     gateway = next(p["name"] for p in cluster.processes() if p["role"] == "gateway")
     before = cluster.notes(gateway).count("is sick")
     host, port = cluster.http[0].rsplit(":", 1)

@@ -81,7 +81,13 @@ final class OrderEntry {
         this.store = store;
         this.rejects = rejects;
         this.statusRequests = statusRequests;
-        writeAhead = new WriteAhead(context, logon, store.tape, venue::noteSenders, this::send);
+        writeAhead = new WriteAhead(
+                context,
+                logon,
+                store.tape,
+                venue::noteSenders,
+                this::send,
+                (ticket, held) -> onDenied(ticket, held.account, Reason.SHARD_RECOVERING));
         cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store);
     }
 

@@ -56,7 +56,8 @@ final class Rejects {
 
     private void keepTarget(Ticket ticket) {
         int row = store.orders.find(ticket.account, ticket.target);
-        String name = row == NONE ? store.sent.labelOf(ticket.account, ticket.target) : store.orders.nameOf(row);
+        // An order that is only on its way may be refused, and then leaves no name.
+        String name = row == NONE ? "" : store.orders.nameOf(row);
         boolean isStored = RequestOptions.isLabel(ticket.origClOrdId)
                 && !ticket.origClOrdId.isEmpty()
                 && !ticket.origClOrdId.equals(name);

@@ -3,6 +3,10 @@ package kestrel.fix;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import kestrel.client.RemoteTape;
@@ -18,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteAhead {
     private static final int MAX_SPARES = 256;
 
-    /** How long a mass cancel waits for a tape in another partition, which may be away while the account's is not. */
-    private static final long MASS_CANCEL_PATIENCE_NANOS = 500_000_000;
+    /** How long a cancel waits for a tape in another partition, which may be away while the account's is not. */
+    private static final long CANCEL_PATIENCE_NANOS = 2_000_000_000L;
 
     /** A request, or else an action. Reused. */
     private static final class Held {
@@ -39,15 +43,19 @@ final class WriteAhead {
     private final Tape tape;
     private final LongSupplier sendersEnd;
     private final BiConsumer<Ticket, Request> sender;
+    private final BiConsumer<Ticket, Request> refuser;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private final ArrayDeque<Held> spares = new ArrayDeque<>();
+    private long passNanos = Long.MIN_VALUE;
 
     WriteAhead(
             SessionContext context,
             Logon logon,
             Tape tape,
             LongSupplier sendersEnd,
-            BiConsumer<Ticket, Request> sender) {
+            BiConsumer<Ticket, Request> sender,
+            BiConsumer<Ticket, Request> refuser) {
+        this.refuser = refuser;
         this.context = context;
         this.logon = logon;
         this.sendersEnd = sendersEnd;
@@ -65,7 +73,7 @@ final class WriteAhead {
         Held next = hold(isRecorded ? tape.end() : 0);
         next.ticket = ticket;
         next.request.copyFrom(request);
-        next.sinceNanos = request.action == Action.MASS_CANCEL ? context.nanos() : 0;
+        next.sinceNanos = request.cancels() ? context.nanos() : 0;
     }
 
     /** Runs the action as soon as nothing is held before it. */
@@ -78,7 +86,7 @@ final class WriteAhead {
     }
 
     void release() {
-        while (!held.isEmpty() && (isDue(held.element()) || goesUnrecorded(held.element()))) {
+        while (!held.isEmpty() && isDue(held.element())) {
             Held next = held.remove();
             if (next.action == null) {
                 sender.accept(requireNonNull(next.ticket), next.request);
@@ -90,6 +98,10 @@ final class WriteAhead {
             if (spares.size() < MAX_SPARES) {
                 spares.push(next);
             }
+        }
+        if (!held.isEmpty() && context.nanos() >= passNanos) {
+            passNanos = context.nanos() + Connection.TICK_NANOS;
+            letOverdueCancelsPass();
         }
     }
 
@@ -108,20 +120,33 @@ final class WriteAhead {
         return tape.precedes(Math.max(next.position, sendersEnd.getAsLong()), next.request.account);
     }
 
-    /** One that the tape may never have takes an id of the venue's, or its copy would be called a duplicate although it has acted. */
-    private boolean goesUnrecorded(Held next) {
-        Ticket ticket = next.ticket;
-        if (ticket == null
-                || next.request.action != Action.MASS_CANCEL
-                || context.nanos() - next.sinceNanos < MASS_CANCEL_PATIENCE_NANOS
-                || !isApartFromTape(next.request.account)
-                || sendersEnd.getAsLong() > tape.durable()) {
-            return false;
+    /** They overtake only other accounts' requests. Their own accounts' orders and replaces before them are refused. */
+    private void letOverdueCancelsPass() {
+        if (sendersEnd.getAsLong() > tape.durable()) {
+            return;
         }
-        if (!ticket.mayHaveActed) {
-            next.request.clientOrderId = MassCancels.venueIdOf(logon, ticket);
+        Set<Long> accounts = new HashSet<>();
+        List<Held> leaving = new ArrayList<>();
+        for (Held each : held.reversed()) {
+            Request request = each.request;
+            if (each.ticket != null
+                    && (accounts.contains(request.account)
+                            || (request.cancels()
+                                    && context.nanos() - each.sinceNanos >= CANCEL_PATIENCE_NANOS
+                                    && isApartFromTape(request.account)))) {
+                accounts.add(request.account);
+                leaving.add(each);
+            }
         }
-        return true;
+        held.removeAll(new HashSet<>(leaving));
+        for (Held each : leaving.reversed()) {
+            Ticket ticket = requireNonNull(each.ticket);
+            // The tape may never have it, and its copy would then be called a duplicate although it has acted.
+            if (each.request.action == Action.MASS_CANCEL && !ticket.mayHaveActed) {
+                each.request.clientOrderId = MassCancels.venueIdOf(logon, ticket);
+            }
+            (each.request.cancels() ? sender : refuser).accept(ticket, each.request);
+        }
     }
 
     private Held hold(long position) {

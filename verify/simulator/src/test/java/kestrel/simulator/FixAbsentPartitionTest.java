@@ -123,6 +123,31 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
+    void nothingThatWaitsForTheTapeHoldsUpTheOtherAccountsCancels() {
+        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "");
+        firm.send(buy("odd", 1, 1, 10))
+                .send(buy("two", 2, 1, 10))
+                .send(buy("four", 4, 1, 10))
+                .sync();
+        stopPartition();
+        for (int i = 0; i < 10; i++) {
+            firm.send("35=1|112=anyone");
+            run(10);
+        }
+        firm.send(buy("late", 2, 1, 10)).send(cancel("c", "two", 2)).send(massCancel("KILL"));
+        await(cluster::isLive);
+        run(1000);
+        assertThat(labelsOf(2)).isEmpty();
+        assertThat(labelsOf(4)).isEmpty();
+
+        firm.logOn(1, "").sync();
+        run(500);
+        firm.sync();
+        assertThat(labelsOf(1)).isEmpty();
+        assertThat(labelsOf(2)).isEmpty();
+    }
+
+    @Test
     void aSessionThatIsStoredThereIsToldSo() {
         stopPartition();
         storedIn(1, "KESTREL").dial(0, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");

@@ -253,4 +253,15 @@ class FixNamesTest extends FixScene {
         ann.send(buy("p", 1, 10, 10) + "|18=6").expectOnly("150=0");
         ann.send(replace("q", "p", 1, "11") + "|18=6").expectOnly("150=5");
     }
+
+    @Test
+    void aCancelOfARefusedOrderKeepsItsTargetsNameThroughAMove() {
+        cluster.holders("shard-0").forEach(twin -> twin.stop(false, Duration.ofSeconds(6)));
+        run(2000);
+        ann.send(buy("my-order", 1, 1, 10)).send(cancel("c", "my-order", 1)).expect("150=8");
+        run(100);
+        ann.logOn(1, "");
+        await(cluster::isLive);
+        ann.expectOnly("35=9|41=my-order");
+    }
 }

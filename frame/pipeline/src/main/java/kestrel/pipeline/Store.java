@@ -522,6 +522,11 @@ public final class Store<M extends StateMachine> {
         return wholeness().isWhole();
     }
 
+    /** Whether its log has been read back, with no damage found since. */
+    public boolean hasWholeLog() {
+        return scrubber != null && scrubber.isWhole();
+    }
+
     /** Whether what consumers cannot read now may yet be mended. */
     public boolean isMending() {
         return isArchived() ? !isWhole() : !wholeness().hasLog();

@@ -39,8 +39,12 @@ final class LogShipper {
     /** A visit costs a sync of the data folder, which the log's own can wait behind. */
     private static final long VISIT_NANOS = 10_000_000_000L;
 
-    private record Shipped(@Nullable Cursor reached, String problem) {
+    private record Shipped(@Nullable Cursor reached, String problem, boolean mayBeTheLog) {
         static final Shipped AWAY = new Shipped(null, ArchiveVisits.AWAY + ArchiveVisits.REMEDY);
+
+        Shipped(@Nullable Cursor reached, String problem) {
+            this(reached, problem, false);
+        }
     }
 
     private final Host host;
@@ -127,14 +131,14 @@ final class LogShipper {
     }
 
     /** {@code settled} is the end of what is committed and durable. */
-    long step(long nowNanos, Log log, long settled) {
-        shipIfDue(nowNanos, log, settled);
+    long step(long nowNanos, Log log, long settled, boolean logIsWhole) {
+        shipIfDue(nowNanos, log, settled, logIsWhole);
         return backups.isEmpty() || shipped == null || failing
                 ? Agent.IDLE
                 : scrubber.step(nowNanos, log, backups.getLast(), shipped.position());
     }
 
-    private void shipIfDue(long nowNanos, Log log, long settled) {
+    private void shipIfDue(long nowNanos, Log log, long settled, boolean logIsWhole) {
         if (busy || (auditors.isEmpty() && (nowNanos < dueAt || next() >= settled))) {
             return;
         }
@@ -144,14 +148,17 @@ final class LogShipper {
         boolean leavesGap = isOvertaken(log);
         worker.submit(plan(log, settled), result -> {
             busy = false;
-            onShipped(result);
+            // A log that is still being filled in would look like a failure of the archive.
+            if (logIsWhole || !result.mayBeTheLog()) {
+                onShipped(result);
+            }
             if (leavesGap) {
                 scrubber.suspect();
             }
             asking.forEach(failing ? auditor -> auditor.accept("it cannot be written to") : this::verify);
             // Members that share an archive take turns by chance, and each finds most of its work done.
             long pause = paceNanos / 2 + host.platform().random().nextLong(paceNanos / 2);
-            dueAt = host.platform().nanos() + (failing || next() >= settled ? pause : 0);
+            dueAt = host.platform().nanos() + (result.reached() == null || next() >= settled ? pause : 0);
         });
     }
 
@@ -198,7 +205,8 @@ final class LogShipper {
                 if (!((visits && reached != null) ? host.archiveVisits.onUse() : host.archiveVisits.isThere())) {
                     return Shipped.AWAY;
                 }
-                return new Shipped(reached, "the log after position " + position + " does not read back");
+                return new Shipped(
+                        reached, "the log after position " + position + " does not read back", reached == null);
             } catch (UncheckedIOException e) {
                 return new Shipped(null, String.valueOf(e.getMessage()));
             }

@@ -292,7 +292,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             }
         }
         if (log != null) {
-            deadline = Math.min(deadline, shipper.step(nowNanos, log.log, store.settled()));
+            deadline = Math.min(deadline, shipper.step(nowNanos, log.log, store.settled(), store.hasWholeLog()));
         }
         deadline = Math.min(deadline, Math.min(store.step(nowNanos), deathWatch.step(nowNanos, end)));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.

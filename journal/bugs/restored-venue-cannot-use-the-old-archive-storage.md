@@ -14,8 +14,9 @@ Moving the old history's later files aside would need no copy of the ledger. It 
 By reading, and then staged: `archive` took an empty bucket of the same name at a new endpoint, after which the ledger could not be read. It now refuses that.
 
 A second model tester found that the first version knew an archive only by `funds-0/`. From a host that ran only partition 1 it took the later history, and
-restored a venue made of two. Any partition counts now, and folders of different histories are refused together.
+restored a venue made of two. Any partition counts now. Comparing the folders' names missed a copy under another name, and refused an old archive that leads up to a later
+history's. So a restore's first entry in each log names its history, and logs that disagree are refused.
 
-**Tests.** `HistoryFoldersTest`, `RestoreTest.itArchivesBesideTheOldHistoryOnTheSameStorage`, `BucketArchiveTest.aNewEndpointMustHaveTheArchive`.
+**Tests.** `HistoryFoldersTest`, `ArchivedLogsTest`, `RestoreTest.itArchivesBesideTheOldHistoryOnTheSameStorage`, `BucketArchiveTest.aNewEndpointMustHaveTheArchive`.
 
 **Cost.** The storage holds the older ledger once for each history, until the operator deletes the earlier ones. Venues that 0.4.0 restored keep their layout.

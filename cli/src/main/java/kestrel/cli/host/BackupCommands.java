@@ -111,11 +111,6 @@ public final class BackupCommands {
         @Override
         public void run() {
             Map<String, Disk> found = findArchives();
-            List<Path> folders = found.keySet().stream()
-                    .map(Path::of)
-                    .filter(Files::isDirectory)
-                    .toList();
-            HistoryFolders.requireOneHistory(folders);
             Restore restore = new Restore(
                     from,
                     List.copyOf(found.values()),
@@ -128,8 +123,13 @@ public final class BackupCommands {
                         "no archive that was found goes on from the backup, so all that came after it is lost; if there is one, name it with --archive");
             }
             restore.shortfalls().forEach(Progress::say);
-            folders.stream()
+            found.keySet().stream()
+                    .map(Path::of)
+                    .filter(Files::isDirectory)
                     .flatMap(archive -> HistoryFolders.after(archive).stream())
+                    .filter(later -> archives.stream()
+                            .noneMatch(
+                                    named -> named.toAbsolutePath().normalize().equals(later)))
                     .forEach(
                             later -> Progress.say(
                                     later

@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.History;
 import kestrel.protocol.MalformedException;
 import kestrel.state.ReplicatedMachine;
 
@@ -10,10 +11,14 @@ import kestrel.state.ReplicatedMachine;
 public final class BatchReader implements ReplicatedMachine.Batch {
     static final int MAX_LANES = 4096;
 
+    /** Among the feedback cursors, after those of {@link Reliance}: the number of the history that the entry begins. */
+    static final int HISTORY_SOURCE = MAX_LANES + 3;
+
     private final List<Decoder> slices = new ArrayList<>();
     private final Decoder directory = new Decoder();
     private Decoder body = new Decoder();
     private long epoch;
+    private long begunHistory;
     private long reliesOnAll;
     private long reliesOnFirst;
 
@@ -60,6 +65,7 @@ public final class BatchReader implements ReplicatedMachine.Batch {
             int length = directory.count();
             slice.wrap(payload.array(), payload.skip(length), length);
         }
+        begunHistory = History.UNKNOWN;
         reliesOnAll = Reliance.NONE;
         reliesOnFirst = Reliance.NONE;
         for (int left = payload.count(); left > 0; left--) {
@@ -70,6 +76,8 @@ public final class BatchReader implements ReplicatedMachine.Batch {
                 reliesOnAll = Math.max(reliesOnAll, value);
             } else if (source == Reliance.FIRST.source()) {
                 reliesOnFirst = Math.max(reliesOnFirst, value);
+            } else if (source == HISTORY_SOURCE) {
+                begunHistory = value;
             } else {
                 cursors.advance(bounded(source), value, chain);
             }
@@ -99,6 +107,11 @@ public final class BatchReader implements ReplicatedMachine.Batch {
     /** A stamp, or {@link Reliance#NONE}. */
     public long relies(Reliance on) {
         return on == Reliance.ALL ? reliesOnAll : reliesOnFirst;
+    }
+
+    /** {@link History#UNKNOWN} for all but a restore's first entry in each log. Releases up to 0.4.0 did not say. */
+    public long begunHistory() {
+        return begunHistory;
     }
 
     long epoch() {

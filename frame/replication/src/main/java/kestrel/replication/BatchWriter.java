@@ -42,6 +42,12 @@ public final class BatchWriter {
         cursorCount++;
     }
 
+    /** So that a tool can tell the log's history without replaying it. */
+    public BatchWriter beginHistory(long number) {
+        cursor(BatchReader.HISTORY_SOURCE, number, 0);
+        return this;
+    }
+
     /** Returns the payload, valid until the next call, and starts an empty batch. */
     public Encoder finish(long epoch, long uncommittedBytes) {
         writeHeader(epoch, uncommittedBytes, whole.clear());

@@ -79,6 +79,7 @@ public final class OfflineLog {
         Leadership leadership = state.machine.lead(context);
         leadership.endSessions();
         decide.accept(leadership);
+        context.batch.beginHistory(venue().listing().history());
         long epoch =
                 Membership.ALL.epoch(Membership.term(state.capture().header().epoch()) + 1);
         Runnable seal = () -> {

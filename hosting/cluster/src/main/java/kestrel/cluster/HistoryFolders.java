@@ -36,23 +36,10 @@ public final class HistoryFolders {
         return all.size() == 1 && !hasFundsLog(named) ? all.getFirst() : named;
     }
 
-    /** Two histories can both follow on from a backup, so no checksum would keep one partition's from joining another's. */
-    public static void requireOneHistory(List<Path> archives) {
-        long histories = archives.stream()
-                .map(HistoryFolders::nameOf)
-                .map(name -> name.matches(NAME) ? name : "")
-                .distinct()
-                .count();
-        if (histories > 1) {
-            throw new CommandException("the archives " + archives + " are of different histories; name the same "
-                    + PREFIX + "N for each host, or leave out a host that has none of the one you want");
-        }
-    }
-
     /** The archives on the same storage of venues that were restored later. */
     public static List<Path> after(Path archive) {
         Path whole = archive.toAbsolutePath().normalize();
-        String name = nameOf(whole);
+        String name = String.valueOf(whole.getFileName());
         return name.matches(NAME) ? in(whole.resolveSibling(""), number(name)) : in(whole, History.UNKNOWN);
     }
 
@@ -68,10 +55,6 @@ public final class HistoryFolders {
                         + " Storage that is mounted at archive/ hides it: copy "
                         + folder.archiveDir().getFileName() + " onto that storage first")
                 : Optional.empty();
-    }
-
-    private static String nameOf(Path archive) {
-        return String.valueOf(archive.toAbsolutePath().normalize().getFileName());
     }
 
     /** A host's own storage has only the partitions that it runs. */

@@ -1,12 +1,10 @@
 package kestrel.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import kestrel.protocol.History;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,16 +17,5 @@ class HistoryFoldersTest {
 
         assertThat(HistoryFolders.meant(storage, History.UNKNOWN)).isEqualTo(storage);
         assertThat(HistoryFolders.meant(storage, 7)).isEqualTo(storage.resolve("history-7"));
-    }
-
-    @Test
-    void archivesOfDifferentHistoriesAreNotReplayedTogether() {
-        HistoryFolders.requireOneHistory(List.of(Path.of("a"), Path.of("b")));
-        HistoryFolders.requireOneHistory(List.of(Path.of("a/history-7"), Path.of("b/history-7/.")));
-
-        for (String other : List.of("b", "b/history-8")) {
-            assertThatThrownBy(() -> HistoryFolders.requireOneHistory(List.of(Path.of("a/history-7"), Path.of(other))))
-                    .hasMessageContaining("are of different histories");
-        }
     }
 }

@@ -16,6 +16,7 @@ import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.History;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
@@ -36,6 +37,10 @@ final class ArchivedLogs {
     static final class Stretch {
         private final BatchReader batch = new BatchReader();
         private final FeedbackCursors taken = new FeedbackCursors(List.of());
+        /** The histories that begin in it, by number. */
+        private final Map<Long, Beginning> restores = new TreeMap<>();
+
+        private final long firstStamp;
         private Cursor end;
         private long stamp;
         private long workStamp;
@@ -47,6 +52,7 @@ final class ArchivedLogs {
 
         private Stretch(Cursor from, long wholeStamp) {
             end = from;
+            firstStamp = wholeStamp;
             stamp = wholeStamp;
         }
 
@@ -72,6 +78,9 @@ final class ArchivedLogs {
             if (IntStream.range(0, batch.laneLimit())
                     .anyMatch(lane -> batch.slice(lane).hasRemaining())) {
                 workStamp = entryStamp;
+            }
+            if (batch.begunHistory() != History.UNKNOWN) {
+                restores.put(batch.begunHistory(), new Beginning(stamp, entryStamp));
             }
             long relied = batch.relies(Reliance.ALL);
             // Before its first word of this, the log may be of a release that said nothing of it.
@@ -103,6 +112,9 @@ final class ArchivedLogs {
         }
     }
 
+    /** The stamps of a log's last entry before a restore, and of the restore's first. */
+    private record Beginning(long before, long stamp) {}
+
     private record Stop(Cursor at, boolean passedStamp) {}
 
     private static final int READ_BYTES = 1 << 20;
@@ -131,11 +143,37 @@ final class ArchivedLogs {
         }
         long reached =
                 stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
+        long beforeRestore = beforeUnsharedRestore(stretches);
+        if (beforeRestore != Long.MAX_VALUE) {
+            long shared = Math.min(reached, beforeRestore);
+            return new Reach(shared, shared, stretches, List.copyOf(forks.values()));
+        }
         long first = Objects.requireNonNull(stretches.get(0)).stamp;
         boolean standAlone = forks.values().stream().allMatch(fork -> fork.stamp <= reached)
                 && stretches.values().stream()
                         .allMatch(one -> !one.stopsShort() && one.reliesOnAll <= reached && one.reliesOnFirst <= first);
         return new Reach(reached, standAlone ? Long.MAX_VALUE : reached, stretches, List.copyOf(forks.values()));
+    }
+
+    /**
+     * Where the logs part if a restore is in some and others end before it, and else the largest stamp. Two histories can both
+     * follow on from a backup, so no checksum keeps one partition's from joining another's.
+     */
+    private static long beforeUnsharedRestore(Map<Integer, Stretch> stretches) {
+        long[] before = {Long.MAX_VALUE};
+        stretches.forEach((partition, one) ->
+                one.restores.forEach((history, begun) -> stretches.forEach((at, other) -> {
+                    if (other.restores.containsKey(history) || other.firstStamp > begun.stamp) {
+                        return;
+                    }
+                    if (other.stamp > begun.stamp) {
+                        throw new CommandException("the archives are of different histories: that of "
+                                + ServiceNames.funds(partition) + " goes on in history " + history + ", and that of "
+                                + ServiceNames.funds(at) + " does not; name the same history's archive for each host");
+                    }
+                    before[0] = Math.min(before[0], begun.before);
+                })));
+        return before[0];
     }
 
     private Stretch follow(int partition, Cursor from, long stamp, int transferLane, Map<Integer, Fork> forks) {
@@ -184,7 +222,16 @@ final class ArchivedLogs {
 
     private boolean fill(List<Segments> copies, Cursor at) {
         try {
-            return copies.stream().anyMatch(copy -> copy.readAfter(at, Long.MAX_VALUE, READ_BYTES, block));
+            // One that was named earlier takes over where it starts, which may be just before the two histories part.
+            long limit = Long.MAX_VALUE;
+            for (Segments copy : copies) {
+                if (copy.readAfter(at, limit, READ_BYTES, block)
+                        || (limit != Long.MAX_VALUE && copy.readAfter(at, Long.MAX_VALUE, READ_BYTES, block))) {
+                    return true;
+                }
+                limit = Math.min(limit, Objects.requireNonNullElse(copy.starts().higher(at.position()), limit));
+            }
+            return false;
         } catch (UncheckedIOException e) {
             throw unreadable(e);
         }

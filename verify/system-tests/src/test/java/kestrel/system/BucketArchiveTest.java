@@ -138,7 +138,7 @@ class BucketArchiveTest {
             Disk folder = new FolderDisk(cluster.folder.archiveDir());
             TestCluster.await(() ->
                     !folder.list("ledger").isEmpty() && !folder.list("funds-0").isEmpty());
-            TestCluster.await(() -> cluster.logOf("settlement-0", "settlement").start() > 0);
+            TestCluster.await(() -> cluster.folder.ledgerStart("settlement-0") > 0);
             cluster.succeed("down");
             Path storage = Files.move(cluster.folder.archiveDir(), scratch.resolve("unmounted"));
             assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY).err())

@@ -313,10 +313,10 @@ class FixResumeTest extends FixScene {
 
     @Test
     void aLogoutAndAHangUpConfirmNothing() {
-        for (int i = 0; i < 8000; i++) {
-            ann.send(buy("x".repeat(400), 1, 1, 1));
+        for (int i = 0; i < 20_000; i++) {
+            ann.send(buy("%024d-%023d".formatted(1, i), 1, 1, 1) + "|59=3");
         }
-        run(1000);
+        run(3000);
         ann.send("35=5");
         run(50);
         ann.hangUp();
@@ -327,7 +327,7 @@ class FixResumeTest extends FixScene {
                         .filter(each -> each.containsKey(43))
                         .findFirst()
                         .orElseThrow())
-                .containsEntry(150, "8");
+                .containsEntry(150, "0");
     }
 
     @Test

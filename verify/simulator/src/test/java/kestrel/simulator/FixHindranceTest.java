@@ -63,12 +63,11 @@ class FixHindranceTest extends FixScene {
         ann.send(onB(cancel("c", "b", 5)));
         run(100);
         ScriptedFirm copy = dropCopy().logOn(0, accounts);
+        bob.send(buy("hit", BOB, 1, 10).replace("|54=1", "|54=2"));
+        copy.expect(accounts.isEmpty() ? "150=0|11=hit" : "150=F|11=a");
         assertThat(cluster.isLive()).isFalse();
-        ann.send(cancel("d", "a", 1));
         await(cluster::isLive);
-        assertThat(copy.sync())
-                .extracting(report -> report.get(150) + " " + report.get(41))
-                .containsExactly("4 a", "4 b");
+        assertThat(copy.sync().getLast()).containsEntry(150, "4").containsEntry(41, "b");
     }
 
     @Test

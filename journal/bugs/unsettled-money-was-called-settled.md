@@ -9,7 +9,7 @@ No money was lost, since the ledger later took everything in order.
 
 **Fix.** From the rules of 0.5.0, transfers and reversals count as unsettled too, and their ledger postings come back like those of trades.
 Each balance also keeps its unsettled *credits*, which no payment lessens, and a withdrawal may take `available` less those. Postings are
-therefore summed by sign. In a chunk that mixes deposits and withdrawals, each wait that ends in time starts the 2 seconds again.
+therefore summed by sign. In a chunk that mixes deposits and withdrawals, each row that moves money starts the 2 seconds again, unless they have run out and the ledger still lacks the chunk's earlier rows.
 
 What an earlier release left on its way to the ledger was never counted so. When the rules begin, funds notes how many movements each lane has
 made, and settles that many in the old way. The reducer ends its sums at that place. The audit follows the same count.

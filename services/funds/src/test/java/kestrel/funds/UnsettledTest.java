@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
@@ -84,6 +85,21 @@ class UnsettledTest extends Story {
         venue.run();
 
         assertThat(client.replies).containsExactly(new Reply.Transferred(1, 20, 0, List.of()));
+    }
+
+    @Test
+    void aWaitThatRanOutDoesNotFailALaterWithdrawalWhileTheLedgerTakesTransfers() {
+        venue.settlementStopped = true;
+        trade(ANN, BOB, 600);
+        client.replies.clear();
+        List<Row> rows = List.of(new Row(BOB, USD, -600), new Row(3, USD, 5), new Row(3, USD, -5));
+        client.call(new Call.Transfers(1, "through", "hash", 0, rows));
+        passMillis(2500);
+        venue.settlementStopped = false;
+        venue.run();
+
+        assertThat(((Reply.Transferred) client.replies.getFirst()).failures())
+                .containsExactly(new Reply.Transferred.Failure(0, Reason.INSUFFICIENT_FUNDS));
     }
 
     @Test

@@ -160,6 +160,8 @@ public final class TransferRequests {
         private int batch = NONE;
         private int repeated;
         private long deadline;
+        /** How many transfers the ledger has once it has this chunk's last one that renewed the deadline. */
+        private long awaitedTransfers;
 
         Chunk(Caller caller, Envelope sender, Call.Transfers call, BooleanSupplier isDisplaced) {
             this.isDisplaced = isDisplaced;
@@ -199,8 +201,7 @@ public final class TransferRequests {
                 Row row = nextRow();
                 Reason reason = check(row);
                 if (reason == null) {
-                    // Each of a chunk's withdrawals may have to wait for the deposit before it.
-                    deadline = waiters.hasPassed(deadline) ? deadline : waiters.deadline();
+                    renewDeadline();
                     transfer.reference = call.batchId();
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
                 } else if (!reason.retryable() && !state.owns(row.account())) {
@@ -214,6 +215,15 @@ public final class TransferRequests {
                 }
             }
             return result();
+        }
+
+        /** Goes before a transfer, which a later withdrawal may have to wait for. That is in vain if the ledger still lacks the last. */
+        private void renewDeadline() {
+            int lane = state.listing().transferLane();
+            if (!waiters.hasPassed(deadline) || state.lanes.settled(lane) >= awaitedTransfers) {
+                deadline = waiters.deadline();
+                awaitedTransfers = state.lanes.moved(lane) + 1;
+            }
         }
 
         private Row nextRow() {

@@ -12,5 +12,6 @@ A duplicate whose rejection was lost with its gateway is still taken for a copy,
 **Cost.** A number in each block of the tape. A mass cancel now leaves behind its record on the tape, as an order does, and so waits if the tape is in another partition.
 At first it waited for good, and a second model tester showed that it was then lost whenever that partition was away. It now leaves after two seconds, under an id of the venue's, so that its copy is not called a duplicate. That copy then acted again,
 as the same tester showed, and so it first asks funds about that id (`FixAbsentPartitionTest.aMassCancelActsOnceAlthoughTheSessionIsStoredThere`).
+A third tester had a replace overtake the copy during that question. No message is now read meanwhile, and after two seconds that account's replaces are refused (`aReplaceDoesNotOvertakeACopyOfAMassCancelThatAsksAboutItsFirst`).
 
 **Test.** `FixNamesTest.anOrderThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken`, and the same for a mass cancel.

@@ -2,7 +2,9 @@ package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Sees a session's mass cancels through, and says which accounts' later orders they could still take. */
 final class MassCancels {
     private static final int MAX_ACCOUNTS = 1 << 14;
+    private static final long ASKING_NANOS = 2_000_000_000L;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final OrderEntry entry;
@@ -23,8 +26,14 @@ final class MassCancels {
     private final MessageStore store;
     private final Set<MassCancel> open = new LinkedHashSet<>();
     private final Request part = new Request();
+    private final SessionContext context;
+    /** For each account, how many copies wait for funds' word on their first. */
+    private final Map<Long, Integer> asking = new HashMap<>();
 
-    MassCancels(OrderEntry entry, VenueSession venue, Logon logon, MessageStore store) {
+    private long askingSinceNanos;
+
+    MassCancels(OrderEntry entry, VenueSession venue, SessionContext context, Logon logon, MessageStore store) {
+        this.context = context;
         this.entry = entry;
         this.venue = venue;
         this.logon = logon;
@@ -38,6 +47,16 @@ final class MassCancels {
 
     boolean isEmpty() {
         return open.isEmpty();
+    }
+
+    /** Nothing may overtake a copy that has yet to leave. But a partition that is away must not keep the session from being read. */
+    boolean holdsInput() {
+        return !asking.isEmpty() && context.nanos() - askingSinceNanos < ASKING_NANOS;
+    }
+
+    /** Whether a request of the account would overtake a copy, which it can only once {@link #holdsInput} has given up. */
+    boolean isAsking(long account) {
+        return !asking.isEmpty() && asking.containsKey(account);
     }
 
     boolean threaten(long account) {
@@ -75,7 +94,10 @@ final class MassCancels {
     /** The first copy may have acted under the venue's id, which funds cannot tell from this one's. */
     private void unlessItWentUnrecorded(Ticket copy, long account, Runnable offer) {
         entry.keepUndecided(copy);
+        askingSinceNanos = asking.isEmpty() ? context.nanos() : askingSinceNanos;
+        asking.merge(account, 1, Integer::sum);
         venue.persist(() -> Answer.of(venue.client().fateOfRepeat(account, venueIdOf(logon, copy))), answer -> {
+            asking.computeIfPresent(account, (_, count) -> count == 1 ? null : count - 1);
             Fate first = answer.value();
             if (first != null && first.action() == Action.MASS_CANCEL && first.state() != Fate.State.REJECTED) {
                 entry.onDecided(copy, account, null);

@@ -148,6 +148,16 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
+    void aReplaceDoesNotOvertakeACopyOfAMassCancelThatAsksAboutItsFirst() {
+        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
+        firm.send(buy("a", 2, 1, 10)).expectOnly("150=0");
+        firm.hangUp();
+        firm.note(massCancel("KILL")).note(replace("r", "a", 2, "11"));
+
+        firm.logOn(1, "|9002=2").expectOnly("35=r|531=7", "150=4|11=a", "35=9|11=r|58=too_late*");
+    }
+
+    @Test
     void aSessionThatIsStoredThereIsToldSo() {
         stopPartition();
         storedIn(1, "KESTREL").dial(0, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");

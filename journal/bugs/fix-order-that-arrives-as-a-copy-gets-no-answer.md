@@ -10,8 +10,11 @@
 A duplicate whose rejection was lost with its gateway is still taken for a copy, and so is one from before the first Logon of an engine that brings its numbers from another session.
 
 **Cost.** A number in each block of the tape. A mass cancel now leaves behind its record on the tape, as an order does, and so waits if the tape is in another partition.
-At first it waited for good, and a second model tester showed that it was then lost whenever that partition was away. It now leaves after two seconds, under an id of the venue's, so that its copy is not called a duplicate. That copy then acted again,
-as the same tester showed, and so it first asks funds about that id (`FixAbsentPartitionTest.aMassCancelActsOnceAlthoughTheSessionIsStoredThere`).
-A third tester had a replace overtake the copy during that question. No message is now read meanwhile, and after two seconds that account's replaces are refused (`aReplaceDoesNotOvertakeACopyOfAMassCancelThatAsksAboutItsFirst`).
+
+**Tries that failed.** At first it waited for good, and a second model tester showed that it was then lost whenever that partition was away. Next it left after a wait under an id of the venue's, so that its copy would not be called a duplicate. That copy acted again.
+Having the copy ask funds about that id let a replace overtake it, and made it wait for the key's rate, and the client's own id was still unknown to funds; a third tester showed all three.
+
+It now leaves after two seconds under its own id. With several partitions, a tape whose last connection did not note its end therefore proves nothing, and copies from before the next Logon are taken for copies, as they used to be
+(`FixAbsentPartitionTest.aMassCancelActsOnceAlthoughTheSessionIsStoredThere`).
 
 **Test.** `FixNamesTest.anOrderThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken`, and the same for a mass cancel.

@@ -8,7 +8,7 @@ import kestrel.protocol.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accounts of each undecided mass cancel, by its MsgSeqNum, so that a copy covers the same ones. Neither it nor a later order
+ * The accounts of each undecided mass cancel, by its MsgSeqNum, so that a copy covers the same ones. No later order
  * reaches funds before this is durable.
  */
 final class MassScopes {

@@ -126,6 +126,10 @@ final class MessageStore {
 
     /** Before the first write of a connection that goes on with the session's numbers. */
     void resume(long logonSeq) {
+        // A mass cancel may have gone to another partition while the tape's was away. See WriteAhead.
+        if (!delivery.hasEnded() && context.markets().listing().partitions() > 1) {
+            noteOrder(logonSeq);
+        }
         delivery.resume(nextSeq);
         if (loadedVersion != FORMAT_VERSION) {
             lastOrderSeq = logonSeq;

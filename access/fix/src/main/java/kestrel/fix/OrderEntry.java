@@ -74,7 +74,7 @@ final class OrderEntry {
             StatusRequests statusRequests,
             CopyClock clock) {
         this.clock = clock;
-        massCancels = new MassCancels(this, venue, context, logon, store);
+        massCancels = new MassCancels(this, venue, logon, store);
         this.venue = venue;
         this.context = context;
         this.logon = logon;
@@ -93,7 +93,6 @@ final class OrderEntry {
 
     boolean hasRoom() {
         return parked == null
-                && !massCancels.holdsInput()
                 && undecided.size() < MAX_UNDECIDED
                 && undecided.size() + store.answeredAhead() < MAX_UNFINISHED
                 && venue.client().outstanding() + undecided.size() < MAX_UNFINISHED
@@ -324,11 +323,7 @@ final class OrderEntry {
         Terms.readReplace(message, ticket, context.markets(), request);
         // An engine may repeat the order's own expiry. Funds compares it, and cannot change it.
         long expiresAt = message.has(FIX44Tags.ExpireTime) ? Math.max(1, message.micros(FIX44Tags.ExpireTime)) : 0;
-        if (massCancels.isAsking(ticket.account)) {
-            turnDown(ticket, Reason.OVERLOADED);
-        } else {
-            offer(ticket, request.with(options.withExpiry(expiresAt)));
-        }
+        offer(ticket, request.with(options.withExpiry(expiresAt)));
     }
 
     /** For what the door turns down by what it knows now, which a first copy may not have met. */
@@ -343,10 +338,6 @@ final class OrderEntry {
         // Only copies are compared, and only with what can supersede them.
         next.sequence = ticket.possDup || next.action != Action.NEW ? ticket.seq : 0;
         offerAsItIs(ticket, next);
-    }
-
-    void keepUndecided(Ticket ticket) {
-        undecided.add(ticket);
     }
 
     void offerAsItIs(Ticket ticket, Request next) {
@@ -418,7 +409,7 @@ final class OrderEntry {
         }
     }
 
-    void onDecided(Ticket ticket, long account, @Nullable Reason denial) {
+    private void onDecided(Ticket ticket, long account, @Nullable Reason denial) {
         if (ticket.mass != null) {
             massCancels.onAnswer(ticket, ticket.mass, account, denial);
             waitedInVain &= !massCancels.isEmpty();

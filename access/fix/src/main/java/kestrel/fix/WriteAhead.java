@@ -106,7 +106,7 @@ final class WriteAhead {
     }
 
     /** Whether the account's partition can be there while the tape's is away. */
-    boolean isApartFromTape(long account) {
+    private boolean isApartFromTape(long account) {
         Listing listing = context.markets().listing();
         return listing.partitionOf(account) != RemoteTape.partitionOf(logon.name(), listing);
     }
@@ -140,12 +140,7 @@ final class WriteAhead {
         }
         held.removeAll(new HashSet<>(leaving));
         for (Held each : leaving.reversed()) {
-            Ticket ticket = requireNonNull(each.ticket);
-            // The tape may never have it, and its copy would then be called a duplicate although it has acted.
-            if (each.request.action == Action.MASS_CANCEL && !ticket.mayHaveActed) {
-                each.request.clientOrderId = MassCancels.venueIdOf(logon, ticket);
-            }
-            (each.request.cancels() ? sender : refuser).accept(ticket, each.request);
+            (each.request.cancels() ? sender : refuser).accept(requireNonNull(each.ticket), each.request);
         }
     }
 

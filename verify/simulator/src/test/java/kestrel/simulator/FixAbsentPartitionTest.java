@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -108,11 +109,12 @@ class FixAbsentPartitionTest extends FixScene {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
         firm.send(buy("even", 2, 1, 10)).expectOnly("150=0");
         stopPartition();
-        firm.send(massCancel("KILL"));
+        firm.send(massCancel("777"));
         await(cluster::isLive);
         run(1000);
         assertThat(labelsOf(2)).isEmpty();
 
+        assertThat(ask(client -> client.fate(2, 777)).action()).isEqualTo(Action.MASS_CANCEL);
         fromDesk(new Request().limit(2, 77, 0, Side.BUY, TimeInForce.GTC, 10, 1));
         List<Map<Integer, String>> told =
                 new ArrayList<>(firm.logOn(1, "|9002=2").sync());
@@ -148,7 +150,7 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
-    void aReplaceDoesNotOvertakeACopyOfAMassCancelThatAsksAboutItsFirst() {
+    void aReplaceDoesNotOvertakeACopyOfAMassCancel() {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
         firm.send(buy("a", 2, 1, 10)).expectOnly("150=0");
         firm.hangUp();

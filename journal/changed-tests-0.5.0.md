@@ -74,3 +74,63 @@ Most of them run on simulated clocks. These depended on the host's speed, or on 
 | `BackupTest`, members that kept only their snapshots | It ran `force-recover` once, while other processes could still be starting | It waits for them, as its neighbours do |
 
 None of the four that the reviewer changed was seen to fail: it found them by reading.
+
+## The second review
+
+Another model, which wrote none of the later fixes, read what they changed in tests, checkers, scenarios and mutations, and held that against the promises
+of 0.4.0. It judged by reading, and ran only the audit's two new tests. Where its verdict differs from one above, it is the later one.
+
+### Checkers, scenarios and mutations
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The audit's `LedgerCheck` | A late trade is a violation if no moment at which its order may have been accepted allows it. If only an earlier moment does, it is counted and named | Stricter than above. Still weaker than 0.4.0, with reason: a counted trade does not fail the audit, though it could not be checked, since a sound venue would then fail for ever |
+| The audit's `Audit`, `Reconciliation` | The ledger is read, and each copy verified, once for all attempts. A ledger whose archive is away is not checked, where it was a violation | As strict. The ledger is read on to the replay's cut, and what is not checked still fails the audit |
+| The audit's `InFlight` | A partition's own transfers and reversals count as unsettled until the ledger's entry is fed back | As strict. It follows the corrected meaning of `unsettled`, and the rest must still be zero. It takes the number of an earlier release's transfers from funds |
+| The simulator's `FixFirms` | A BusinessMessageReject of a cancel or replace passes as an OrderCancelReject, unless it is `stale` | Weaker, with reason: it replaces a false `OrdStatus`. It passes with any text and in any run, so only `FixNamesTest` holds the door to a status when one can be had |
+| The simulator's `FixEngine` | A Logon may be refused because its session's partition is away | Weaker, with reason: such a Logon used to get no answer, or `not_ready`, which passed too. The engine does not check that the partition was away, but must be logged on and in step at the end |
+| `chaos add-partition-kills` | The second split's kills begin with one of a funds member once the copying has begun | Stricter for the split. Only the first split now has kills while its members start. The checks are the same |
+| Mutation `copy-passes-its-successor` | Only dated copies pass, where all did | A smaller bug, so as strict. Not run |
+| Mutations `mount-point-filled`, `repairing-means-gone` | They quote the new source | The same bugs. Not run, but every mutation's quoted line is in its file exactly once |
+
+### Tests
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `OnceTest`, `WebTradingTest`, `FixSessionTest`, a copy behind its cancel | `overloaded` again, and `too_old` only after the window | Stricter: it keeps the 55 s. The last two are again those of 0.4.0 |
+| `ResentTest`, `FixCopiesTest`, a copy that may be from before a mass cancel | `overloaded`, where it was `too_old`. A FIX copy that followed its session's mass cancel must be placed | As strict about having no effect, and stricter about the later copy |
+| `ResentTest`, an undated copy with a higher id | It must be refused, where it had to be placed, unless it came by the mass cancel's own stream | Another rule, with reason: the id may be from another counter. It costs a refusal of an order that was in fact later |
+| `FixHindranceTest`, a drop copy beside a dead shard | It must log on, where it had to be refused | Stricter in that. But it had stopped checking that the live shard's reports come during the outage. **Restored** by its author |
+| `LimitsTest`, `CapacityTest`, too many remembered answers | The session loses its answers and lives on, where it had to end | Another rule, with reason: they required the bug. The same key pays, and a resend whose answer is gone must be `too_old` |
+| `CapacityTest`, the simulator's heap | 25 GiB, where it was 24 | A looser limit, with reason: it is the default heap, which grew with each balance's row. That is a recorded cost. The rates and the case of 11 GiB are the same |
+| `NettingTest` | Credits and debits are summed apart | As strict. It still names every posting |
+| `TestimonyTest` | Two members no longer outvote a later history | Stricter. It required the bug |
+| `EndedHistoryTest`, a withdrawal in a restore's halt | A custody key's is refused, and an operator's must succeed | Weaker, with reason: undone withdrawals must be booked before the venue opens. It narrows what 0.4.0 promised. `OperatorTest` holds the operator to every other halt |
+| `RunbookTest`, a backup from before a split | Its restore must have the trade and all five transfers, where it stopped at the fork | Stricter. It required the loss |
+| `ConsoleTroubleTest`, a gateway that is cut off | "Trading has stopped", where any error's verdict passed | Stricter |
+| `HttpManualTest`, the market maker | Its log must also show a reversal | Stricter |
+| `WholeCopiesTest`, an archive that lost its end | It waits for the files to go, not for the status, and also asks `ready-to-stop` | Stricter, and rid of a race |
+| `BucketArchiveTest`, a file that grew | The restored venue is refused the old `archive.toml`, and gets a prefix of its own | As strict. The trades must be the same |
+| `HistoryFoldersTest`, archives of different histories | Deleted with the rule that it tested, which went by folders' names | As strict. `ArchivedLogsTest` requires the refusal by the archives' entries |
+| `FixResumeTest`, a Logout and a hang-up | It sends 20,000 orders that are taken, not 8,000 that are rejected | As strict. The first report must still be resent, and not gap filled |
+| `AuditTest`, a moving twin | The obstacle is at `archive/ledger`, since `archive` now exists from the start | As strict |
+| `PlantedFaultTest`, `Doctored` | They follow a ledger that is read in stretches | As strict. A sound venue may also have no trade in doubt |
+| `TapeTest`, `HostileClientTest`, `OtherHistoryTest`, `DepositRoomTest`, `HeapCensusTest`; the fixtures `Rig`, `Tape`, `FakeBackend`, `FakeVenue`, `FixScene`, `ScriptedFirm`, `SimDisk` | New fields, helpers and switches | As strict. `FakeVenue` also requires that all that is available can be withdrawn |
+
+### Cases of known issues that were deleted though they would still fail
+
+| Case | What it still asks for | Verdict |
+|---|---|---|
+| `sessions-locked-out-by-other-partition` | The Logon of a FIX session that the absent partition stores | It asked too much: nobody else knows that session's numbers. `FixAbsentPartitionTest` and `AbsentPartitionTest` require the rest, but not on real processes |
+| `undated-copy-is-misplaced-around-a-mass-cancel` | Two answers to copies that funds cannot tell apart | [The proof](bugs/copy-is-misplaced-around-a-mass-cancel.md) holds. Both are refused, and neither rests |
+| `copy-is-placed-after-a-fix-mass-cancel` | A final answer at once | It asked too much. `ResentTest` and `FixCopiesTest` require that both its copies have no effect |
+| `repeated-cancel-after-hides-a-fired-timer` | The first answer for a copy with no `reference` | [The proof](bugs/timers-call-that-waited-undoes-a-later-one.md) holds: the copy has the bytes of the next renewal. A firm that gives no `reference` can still miss a firing |
+| `refusals-pass-the-disk-budget` | That the flood ends, which is now slowed | `FullBudgetTest` replaces it, in the simulator |
+
+### Timing
+
+| Test | The risk | State |
+|---|---|---|
+| `BucketArchiveTest`, a move while the folder is away | It waited for a twin's status to say that the ledger was trimmed, but `archive` looks at the files, which go later | Its author made it wait for the files |
+
+The reviewer found it by reading, and found no other in the added tests that use real processes or threads.

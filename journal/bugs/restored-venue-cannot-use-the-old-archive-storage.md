@@ -15,7 +15,8 @@ By reading, and then staged: `archive` took an empty bucket of the same name at 
 
 A second model tester found that the first version knew an archive only by `funds-0/`. From a host that ran only partition 1 it took the later history, and
 restored a venue made of two. Any partition counts now. Comparing the folders' names missed a copy under another name, and refused an old archive that leads up to a later
-history's. So a restore's first entry in each log names its history, and logs that disagree are refused.
+history's. So a restore's first entry in each log names its history, and logs that disagree are refused. A third tester then named the old archive
+first, and got the old history back. The latest `history-N` now leads in any order; a bucket or a renamed copy still goes by its place.
 
 **Tests.** `HistoryFoldersTest`, `ArchivedLogsTest`, `RestoreTest.itArchivesBesideTheOldHistoryOnTheSameStorage`, `BucketArchiveTest.aNewEndpointMustHaveTheArchive`.
 

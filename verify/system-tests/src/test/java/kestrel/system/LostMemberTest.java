@@ -41,17 +41,17 @@ class LostMemberTest {
         }
     }
 
-    /** The address is no machine's: the system turns down a connection to it without sending anything. */
+    /** No interface has this address, so it counts as another machine's, although a connection to it stays on this one. */
     @Test
     void itsSuccessorMayBeOnAnotherMachineAndStartLater() {
         try (TestCluster cluster = new TestCluster(dir, "--tls", "--set=mark_out_ms=600000")) {
             cluster.upAndFund();
             losePowerAndOneDisk(cluster);
 
-            Invocation.of("process", "replace", LOST, "--dir=" + dir, "--host=224.0.0.1")
+            Invocation.of("process", "replace", LOST, "--dir=" + dir, "--host=0.0.0.0")
                     .output();
 
-            assertThat(ClusterFolder.open(dir).member(LOST).address().host()).isEqualTo("224.0.0.1");
+            assertThat(ClusterFolder.open(dir).member(LOST).address().host()).isEqualTo("0.0.0.0");
         }
     }
 

@@ -31,7 +31,7 @@ function showChanges(changes, when) {
   while (list.children.length > MOST_CHANGES) list.lastChild.remove();
 }
 
-function showState(state) {
+function showState(state, askedTime) {
   const now = {state, at: Date.now(), time: performance.now()};
   byId('lost').hidden = byId('sign-in').hidden = true;
   byId('sign-out').hidden = document.querySelector('main').hidden = false;
@@ -45,7 +45,7 @@ function showState(state) {
   // A sleeping computer stops the page's own time, and not its clock.
   const watched = comparable && now.at - before.at < LONG_GAP_MILLIS;
   const rates = watched ? ratesBetween(before.state, state) : null;
-  const changes = comparable ? changesBetween(before.state, state, now.time - before.time) : [];
+  const changes = comparable ? changesBetween(before.state, state, askedTime - before.time) : [];
   showRestrictions(state);
   showPipeline(state, rates);
   if (comparable) showChanges(changes, watched ? clock(now.at) : `${clock(before.at)} to ${clock(now.at)}`);
@@ -75,6 +75,7 @@ function signOut() {
 }
 
 async function refresh() {
+  const asked = {at: Date.now(), time: performance.now()};
   let state;
   try {
     state = await get('/console/state', {}, STATE_PATIENCE_MILLIS);
@@ -87,7 +88,8 @@ async function refresh() {
     show(byId('verdict'));
     return show(byId('sign-in-error'), error.status === 403 ? "That key is not an operator's." : 'The key is unknown or revoked, or the secret is wrong.');
   }
-  showState(state);
+  // An answer that lay in a sleeping page is not of the present.
+  if (Date.now() - asked.at <= STATE_PATIENCE_MILLIS) showState(state, asked.time);
 }
 
 /** The demo's link carries its key after the '#', which a browser never sends. */

@@ -214,6 +214,32 @@ class ConsoleTest {
     }
 
     @Test
+    void anAnswerThatWaitedInASleepingPageShowsNoRestart() {
+        signIn(cluster.folder.operator());
+        browser.await("#verdict", "All 9 processes are live");
+        browser.run("""
+                const real = fetch;
+                await new Promise(askedAgain => {
+                  let held = false;
+                  window.fetch = async (path, options) => {
+                    if (!path.startsWith('/console/state')) return real(path, options);
+                    if (held) {
+                      window.fetch = real;
+                      askedAgain();
+                      return real(path, options);
+                    }
+                    held = true;
+                    const text = await (await real(path, options)).text();
+                    await new Promise(wake => setTimeout(wake, 6000));
+                    return new Response(text);
+                  };
+                });
+                """);
+
+        assertThat(browser.text("#changes")).doesNotContain("has restarted");
+    }
+
+    @Test
     void followsFailuresAndRecovery() {
         signIn(cluster.folder.operator());
         browser.await("#verdict", "All 9 processes are live");

@@ -18,3 +18,5 @@ It now leaves after two seconds under its own id. With several partitions, a tap
 (`FixAbsentPartitionTest.aMassCancelActsOnceAlthoughTheSessionIsStoredThere`).
 
 **Test.** `FixNamesTest.anOrderThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken`, and the same for a mass cancel.
+
+With several partitions the mass cancel's form also shows after a clean Logout, as a model that wrote its known-issue case saw twice. Why has not been looked into.

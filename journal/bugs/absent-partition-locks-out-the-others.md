@@ -15,3 +15,5 @@ A read of an account with an open order ended as 504 after 10 s. The doors now r
 proof that it has all that either twin has told. Asking both twins for the ends of their logs would give one, and was not tried.
 
 **Tests.** `FixAbsentPartitionTest`, `AbsentPartitionTest`.
+
+**Cost.** While a partition is away, a session's requests for it are refused, and its calls for it wait.

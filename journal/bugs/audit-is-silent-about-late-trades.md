@@ -18,3 +18,5 @@ does, it is counted, and the output says `cannot be checked` and names the first
 | Holding late trades to halts in a venue of several partitions | The ledger does not say which partition accepted the order, and all but the first hear of a halt later |
 
 **Test.** `PlantedFaultTest.lateTradesAreHeldToWhatCameBeforeTheirShardsLastPromptOnesAndAreOtherwiseInDoubt`.
+
+**Cost.** An audit can pass with trades that it could not judge. It says how many.

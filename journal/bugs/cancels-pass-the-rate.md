@@ -9,3 +9,5 @@
 **Fix.** A cancel beyond the rate carries that fact to its decision, also through a queue, and uses the reserve there.
 
 **Test.** `AllowanceTest.beyondTheRateAnOpenOrderGetsOnlyOneCancel`.
+
+**Cost.** Beyond its key's rate, a second cancel of one order is refused.

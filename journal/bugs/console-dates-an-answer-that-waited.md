@@ -7,3 +7,5 @@ Found by a full run of the tests on a busy host, in `ConsoleTest.aChangeThatTheP
 **Fix.** An answer that took over four seconds is dropped, and uptimes are held against the time at which the page asked.
 
 **Test.** `ConsoleTest.anAnswerThatWaitedInASleepingPageShowsNoRestart`.
+
+**Cost.** The page does not show an answer that took over four seconds.

@@ -15,3 +15,5 @@ Found by a model tester that had not written the code.
 Serving the page's state with no lease was rejected, since a revoked key could then read it.
 
 **Tests.** `ConsoleTest.showsHaltsAndFreezes` and `theVerdictCountsOnlyShardsWithPairsAndHidesNoHalt`, and `ConsoleTroubleTest.aReversalAndThenNoFunds`. The wording for no trades has no test.
+
+**Cost.** The page reads the account that it shows again and again.

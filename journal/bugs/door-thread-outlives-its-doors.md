@@ -11,3 +11,5 @@ went through a copy of its list of threads, while the acceptor could still start
 **Fix.** `LoopThread.close` joins the thread. `Doors.close` ends the acceptor first, and then whatever the list has by that time.
 
 **Tests.** `EventLoopTest.closingABackgroundLoopWaitsForItsThread` and `DoorsTest.closingEndsAThreadThatALateConnectionStarts`. The drill's test is unchanged.
+
+**Cost.** Closing the doors waits for their threads.

@@ -9,3 +9,5 @@
 **Fix.** It lists them all.
 
 **Test.** `EndToEndTest.moneyMovesOnceAndBadFilesMoveNone`.
+
+**Cost.** None known.

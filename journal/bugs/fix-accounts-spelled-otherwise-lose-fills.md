@@ -9,3 +9,5 @@
 **Fix.** `SameAccounts` compares the sets, one period of each stretch at a time.
 
 **Test.** `FixResumeTest.theSameAccountsMayBeSpelledOtherwise`.
+
+**Cost.** None known.

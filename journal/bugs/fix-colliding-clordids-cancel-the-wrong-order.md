@@ -9,3 +9,5 @@
 **Fix.** It is compared, with the order's label or with a check of its first one. The second order is still turned down: under another id, its copy could be placed twice once the first order had gone.
 
 **Test.** `FixNamesTest.aClOrdIdThatSharesItsHashWithAnothersDoesNotNameThatOrder`.
+
+**Cost.** None beyond the refusal of the second order, which was there before.

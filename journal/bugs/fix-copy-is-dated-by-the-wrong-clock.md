@@ -9,3 +9,5 @@
 **Fix.** Funds tells the venue's time as the tape is opened. A copy from before the Logon cannot have been sent before the Logon's reply, so it is dated back from that reply by its own age (`CopyClock`).
 
 **Tests.** `FixCopiesTest.aLogonThatWaitedAtItsGatewayMakesNoCopyYounger`, `aWrongClockOfTheGatewayDoesNotDateACopy` and `norDoesOneOfTheClient`.
+
+**Cost.** The answer to opening a tape has the venue's time, which changes that message between processes.

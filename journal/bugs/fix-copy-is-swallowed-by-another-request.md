@@ -9,3 +9,5 @@
 **Fix.** Names now outlast every copy that could use them, so `duplicate_id` is believed.
 
 **Tests.** `FixNamesTest.aCopyUnderAnotherSessionsClOrdIdIsADuplicate` and `aCopyThatNamesAnEarlierReplaceGetsNoSecondAnswer`.
+
+**Cost.** Names are kept for longer.

@@ -9,3 +9,5 @@
 **Fix.** It is stored once funds accepts the copy as new. A second model tester found the name lost too if the target was on its way and then refused, so it is now stored for such a target.
 
 **Test.** `FixNamesTest.aCancelThatFirstArrivesAsACopyKeepsItsTargetsNameThroughAMove`.
+
+**Cost.** One more record on the tape for such a cancel.

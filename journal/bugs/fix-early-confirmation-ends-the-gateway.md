@@ -9,3 +9,5 @@
 **Fix.** That place moves up with the tape's start; no unsent message can lie between. `GuardedThread` ends only the connection whose task or listener throws, writes nothing more of it, and notes the trace. The simulator still fails on one.
 
 **Tests.** `FixResumeTest.aTrimMayPassThePlaceFromWhichTheGatewaySends` and `FixConnectionTest.anExceptionEndsOnlyItsOwnSession`. The simulated socket can now be unwritable.
+
+**Cost.** None known.

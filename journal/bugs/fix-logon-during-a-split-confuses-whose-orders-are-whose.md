@@ -11,3 +11,5 @@ number in the new partition to the tape only at its next event, after its order 
 tape has its note from before it was sent. For other requests, a parent's number counts only until the new partition's is known.
 
 **Test.** `FixResumeTest.sessionsThatLogOnDuringASplitGetTheirOwnReportsAndNoOthers`.
+
+**Cost.** A session's first request after a Logon or a split waits for a write to its tape.

@@ -9,3 +9,5 @@
 **Fix.** The Logon is checked as it is read.
 
 **Test.** `FixTakeoverTest.aLogonWithAccountsThatNoGatewayServesIsRefused`.
+
+**Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** Only an answered TestRequest lets messages go. The close only marks the session as out of use, and not if it was a reset, which shows unread bytes. A session that is then dropped for room is told so.
 
 **Test.** `FixResumeTest.aLogoutAndAHangUpConfirmNothing`.
+
+**Cost.** A session that logs out without answering a TestRequest keeps its messages on the tape.

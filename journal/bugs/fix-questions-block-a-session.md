@@ -10,3 +10,5 @@
 so many wait that the socket is not read, it is not logged out, but neither are its timers renewed for ever, since it may be dead.
 
 **Test.** `FixHindranceTest.questionsThatWaitForADeadShardDoNotKeepACancelFromBeingRead`.
+
+**Cost.** Questions beyond 256 open ones are refused after half a second.

@@ -9,3 +9,5 @@
 **Fix.** It drops Rejects, and takes `RefSeqNum` out of a BusinessMessageReject, which also has the request's id.
 
 **Test.** `FixResumeTest.aResetBringsNoNumberOfAMessageFromBeforeIt`.
+
+**Cost.** A client that resets does not get the Rejects that it had not been sent.

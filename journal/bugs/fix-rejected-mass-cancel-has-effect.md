@@ -9,3 +9,5 @@
 **Fix.** Once a part is accepted the others are tried until they are, under an id of the venue's where funds has rejected the client's (`MassCancel`).
 
 **Tests.** `FixCopiesTest.aMassCancelThatHasBegunIsCompleted` and `aMassCancelIsCompletedWhereAnAccountHasUsedItsId`.
+
+**Cost.** Under a rate limit, the report waits until the last part is accepted.

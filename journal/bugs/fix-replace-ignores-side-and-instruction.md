@@ -9,3 +9,5 @@
 **Fix.** Both get a Reject, and so does post only for an order that is not. The door still does not know these terms of another session's order, which keeps them.
 
 **Test.** `FixNamesTest.aReplaceCannotAskForAnotherSideOrAnInstructionThatTheVenueLacks`.
+
+**Cost.** Replaces that used to be applied in spite of those fields are rejected.

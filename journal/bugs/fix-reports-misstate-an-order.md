@@ -11,3 +11,5 @@ order Canceled. A replace's `ExpireTime` was taken and ignored.
 A row has its order's expiry, and a replace that states another is `bad_time`.
 
 **Tests.** `FixNamesTest.aCancelRejectSaysWhatTheOrderIsAlsoAfterAMove`, `aDuplicateHasTheStateOfTheOrderThatHasItsClOrdId`, `aReplaceMayRepeatItsOrdersExpiryButNotChangeIt`, and `FixResumeTest.aTradeCancelSaysWhatBecameOfItsOrderAfterAReset`.
+
+**Cost.** A row on the tape is longer by its expiry, and a trade cancel can hold later reports for a second.

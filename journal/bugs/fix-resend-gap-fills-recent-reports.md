@@ -9,3 +9,5 @@
 **Fix.** It is counted in bytes of messages (`StoredMessages`). That alone would let a quiet session's tape grow without end on its records of progress, so a tape that is mostly other records has its messages written again behind a restatement.
 
 **Test.** `FixResumeTest.theLatestReportsOfALargeSessionStayForResendingThroughAMove`.
+
+**Cost.** A quiet session's last messages are written to the tape again now and then.

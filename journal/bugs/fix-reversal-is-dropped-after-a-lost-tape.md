@@ -9,3 +9,5 @@
 **Fix.** Not if the key has lost tapes, or the trade is of an earlier history. The session then gets `reversed own=unknown`.
 
 **Test.** `FixResumeTest.aSessionIsDroppedForRoomOnlyOnceItHasConfirmedItsFillsAndStillHearsOfTheirReversal`.
+
+**Cost.** Such a session can be told of the reversal of a trade that was not its own.

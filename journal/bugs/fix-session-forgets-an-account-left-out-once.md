@@ -9,3 +9,5 @@
 **Fix.** The rows stay, and nothing uses them meanwhile. When the account comes back they are brought up to date as after a gap, and a News message says that reports are missing.
 
 **Test.** `FixResumeTest.aSessionThatTakesAnAccountBackHearsOfItsOrdersThereAgain`.
+
+**Cost.** The rows of accounts that are left out keep their room on the tape.

@@ -9,3 +9,5 @@
 **Fix.** A listing with fewer partitions is older. A sender is now only a partition and a short number, and earlier tapes are read that way too.
 
 **Test.** `FixResumeTest.aGatewayThatHasNotHeardOfANewPartitionStillReportsTheSessionsOrders`.
+
+**Cost.** None known.

@@ -14,3 +14,5 @@
 | A drop copy's first Logon got no answer while any shard was down | It listed all the key's orders | Up to eight accounts are read one by one, which waits only for their own shards. A listing that cannot begin gets a Logout |
 
 **Tests.** `FixHindranceTest`, `FixBacklogTest` and `FixGapTest.aResetGivesUpAGapThatTheLedgerDidNotFill`. The backlog also showed that a long block's early pieces named a start beyond their own end, which funds refuses.
+
+**Cost.** A drop copy on a small machine stalls at half of its key's room.

@@ -11,3 +11,5 @@
 By reading, a drop copy also gave `AvgPx` 0 for the first fill of a plain order that was placed in its gap, until the gap was repaired. That fill's price is now the average.
 
 **Tests.** `FixGapTest.aDropCopyHasTheAverageOfAPlainOrderThatWasPlacedInItsGap`, `FixNamesTest.anOrderThatWaitsInFundsIsPendingNew` and `aStatusNeverTakesAFillBack`.
+
+**Cost.** None known, but that a client can now be told Pending New.

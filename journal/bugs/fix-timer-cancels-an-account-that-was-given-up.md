@@ -9,3 +9,5 @@
 **Fix.** A Logon stops the timers of accounts that are not among its own, and forgets them.
 
 **Test.** `FixCopiesTest.aSessionStopsTheTimersOfAccountsThatItGivesUp`.
+
+**Cost.** None known.

@@ -11,3 +11,5 @@
 The share that a crowded host works out by itself is not followed. It is 512 MiB for every gateway, which would allow a few hundred WebSockets, so the division would first have to give gateways more, and funds less.
 
 **Test.** `MemoryBudgetTest.aGatewayCountsOnNoMoreThanItIsAllowed`.
+
+**Cost.** A gateway with a small `memory_bytes` takes fewer clients than it did.

@@ -9,3 +9,5 @@
 **Fix.** They start from the addresses in the gateway's latest venue (`Doors.spec`).
 
 **Test.** `BrokenDoorTest.theDoorsFindFundsWhereTheVenueHasMovedIt`.
+
+**Cost.** None known.

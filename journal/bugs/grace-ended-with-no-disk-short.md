@@ -9,3 +9,5 @@
 **Fix.** The log is kept for the grace and a sixteenth. At 70% of the budget the oldest part goes first, so that the grace itself never makes the venue refuse orders.
 
 **Test.** `RetentionTest.theGraceLastsUntilTheDiskIsNearlyShort`.
+
+**Cost.** The grace can fill up to 70% of the budget, where it was dropped at a quarter.

@@ -9,3 +9,5 @@
 **Fix.** The twin first reads that stretch back from disk. A page of the book also carries the shard's stamp, for a log that has no entry left.
 
 **Test.** `MarketDataTest.recentTradesAndTheBooksTimeOutlastARestartOfBothTwins`.
+
+**Cost.** A twin reads about 1 MiB from disk, and a page of the book is longer by a stamp.

@@ -7,3 +7,5 @@ Found by a model tester that had not written the code.
 **Cause and fix.** It ignored the event `reversal`, and now takes that fill back.
 
 **Test.** `HttpManualTest` runs the manual's example, which now has a reversal.
+
+**Cost.** None known.

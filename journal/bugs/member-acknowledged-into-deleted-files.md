@@ -9,3 +9,5 @@
 **Fix.** Every log lists its folder once a second. A missing older file is mended at once. If the file being appended to is gone, the process stops, and its next start treats the log as lost.
 
 **Tests.** `StoreTest.stopsOnceTheFileThatItAppendsToIsDeleted` and `mendsAnOlderFileWithinSecondsOfItsDeletion`.
+
+**Cost.** One listing of a folder a second, for each log.

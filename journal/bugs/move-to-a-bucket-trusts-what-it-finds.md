@@ -12,3 +12,5 @@ was copied over an old one kept its `credentials/archive.toml`, so that host's p
 **Tests.** `BucketArchiveTest.theLedgerAndTheFundsLogMoveFromAFolderAndAreReadFromTheBucket` and `aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole`.
 
 **Limit.** A host with no settlement twin cannot tell that its own folder of the funds log is away. The backup that the manual asks for afterwards covers that.
+
+**Cost.** A restored venue's `credentials/archive.toml` has to name its history.

@@ -9,3 +9,5 @@
 **Fix.** `Holes` finds what no file covers when a log is opened, and follows repairs and trimming. The budget leaves that out.
 
 **Tests.** `LogTest.aHoleTakesNoDiskUntilItIsFilled`. The drill `DISKS_IN_TURN` holds what each copy counts against what its disk has.
+
+**Cost.** Opening a log looks for its holes.

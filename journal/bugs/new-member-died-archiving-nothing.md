@@ -9,3 +9,5 @@
 **Fix.** An empty stretch is archived already.
 
 **Test.** `ArchiveTailTest.hasNothingToDoForALogWithNoEntryYet`.
+
+**Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** A key may use only as much of it as is still free.
 
 **Test.** `TapeTest.whileADiskIsShortOneKeyCannotUseUpWhatAllMayWrite`.
+
+**Cost.** One key can use only half of the reserve.

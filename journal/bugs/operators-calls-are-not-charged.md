@@ -9,3 +9,5 @@
 **Fix.** They count as calls, and the venue's pairs, keys and frozen accounts as their rows.
 
 **Test.** `AllowanceTest.anOperatorsCallsCountToo`.
+
+**Cost.** An operator's key can be rate-limited.

@@ -11,3 +11,5 @@ orders refused as `results_pending`.
 They do not start again after a timeout, since a line on a stuck shard would then take 2 seconds for each request.
 
 **Tests.** `LongLineTest`.
+
+**Cost.** A round is longer while lines are worked off, and a request can wait for more than 2 seconds in all.

@@ -11,3 +11,5 @@ pair as it decides, and logs the whole as `SetProtection`, so the ledger's forma
 that change a pair already name only what they change.
 
 **Test.** `OperatorTest.twoChangesOfDifferentGuardsBothHoldAndTheLedgerHasAllThreeOfEach`.
+
+**Cost.** One new operation, which a cluster of an earlier release does not know.

@@ -11,3 +11,5 @@ had listed it with fees that overcharge. `pair state NAME open` said `done`, and
 The stored state is untouched, so `pair fees` alone opens it again. Notices and market data about such a pair, as after `venue open`, say `cancel_only` too.
 
 **Test.** `ListingRulesTest.aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreMended` and `NoticeQueueTest`.
+
+**Cost.** None known.

@@ -10,3 +10,5 @@ answer had `Side` 1 and `Symbol` `[N/A]`.
 **Fix.** It keeps the order's pair, side and quantity too, in memory alone: only the connection that sent an order calls it pending.
 
 **Test.** `FixNamesTest.aPendingOrdersStatusHasItsOwnSidePairAndQuantity`.
+
+**Cost.** Three more fields in memory for each order on its way.

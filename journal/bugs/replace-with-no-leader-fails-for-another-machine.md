@@ -11,3 +11,5 @@ Found by a model tester that attacked the fix which lets a lost member be replac
 **Test.** `LostMemberTest.itsSuccessorMayBeOnAnotherMachineAndStartLater`.
 
 A venue whose log has only its first entry cannot show that entry committed, so there the command says that no funds process is live. It holds nothing, and can be made anew.
+
+**Cost.** None known.

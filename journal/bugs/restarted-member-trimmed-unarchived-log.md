@@ -9,3 +9,5 @@
 **Fix.** `Retention` asks in the other order, and nothing is trimmed while the consumers are not known.
 
 **Test.** `RetentionTest.whatAnOwnerLearnsWithItsConsumersHoldsFromTheFirstTrim`.
+
+**Cost.** A member that has just started trims nothing until it knows its consumers.

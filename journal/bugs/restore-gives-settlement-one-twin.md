@@ -12,3 +12,5 @@ the funds leader adds a second twin by itself, and a move is declined until it h
 
 **Tests.** `RestoreTest.twinsOfProcessesThatTheBackupLacksGoToOthers`, `StandingTest.theOnlyTwinOfAServiceIsNotMoved`, and the simulator's
 `ReplacementTest.aServiceThatWasGivenOneTwinGetsASecond`. A venue that 0.4.0 had restored so got its second twin on its first start.
+
+**Cost.** Such a venue copies a twin at its first start, and declines moves of that service meanwhile.

@@ -9,3 +9,5 @@ Found by a model tester that had not written the code, following the manual on t
 **Fix.** The check and the restore name the hosts that lack one, and both ways to get it. The runbook says to keep the authority's key.
 
 **Test.** `RestoreTest.itNamesTheHostsThatTheBackupHasNoCertificateFor`.
+
+**Cost.** None known.

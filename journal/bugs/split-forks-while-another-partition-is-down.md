@@ -9,3 +9,5 @@ Found by a model tester that had not written the code.
 **Fix.** Leaders report during the copying too, and the fork waits until each has done so in the last 0.2 s. A partition that fails within the fork's own 0.6 s still holds it up.
 
 **Test.** `GrowthTest.theForkWaitsWhileAnotherPartitionIsDown`, in the simulator.
+
+**Cost.** A split waits for as long as any partition has no leader.

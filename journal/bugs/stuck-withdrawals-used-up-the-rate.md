@@ -8,3 +8,5 @@ key's deposits and reads were refused as `rate_limited`.
 **Fix.** Transfers are outside the rate, as the manual says. A key is still held to its share of the waiting chunks, and of the leader's turns.
 
 **Test.** `TransferTest.theRetriesOfAWithdrawalThatIsStuckLeaveItsKeysRateAlone`.
+
+**Cost.** A key's rate no longer bounds its transfers.

@@ -9,3 +9,5 @@
 **Fix.** It stops them too.
 
 **Test.** `TakeoverTest.aRestoreStopsItsTimer`.
+
+**Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** A bad field is noted in its operation, which fails in its turn, with its id. Only a message that is not an object or an array of objects fails whole.
 
 **Test.** `FieldsTest`.
+
+**Cost.** None known.

@@ -10,3 +10,5 @@
 A return counts only once it has lasted a quarter of `replace_twin_ms`.
 
 **Tests.** `FolderDiskTest.whatCannotBeReadIsZerosOnlyWhereItCanBeMended` and `ReplacementTest.oneThatKeepsDyingIsReplacedThoughItIsNeverAwayForLong`.
+
+**Cost.** A page that cannot be read is tried twice. A process that returns briefly still counts as away.

@@ -9,3 +9,5 @@ Found by a model tester that had not written the code.
 **Fix.** An answer from another address says nothing of a process on this machine.
 
 **Test.** `LostMemberTest.aReplacedMemberThatIsStartedAgainIsNotTakenForItsSuccessor`.
+
+**Cost.** None known.

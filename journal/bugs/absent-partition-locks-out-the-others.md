@@ -11,8 +11,7 @@ and counts only once the other partitions have confirmed the session. A named We
 
 A FIX session whose tape lies in the absent partition has no safe answer: its sequence numbers and what it has been sent are known nowhere else. Its Logon is refused with the reason, and another `SenderCompID` can cancel its orders.
 
-A read of an account with an open order ended as 504 after 10 s. The doors now refuse it as `results_pending` once funds has waited its 2 s. It is not answered: no shard's watermark moves while a partition is away, and funds has no other fresh
-proof that it has all that either twin has told. Asking both twins for the ends of their logs would give one, and was not tried.
+A read of an account with an open order ended as 504 after 10 s. The doors now refuse it as `results_pending` once funds has waited its 2 s. Most such reads are [now answered](reads-are-refused-while-a-partition-is-down.md).
 
 **Tests.** `FixAbsentPartitionTest`, `AbsentPartitionTest`.
 

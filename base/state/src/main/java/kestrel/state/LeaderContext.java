@@ -64,6 +64,11 @@ public interface LeaderContext {
     /** False while neither twin of the shard is live. */
     boolean isShardLive(int shard);
 
+    /** Whether another partition is away. {@link #requestWatermark} then leads to {@link Leadership#onToldResults}. */
+    default boolean isMatchingStalled() {
+        return false;
+    }
+
     /** Why new orders and transfers must be refused for now, or null. Cancels of open orders are still taken. */
     @Nullable
     Reason pressure();

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import java.util.BitSet;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
 
@@ -26,6 +27,9 @@ public interface Leadership {
 
     /** Every entry of the shard's log with a stamp up to {@code watermark} has been given, in this term or before. */
     void onShardProgress(int shard, long watermark);
+
+    /** Of these shards, every result has been given that existed anywhere when the batch with this stamp was sealed. Of the others that is not known. */
+    void onToldResults(long stamp, BitSet shards);
 
     /** Moves to a later version of the configuration. Partition 0 tells the lanes about new and changed pairs. */
     void configure(Venue venue);

@@ -52,6 +52,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     private boolean retired;
     private List<String> consumers;
     private @Nullable Run run;
+    private long furthest;
 
     public DerivedService(
             Host host, Wiring wiring, int index, Function<Memory, DerivedMachine> machines, @Nullable Archive archive) {
@@ -108,6 +109,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     /** The stamp of the batch on which the shard has failed, or zero. */
     public long haltedAt() {
         return run == null || run.halt == null ? 0 : run.halt.stamp;
+    }
+
+    /** The furthest that it has taken its log in this process. A log that is opened again may be shorter. */
+    public long furthest() {
+        return furthest;
     }
 
     /** For a retired twin whose successors are whole. */
@@ -425,6 +431,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         private void publish() {
             piece.moveOutputTo(output, noteTrades);
+            furthest = Math.max(furthest, log.end());
             Piece.Failure failure = piece.failure();
             if (failure == null) {
                 watermark = Math.max(watermark, piece.inputBytes() == 0 ? takenWatermark : piece.appliedStamp());

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -145,6 +146,11 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public boolean isMatchingStalled() {
+        return round.matchingStalled;
+    }
+
+    @Override
     public Optional<String> heapShortfall(List<List<String>> twins, int service, String process) {
         return heapCensus.shortfall(twins, service, process);
     }
@@ -187,6 +193,7 @@ final class Decider implements LeaderContext {
                 results.advance(shard, inputs.i64(), inputs.i32());
                 leadership.onShardProgress(shard, watermark);
             }
+            case TOLD_RESULTS -> leadership.onToldResults(inputs.i64(), BitSet.valueOf(inputs.blob()));
             case CURSOR -> batch.cursor(inputs.count(), inputs.varint(), inputs.i32());
         }
     }

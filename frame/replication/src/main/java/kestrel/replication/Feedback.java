@@ -96,6 +96,15 @@ final class Feedback {
         hurriedUntil = commitStamp + Stamp.at(HURRY_MICROS);
     }
 
+    int shards() {
+        return ledger;
+    }
+
+    /** Whether the machine has been given the shard's log up to both a position and a stamp. */
+    boolean hasTaken(int shard, long position, long stamp) {
+        return streams[shard].position() >= position && watermarks[shard] >= stamp;
+    }
+
     boolean hasUnlogged() {
         return unlogged;
     }

@@ -18,6 +18,7 @@ import kestrel.pipeline.health.Health;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
@@ -65,6 +66,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final Census census;
     private final VenueClock clock;
     private final Announcer announcer;
+    private final LaneReaders laneReaders;
     private final LogShipper shipper;
     private final Triage triage;
     private final DeathWatch deathWatch;
@@ -112,6 +114,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 group.peers.stream().map(Group.Peer::link).toList(),
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
         announcer = new Announcer(host.mesh(), leaders);
+        laneReaders = new LaneReaders(host.mesh());
         shipper = new LogShipper(host, archiveTail, peers());
         Tuning tuning = host.tuning();
         int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
@@ -273,6 +276,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** The rest of a turn: applying entries or feedback, and upkeep. */
     public long work(long nowNanos) {
+        laneReaders.onShown(watermark());
         long deadline =
                 sequencer == null ? applyEntries(nowNanos) : clock.isSet() ? sequencer.work(nowNanos) : Agent.IDLE;
         publishVenue();
@@ -309,6 +313,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     @Override
     public long visible() {
         return log == null ? 0 : log.commit();
+    }
+
+    @Override
+    public void onLaneReader(Link link) {
+        laneReaders.add(link);
     }
 
     @Override
@@ -629,6 +638,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 Objects.requireNonNull(log),
                 Objects.requireNonNull(state),
                 census,
+                laneReaders,
                 leaders,
                 clock);
     }

@@ -21,6 +21,7 @@ final class Round {
         ORIGIN_CLOSED,
         EFFECTS,
         SHARD_PROGRESS,
+        TOLD_RESULTS,
         CURSOR
     }
 
@@ -49,6 +50,7 @@ final class Round {
     @Nullable
     Reason pressure;
 
+    boolean matchingStalled;
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
 
@@ -99,6 +101,10 @@ final class Round {
                 .i64(watermark)
                 .i64(position)
                 .i32(chain);
+    }
+
+    void toldResults(long stamp, BitSet wholeShards) {
+        inputs.code(Input.TOLD_RESULTS).i64(stamp).blob(wholeShards.toByteArray());
     }
 
     /** For the batch to log how far a source of feedback has been taken. */

@@ -63,6 +63,7 @@ final class Sequencer {
     private final Decoder payload = new Decoder();
     private final Decider decider;
     private final Feedback feedback;
+    private final ToldResults told;
     private final Thrift thrift;
     private final Rations rations = new Rations();
     private final long gapNanos;
@@ -104,6 +105,7 @@ final class Sequencer {
             ReplicatedLog log,
             AppliedState state,
             Census census,
+            LaneReaders laneReaders,
             Leaders leaders,
             VenueClock clock) {
         this.group = group;
@@ -122,6 +124,7 @@ final class Sequencer {
         demandTenures = new long[wiring.partitions()];
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
+        told = new ToldResults(group, laneReaders, lastStamp);
         decider = new Decider(state, census.heapCensus(), group.host::countDenial, describe(new Round()));
     }
 
@@ -220,6 +223,7 @@ final class Sequencer {
         if (isRationed && nowNanos >= rations.dueAtNanos()) {
             serveRations(nowNanos);
         }
+        told.step(nowNanos, census.isMatchingStalled() ? demand : 0, lastStamp);
         feedMachine(nowNanos);
         followVenue();
         feedback.tend(nowNanos, log.commitStamp());
@@ -257,6 +261,9 @@ final class Sequencer {
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
         boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
+        if (census.isMatchingStalled()) {
+            told.report(feedback, filling);
+        }
         if (!filling.inputs.isEmpty() || (running.isEmpty() ? nowNanos >= workAt : nowNanos >= sealAt())) {
             workAt = nowNanos + WORK_NANOS;
             sendOff(true, nowNanos);
@@ -385,6 +392,7 @@ final class Sequencer {
         round.committedStamp = log.commitStamp();
         round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
+        round.matchingStalled = census.isMatchingStalled();
         census.copyLive(round.liveShards);
         replies.findCongested(round.congestedOrigins);
         round.rationedKeys.clear();

@@ -22,6 +22,7 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.replication.LaneReaders;
 import kestrel.state.DerivedMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class Twins implements Agent {
     private final Quirks quirks;
     private final Map<Integer, DerivedService> byIndex = new TreeMap<>();
     private final Map<Integer, Handover> handovers = new TreeMap<>();
+    /** By index, how far the twins that have been deleted had got. */
+    private final Map<Integer, Long> formerEnds = new TreeMap<>();
+
     private DerivedService[] services = {};
     private long version = -1;
     private int settlementIndex;
@@ -61,6 +65,7 @@ final class Twins implements Agent {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));
         });
+        host.mesh().onCall(MessageType.ASK_RESULTS_END, (_, answer) -> answer.accept(ends().write()));
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
         if (saved != null) {
@@ -148,6 +153,15 @@ final class Twins implements Agent {
         return Math.min(shifts.stepStandbys(nowNanos), historian.step(nowNanos));
     }
 
+    private LaneReaders.Bound ends() {
+        List<Long> ends = new ArrayList<>();
+        for (int index = 0; index < settlementIndex; index++) {
+            DerivedService twin = byIndex.get(index);
+            ends.add(Math.max(twin == null ? 0 : twin.furthest(), formerEnds.getOrDefault(index, 0L)));
+        }
+        return new LaneReaders.Bound(0, ends);
+    }
+
     private void place(Venue venue) {
         version = venue.version();
         settlementIndex = venue.placement().settlementIndex();
@@ -184,6 +198,7 @@ final class Twins implements Agent {
                 DerivedService retired = Objects.requireNonNull(byIndex.remove(index));
                 host.platform()
                         .note(retired.store().service() + " has moved, and its twins are whole; deleting it here");
+                formerEnds.merge(index, retired.furthest(), Math::max);
                 retired.delete();
                 listServices();
             }

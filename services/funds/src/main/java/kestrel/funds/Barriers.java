@@ -3,8 +3,10 @@ package kestrel.funds;
 import java.util.Arrays;
 import java.util.BitSet;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Request;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.state.LeaderContext;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * many requests as had been sent to it. Those counts are replicated, so they hold across a failover. With several
  * partitions, another's order may trade with ours, and only the shard's watermark can tell.
  *
+ * <p>While another partition is away no watermark moves. A read then passes a shard if funds has all the results that exist, and
+ * none is owed for a request of its account.
+ *
  * <p>No wait for an account ends while funds has only a part of the results of one of its requests.
  */
 public final class Barriers {
@@ -23,6 +28,11 @@ public final class Barriers {
     private long[] watermarks = {};
     /** For each shard whose last entry cut a request short, that request's account. */
     private final Long2LongHashMap midRequest = new Long2LongHashMap(-1);
+
+    private final Int2ObjectHashMap<Unanswered> unanswered = new Int2ObjectHashMap<>();
+    // See Leadership.onToldResults.
+    private long toldStamp;
+    private BitSet toldShards = new BitSet();
 
     private final BitSet stakesInBalances = new BitSet();
     private long openBatch;
@@ -51,6 +61,15 @@ public final class Barriers {
             watermarks = Arrays.copyOf(watermarks, shard + 1);
         }
         watermarks[shard] = Math.max(watermarks[shard], watermark);
+    }
+
+    void onToldResults(long stamp, BitSet shards) {
+        toldStamp = stamp;
+        toldShards = shards;
+    }
+
+    void onSending(int shard, long account) {
+        unanswered(shard).add(account);
     }
 
     /** Where funds stands in each shard's log. A shard that has been away for the whole term has its last entry's stamp. */
@@ -90,6 +109,15 @@ public final class Barriers {
         }
     }
 
+    private Unanswered unanswered(int shard) {
+        Unanswered known = unanswered.get(shard);
+        if (known == null) {
+            known = new Unanswered(state.lanes, shard);
+            unanswered.put(shard, known);
+        }
+        return known;
+    }
+
     private boolean isAlone() {
         return state.listing().partitions() == 1;
     }
@@ -109,8 +137,23 @@ public final class Barriers {
             return new Wait(this, account, 0, state.listing().shards());
         }
 
-        public Wait waitForShard(int shard) {
-            return new Wait(this, Listing.FEE_ACCOUNT, shard, shard + 1);
+        public Wait waitToRead(long account) {
+            return waitFor(account).toRead(account, account);
+        }
+
+        /** For what the account has in a pair, or in all. */
+        public Wait waitToRead(long account, int pair) {
+            if (pair == Request.ALL_PAIRS) {
+                return waitToRead(account);
+            }
+            int shard = state.pair(pair).shard();
+            return new Wait(this, Listing.FEE_ACCOUNT, shard, shard + 1).toRead(account, account);
+        }
+
+        public Wait waitToList(Caller caller) {
+            return caller.firstAccount() == caller.lastAccount()
+                    ? waitToRead(caller.firstAccount())
+                    : waitForAll().toRead(caller.firstAccount(), caller.lastAccount());
         }
 
         public Wait waitForAll() {
@@ -125,8 +168,11 @@ public final class Barriers {
 
         private boolean isClear(int shard) {
             // The watermark alone would not do, since a shard that is set aside passes stamps without answering.
-            return state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard])
-                    && (isAlone() || (shard < watermarks.length && watermarks[shard] >= stamp));
+            return isAnswered(shard) && (isAlone() || (shard < watermarks.length && watermarks[shard] >= stamp));
+        }
+
+        private boolean isAnswered(int shard) {
+            return state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard]);
         }
 
         /** Has the frame do what a blocked waiter needs. A barrier sealed before it was needed gets a later mark. */
@@ -147,6 +193,8 @@ public final class Barriers {
         private final long account;
         private final int shardLimit;
         private int shard;
+        private long readsFirst;
+        private long readsLast = -1;
 
         private Wait(Barrier barrier, long account, int firstShard, int shardLimit) {
             this.shard = firstShard;
@@ -155,10 +203,18 @@ public final class Barriers {
             this.account = account;
         }
 
+        /** For a read of the accounts from one to another, which needs only what could have been told about them. */
+        private Wait toRead(long first, long last) {
+            readsFirst = first;
+            // Any request may pay the fee account.
+            readsLast = first <= Listing.FEE_ACCOUNT ? Long.MAX_VALUE : last;
+            return this;
+        }
+
         public boolean isOver() {
             boolean found = false;
             for (; shard < shardLimit; shard++) {
-                if (barrier.isClear(shard)) {
+                if (barrier.isClear(shard) || (toldStamp >= barrier.stamp && toldShards.get(shard) && mayPassStall())) {
                     continue;
                 }
                 if (!found && account != Listing.FEE_ACCOUNT) {
@@ -175,7 +231,14 @@ public final class Barriers {
 
         /** For a wait that is not over. */
         public boolean isOnDeadShard() {
-            return shard < shardLimit && !context.isShardLive(shard);
+            return shard < shardLimit
+                    && !context.isShardLive(shard)
+                    && !(context.isMatchingStalled() && toldStamp < barrier.stamp && mayPassStall());
+        }
+
+        private boolean mayPassStall() {
+            return readsFirst <= readsLast
+                    && (barrier.isAnswered(shard) || !unanswered(shard).mayHave(readsFirst, readsLast));
         }
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -68,7 +69,8 @@ final class FundsLeader implements Leadership {
         waiters = new Waiters(limits.waitNanos());
         throttles = new Throttles(waiters);
         finder = new OrderFinder(state, waiters);
-        recorder = new Recorder(state, context, finder);
+        barriers = new Barriers(state, context);
+        recorder = new Recorder(state, context, finder, barriers);
         boolean upgrades = state.venue() != null && !state.rules.areLatest();
         if (upgrades) {
             recorder.beginRules(state.listing());
@@ -79,7 +81,6 @@ final class FundsLeader implements Leadership {
             receipts.onUpgrade();
         }
         outbox = new Outbox(context);
-        barriers = new Barriers(state, context);
 
         ReversalSteps reversals = new ReversalSteps(state, recorder, this::configure);
         Admission admission = new Admission(
@@ -199,6 +200,12 @@ final class FundsLeader implements Leadership {
     @Override
     public void onShardProgress(int shard, long watermark) {
         barriers.onWatermark(shard, watermark);
+        waiters.wake();
+    }
+
+    @Override
+    public void onToldResults(long stamp, BitSet shards) {
+        barriers.onToldResults(stamp, shards);
         waiters.wake();
     }
 

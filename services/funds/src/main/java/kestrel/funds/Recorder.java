@@ -28,6 +28,7 @@ public final class Recorder {
     private final FundsState state;
     private final LeaderContext context;
     private final OrderFinder finder;
+    private final Barriers barriers;
     private final Encoder body;
     private SliceWriter[] slices = {};
     private long resultStamp;
@@ -41,7 +42,8 @@ public final class Recorder {
     private long runNextNumber;
     private Reason runReason = Reason.OVERLOADED;
 
-    Recorder(FundsState state, LeaderContext context, OrderFinder finder) {
+    Recorder(FundsState state, LeaderContext context, OrderFinder finder, Barriers barriers) {
+        this.barriers = barriers;
         this.finder = finder;
         this.state = state;
         this.context = context;
@@ -139,6 +141,7 @@ public final class Recorder {
             body.code(Change.ACCEPTED).varint(shard);
         }
         slice(shard).request(request);
+        barriers.onSending(shard, request.account);
         finder.onAdded(state.accept(request, subject));
     }
 

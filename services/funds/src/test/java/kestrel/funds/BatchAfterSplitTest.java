@@ -58,7 +58,8 @@ class BatchAfterSplitTest {
     void oneWhoseOtherRowsAnEarlierReleaseCountedAsFailedIsKeptAndFinished() {
         split();
         FundsState state = group.machine().state();
-        Recorder earlier = new Recorder(state, group, new OrderFinder(state, new Waiters(0)));
+        Recorder earlier =
+                new Recorder(state, group, new OrderFinder(state, new Waiters(0)), new Barriers(state, group));
         int batch = earlier.startChunk("payroll", "hash", "");
         for (int row = 0; row < CHUNKS * CHUNK.size(); row++) {
             if (row % 2 == 0) {

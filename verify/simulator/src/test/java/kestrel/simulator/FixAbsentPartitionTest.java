@@ -91,6 +91,7 @@ class FixAbsentPartitionTest extends FixScene {
     void aDoorsReadThatNeedsTheShardsIsRefusedAndOthersAreAnswered() {
         ann.send(buy("even", 2, 1, 10)).expectOnly("150=0");
         stopPartition();
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(OUTAGE));
         List<CompletableFuture<?>> reads = new ArrayList<>();
         world.host("door").start(platform -> {
             Client door =

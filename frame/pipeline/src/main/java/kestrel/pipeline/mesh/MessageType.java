@@ -94,5 +94,7 @@ public enum MessageType {
     /** Asks a funds member for the stamp of its last entry, committed or not. Zero unless it has recovered. */
     ASK_LAST_STAMP,
     /** Asks a gateway which logs it reaches. One that lacks funds names none. */
-    ASK_REACH
+    ASK_REACH,
+    /** Asks how far the shards' logs have ever reached in a process, or in all that a funds member has fed. */
+    ASK_RESULTS_END
 }

@@ -138,6 +138,10 @@ public final class Census {
         }
     }
 
+    public boolean isMatchingStalled() {
+        return matchingStalled;
+    }
+
     public void setMatchingStalled(boolean value) {
         matchingStalled = value;
     }

@@ -65,7 +65,7 @@ public final class AccountCalls {
                 reads.startLong(
                         caller,
                         call.callId(),
-                        waitFor(read),
+                        barriers.current().waitToRead(read.account(), read.pair()),
                         () -> finder.isReady(read.account()),
                         new OrdersAnswer(caller, throttle, read));
             case AccountCall.ReadFills read -> {
@@ -92,12 +92,6 @@ public final class AccountCalls {
             return state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
         return timer || throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
-    }
-
-    private Barriers.Wait waitFor(AccountCall.ReadOrders read) {
-        return read.pair() == Request.ALL_PAIRS
-                ? barriers.current().waitFor(read.account())
-                : barriers.current().waitForShard(state.pair(read.pair()).shard());
     }
 
     /** Reads the orders at one moment, and gives a part each time that it is asked. Only the last is returned. */

@@ -46,7 +46,7 @@ public final class BalanceReads {
         } else if (!state.owns(call.account())) {
             outbox.fail(caller, call.callId(), state.whyNotOwned());
         } else {
-            queues.start(caller, call.callId(), barriers.current().waitFor(call.account()), () -> balancesOf(call));
+            queues.start(caller, call.callId(), barriers.current().waitToRead(call.account()), () -> balancesOf(call));
         }
     }
 
@@ -75,12 +75,7 @@ public final class BalanceReads {
 
     /** Later pages see a later state than the first did, so they need no barrier of their own. */
     private Barriers.@Nullable Wait waitForPage(Caller caller, int cursor) {
-        if (cursor != 0) {
-            return null;
-        }
-        return caller.firstAccount() == caller.lastAccount()
-                ? barriers.current().waitFor(caller.firstAccount())
-                : barriers.current().waitForAll();
+        return cursor == 0 ? barriers.current().waitToList(caller) : null;
     }
 
     private Reply balancesOf(Call.ReadBalances call) {

@@ -8,7 +8,6 @@ import kestrel.funds.Waiters;
 import kestrel.funds.tables.Receipt;
 import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
-import kestrel.protocol.Request;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Fate;
@@ -37,7 +36,7 @@ final class FateRead implements ReadQueues.Answer {
     public @Nullable Reply get() {
         Fate fate = fate();
         if (dependsOnResults(fate)) {
-            wait = wait == null ? waitFor(fate) : wait;
+            wait = wait == null ? barriers.current().waitToRead(read.account(), fate.pair()) : wait;
             if (!wait.isOver()) {
                 return wait.isOnDeadShard() || waiters.hasPassed(deadline) ? withoutResults(fate) : null;
             }
@@ -58,12 +57,6 @@ final class FateRead implements ReadQueues.Answer {
                 || (fate.state() == Fate.State.DONE
                         && fate.action() == Action.MASS_CANCEL
                         && fate.order().total() > 0);
-    }
-
-    private Barriers.Wait waitFor(Fate fate) {
-        return fate.pair() == Request.ALL_PAIRS
-                ? barriers.current().waitFor(read.account())
-                : barriers.current().waitForShard(state.pair(fate.pair()).shard());
     }
 
     private Fate fate() {

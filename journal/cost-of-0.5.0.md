@@ -9,5 +9,20 @@
 | 0.4.0, on another such machine | 1,108, 966, 847 | 3,075, 2,327, 1,808 | 909, 793, 759 |
 | `1425c28c`, beside it | 990, 976, 971 | 2,653, 2,343, 2,199 | 823, 806, 792 |
 
-The differences are within the runs' spread. One run of `1425c28c` had a gap of 27 ms, while its load generator stalled for 10 ms; the longest of 0.4.0's was 13 ms. Not measured yet: a million a second, overload, a leader's kill, and FIX, HTTP and WebSocket.
+The differences are within the runs' spread. One run of `1425c28c` had a gap of 27 ms, while its load generator stalled for 10 ms; the longest of 0.4.0's was 13 ms.
+
+## Higher rates, a leader's kill and the other APIs
+
+0.4.0 and `8c2c43f6` alternately, three times each, on another such machine. No run had a violation. Other tenants kept the cores waiting during the first runs of 0.4.0.
+
+| | 0.4.0 | `8c2c43f6` | Command |
+|---|---|---|---|
+| A million a second: p99, ms | 12.4, 8.0, 6.0 | 4.3, 6.3, 4.3 | `bench --workload steady --ramp --check-later --rate 1000000 --seconds 8` |
+| Offered 1.3 million: millions answered a second | 0.55, 0.69, 1.00 | 1.17, 1.20, 1.25 | The same with `--rate 1300000` |
+| Refused in those runs | 1,381,166, 1,380,711, 0 | 0, 0, 0 | |
+| The funds leader is killed: longest gap, ms | 20, 26, 21 | 31, 30, 21 | `chaos kill-funds-leader --warmup 5 --seconds 12` |
+| All four APIs at 300,000 a second: p99, ms | 9.1, 9.6, 9.5 | 11.9, 10.9, 13.5 | `bench --door all --seconds 8 --warmup 6` |
+
+The fixes cost the mix of APIs about 2.5 ms at the p99, and perhaps a failover a few milliseconds. Overload no longer halves the rate.
+
 Costs in availability and formats are in each [bug's file](bugs).

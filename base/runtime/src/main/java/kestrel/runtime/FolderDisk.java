@@ -198,10 +198,18 @@ public final class FolderDisk implements Disk {
     @Override
     public boolean isMounted() {
         try {
-            String listed = mountPoint.toRealPath().toString().replace(" ", "\\040");
-            return new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), StandardCharsets.UTF_8)
+            List<String> table = new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), StandardCharsets.UTF_8)
                     .lines()
-                    .anyMatch(line -> line.split(" ", -1)[4].equals(listed));
+                    .map(line -> line.split(" ", -1)[4].replace("\\040", " "))
+                    .toList();
+            // Storage that hangs or fails cannot be asked for its real path, so its name is tried first.
+            Path named = mountPoint.toAbsolutePath().normalize();
+            Path parent = named.getParent();
+            return (parent != null
+                            && table.contains(parent.toRealPath()
+                                    .resolve(named.getFileName())
+                                    .toString()))
+                    || table.contains(named.toRealPath().toString());
         } catch (IOException _) {
             return false;
         }

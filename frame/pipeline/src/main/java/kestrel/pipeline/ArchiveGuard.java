@@ -37,6 +37,11 @@ final class ArchiveGuard {
                         || (start == 0 ? !stored.starts().isEmpty() : reaches(stored, start)));
     }
 
+    /** Before storing. Returns false if the archive has gone meanwhile. */
+    boolean claim() {
+        return visits.claim();
+    }
+
     void onRead() {
         if (!marked) {
             var _ = onStored(0);

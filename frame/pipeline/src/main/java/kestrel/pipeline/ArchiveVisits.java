@@ -3,6 +3,7 @@ package kestrel.pipeline;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import kestrel.log.Folder;
 import kestrel.log.Mark;
 import kestrel.log.Segments;
@@ -12,37 +13,44 @@ import kestrel.log.Segments;
  * So the process counts its visits, first in the archive and then in its data folder, and an archive with a lower count is not
  * the one. Only the operator can tell that storage is lost for good, and says so by deleting the mark.
  *
- * <p>The count stays at zero until the process relies on the archive, or sees that storage is mounted there. Every call blocks, and throws {@link
- * UncheckedIOException} while the archive cannot be reached.
+ * <p>A count above zero is a claim. It is made before anything is stored, and checked after, so all that a log is trimmed by is in
+ * the one claimed folder. Storage is claimed as soon as it is seen mounted, and from then on its mount point cannot be. Every call
+ * blocks, and throws {@link UncheckedIOException} while the archive cannot be reached.
  */
 public final class ArchiveVisits {
     /** That of every mark of an archive, so that one pattern names them all. */
     static final String MARK = ".archived";
 
     public static final String AWAY = "it lacks what it had; ";
-    public static final String REMEDY = "mount its storage, or if that is lost for good, delete marks/*/*" + MARK
-            + " in this process's data folder and see that the archive has its folder";
+    public static final String REMEDY =
+            "mount its storage. If storage was mounted over it, stop, unmount that, and copy the folder onto it."
+                    + " If it is lost for good, delete marks/*/*" + MARK
+                    + " in this process's data folder and see that the archive has its folder";
 
     private static final String SUFFIX = ".visit";
 
     private final Folder log;
     private final Folder visits;
     private final Mark home;
+    /** Exists once storage has been seen mounted, even if that could not be written to. */
+    private final Mark mountSeen;
 
     /** @param log the archive's folder for the log that this process may come to keep there */
     ArchiveVisits(Folder data, Folder log, String process) {
         this.log = log;
         visits = new Folder(log.disk(), "visits/" + process, log.clusterId());
         home = new Mark(data.in(Store.marksPath("archive")), MARK);
+        mountSeen = new Mark(data.in(Store.marksPath("storage")), MARK);
     }
 
-    /** At each start, so that a process which has yet to use its archive knows it, and a copy made before falls behind. */
+    /** At each start, so that a copy made before falls behind. */
     synchronized void onStart() {
-        try {
-            var _ = count(home.get().orElse(0) > 0 || log.disk().isMounted());
-        } catch (UncheckedIOException _) {
-            // Whoever needs the archive says so.
-        }
+        attempt(() -> count(isClaimed() || seesMount()));
+    }
+
+    /** From time to time, since storage can come and go long before the first segment is sealed. */
+    synchronized void watch() {
+        attempt(() -> !isClaimed() && (seesMount() ? count(true) : home.get().isEmpty() && count(false)));
     }
 
     /** A bucket is nobody's mount point, and fails while it is away. */
@@ -50,18 +58,46 @@ public final class ArchiveVisits {
         return !log.disk().canChangeFiles() || isThere(visits.numbers(SUFFIX));
     }
 
+    /** Before anything is stored. Returns false if the archive is not there. */
+    public synchronized boolean claim() {
+        return isClaimed() ? isThere() : count(true);
+    }
+
     /** For what has been stored or read, before the log is trimmed by it. Returns false if the archive is not there. */
     public synchronized boolean onUse() {
         return count(true);
     }
 
+    private static void attempt(BooleanSupplier visit) {
+        try {
+            var _ = visit.getAsBoolean();
+        } catch (UncheckedIOException _) {
+            // Whoever needs the archive says so.
+        }
+    }
+
+    private boolean isClaimed() {
+        return home.get().orElse(0) > 0;
+    }
+
+    private boolean seesMount() {
+        boolean mounted = log.disk().isMounted();
+        if (mounted && mountSeen.get().isEmpty()) {
+            mountSeen.set(0);
+        }
+        return mounted;
+    }
+
     /** A first start may have seen the mount point. Storage that is mounted later, or has the log, can then take its place. */
     private boolean isThere(List<Long> counted) {
         OptionalLong known = home.get();
-        return known.isEmpty()
-                || (!counted.isEmpty() && counted.getLast() >= known.getAsLong())
-                || (known.getAsLong() == 0
-                        && (log.disk().isMounted()
+        if (known.orElse(0) > 0) {
+            return !counted.isEmpty() && counted.getLast() >= known.getAsLong();
+        }
+        return seesMount()
+                || (mountSeen.get().isEmpty()
+                        && (known.isEmpty()
+                                || !counted.isEmpty()
                                 || !new Segments(log).starts().isEmpty()));
     }
 
@@ -82,6 +118,10 @@ public final class ArchiveVisits {
             visits.disk().rename(visits.numbered(counted.getLast(), SUFFIX), visits.numbered(next, SUFFIX));
         }
         visits.sync();
+        // A file can also be created in the mount point of storage that has gone since.
+        if (counted.isEmpty() && !isThere(visits.numbers(SUFFIX))) {
+            return false;
+        }
         home.set(used ? next : 0);
         return true;
     }

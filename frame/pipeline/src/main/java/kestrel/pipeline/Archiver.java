@@ -217,7 +217,7 @@ final class Archiver {
         if (end == start) {
             return true;
         }
-        return guard.mayWrite(start) && archive.store(own, start, end, scratch) && guard.onStored(0);
+        return guard.mayWrite(start) && guard.claim() && archive.store(own, start, end, scratch) && guard.onStored(0);
     }
 
     private void attempt(BooleanSupplier task, Consumer<Boolean> done) {
@@ -235,7 +235,7 @@ final class Archiver {
     /** Storage that is not mounted looks like an empty folder, so this is checked after the copying as well as before. */
     private String store(Log log, long start, long end) {
         try {
-            if (!guard.mayAdd(start)) {
+            if (!guard.mayAdd(start) || !guard.claim()) {
                 return AWAY;
             }
             if (!archive.store(log.segments(), start, end, scratch)) {

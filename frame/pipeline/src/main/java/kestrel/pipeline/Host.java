@@ -36,6 +36,7 @@ public final class Host {
     private static final int LOADERS = 4;
     private static final int MOST_SCRUB_HURRY = 16;
     private static final int URGENT_SCRUB_SECONDS = 5;
+    private static final long WATCH_ARCHIVE_NANOS = 500_000_000;
 
     private final Mesh mesh;
     private final Folder data;
@@ -60,6 +61,7 @@ public final class Host {
     final SnapshotWriter snapshotWriter;
     final SequencedSet<SnapshotSchedule> snapshotQueue = new LinkedHashSet<>();
     private @Nullable Worker archiveWorker;
+    private long watchArchiveAt;
     private int loads;
     private long diskBytes;
     private long snapshotStallNanos;
@@ -255,6 +257,17 @@ public final class Host {
     /** Call it once, at the process's start. */
     public void visitArchive() {
         archiveWorker().submit(archiveVisits::onStart, () -> {});
+    }
+
+    /** Call it at least once a second. */
+    public void watchArchive(long nowNanos) {
+        if (nowNanos >= watchArchiveAt) {
+            watchArchiveAt = Agent.IDLE;
+            archiveWorker()
+                    .submit(
+                            archiveVisits::watch,
+                            () -> watchArchiveAt = platform().nanos() + WATCH_ARCHIVE_NANOS);
+        }
     }
 
     Worker archiveWorker() {

@@ -3,8 +3,14 @@ package kestrel.pipeline;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
@@ -12,6 +18,7 @@ import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
+import kestrel.platform.Disk;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +58,51 @@ class ArchivingTest {
 
         record();
         awaitTrimming();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storageThatCameAndWentBeforeItsFirstUseLeavesNoArchive(boolean readOnly) {
+        AtomicBoolean refuses = new AtomicBoolean();
+        startWatched(call -> {
+            if (refuses.get() && call.equals("create")) {
+                throw new UncheckedIOException(new IOException("read-only file system"));
+            }
+        });
+        SimDisk.Image mountPoint = ofA.image();
+        ofA.wipe();
+        ofA.setMounted(true);
+        refuses.set(readOnly);
+        rig.runMillis(1000);
+        refuses.set(false);
+        SimDisk.Image storage = ofA.image();
+        ofA.setMounted(false);
+        ofA.restore(mountPoint);
+
+        record();
+        assertThat(twins).allMatch(twin -> twin.status().start() == 0);
+        assertThat(ofA.files("ledger")).isEmpty();
+
+        ofA.restore(storage);
+        ofA.setMounted(true);
+        awaitTrimming();
+    }
+
+    @Test
+    void storageThatIsMountedOverTheFirstSegmentDoesNotVouchForIt() {
+        startWatched(call -> {
+            if (call.equals("isMounted") || call.equals("canChangeFiles")) {
+                if (!ofA.isMounted() && ofA.files("ledger").stream().anyMatch(file -> file.endsWith(".segment"))) {
+                    ofA.wipe();
+                    ofA.setMounted(true);
+                }
+            }
+        });
+
+        record();
+        assertThat(ofA.isMounted()).isTrue();
+        assertThat(twins).allMatch(twin -> twin.status().start() == 0);
+        assertThat(ofA.list("")).isEmpty();
     }
 
     @Test
@@ -207,6 +259,21 @@ class ArchivingTest {
     private void start(boolean shared) {
         ofB = shared ? ofA : ofB;
         twins = List.of(rig.twin("a", ofA), rig.twin("b", ofB));
+        rig.runMillis(5000);
+    }
+
+    /** One twin, whose every call of the archive's disk is first given to the listener, by name. */
+    private void startWatched(Consumer<String> listener) {
+        Disk watched = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    listener.accept(method.getName());
+                    try {
+                        return method.invoke(ofA, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+        twins = List.of(rig.twin("a", watched));
         rig.runMillis(5000);
     }
 

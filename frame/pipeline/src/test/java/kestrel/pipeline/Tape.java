@@ -113,6 +113,9 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
             log.flush();
         }
         host.measureDisk();
+        if (store.archiver != null) {
+            host.watchArchive(nowNanos);
+        }
         return LongStream.of(store.step(nowNanos), host.serve(nowNanos), host.snapshot(nowNanos), mesh.step(nowNanos))
                 .reduce(IDLE, Math::min);
     }

@@ -194,7 +194,7 @@ final class LogShipper {
         List<Long> kept = keepsAll ? List.of() : backups;
         return () -> {
             try {
-                if (!host.archiveVisits.isThere()) {
+                if (!host.archiveVisits.claim()) {
                     return Shipped.AWAY;
                 }
                 if (!makeRoom(kept)) {

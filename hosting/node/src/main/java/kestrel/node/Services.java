@@ -175,6 +175,7 @@ final class Services implements Agent {
                 || (twins != null && twins.liveCount() != health.liveServices().size())) {
             healthAt = Upkeep.nextTick(nowNanos);
             reportHealth();
+            host.watchArchive(nowNanos);
         }
         return Math.min(Math.min(deadline, healthAt), host.snapshot(nowNanos));
     }

@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import kestrel.cli.options.PeriodOptions;
 import kestrel.cli.options.SiteOptions;
@@ -112,12 +111,8 @@ public final class BackupCommands {
         @Override
         public void run() {
             Map<String, Disk> found = findArchives();
-            Restore restore = new Restore(
-                    from,
-                    HistoryFolders.latestFirst(found.keySet()).stream()
-                            .map(name -> Objects.requireNonNull(found.get(name)))
-                            .toList(),
-                    until == null ? Long.MAX_VALUE : PeriodOptions.stamp("--until", until));
+            Restore restore =
+                    new Restore(from, found, until == null ? Long.MAX_VALUE : PeriodOptions.stamp("--until", until));
             if (restore.time().isAfter(restore.backupTime())) {
                 Progress.say("the backup reaches " + restore.backupTime() + "; the rest is from "
                         + String.join(" and ", found.keySet()));

@@ -2,15 +2,17 @@ package kestrel.log;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import kestrel.platform.DiskFile;
+import kestrel.protocol.History;
 
 /**
  * Finds the files of a data folder whose preambles lack its {@link Folder#historyTag}, and gives it to them. A file whose
  * start is damaged says nothing. Every call blocks, and nothing else may be using the files.
  */
 public final class HistoryTags {
-    /** That of every file of a release before 0.5.0, of an archive, and of a backup's logs. */
+    /** That of every file of a release before 0.5.0, of a backup's logs, and of an archive whose cluster file names no history. */
     public static final int NONE = 0;
 
     private final Folder top;
@@ -24,6 +26,22 @@ public final class HistoryTags {
     /** Two histories have the same tag once in sixteen million times. */
     public static int of(long history) {
         return 1 + Math.floorMod(history, Preamble.MOST_TAG);
+    }
+
+    /** That of an archive's files, by what the cluster file names. */
+    public static int ofFiled(long history) {
+        return history == History.UNKNOWN ? NONE : of(history);
+    }
+
+    /** That of the last file whose start can be read. */
+    public static int ofArchive(Segments log) {
+        for (long start : log.starts().descendingSet()) {
+            OptionalInt tag = log.readTag(start);
+            if (tag.isPresent()) {
+                return tag.getAsInt();
+            }
+        }
+        return NONE;
     }
 
     /** Each of these throws {@link ForeignDataException} for a file of another cluster or format. */

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import kestrel.platform.DiskFile;
@@ -121,6 +122,12 @@ public final class Segments {
         folder.numbers(SUFFIX).forEach(gone::remove);
         gone.removeIf(start -> !starts.contains(start) || folder.disk().exists(path(start)));
         return gone.isEmpty() ? -1 : gone.last();
+    }
+
+    OptionalInt readTag(long start) {
+        try (DiskFile file = openIfPresent(start)) {
+            return file == null ? OptionalInt.empty() : Preamble.readTag(folder, path(start), file);
+        }
     }
 
     Folder folder() {

@@ -17,6 +17,7 @@ import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
+import kestrel.log.HistoryTags;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
@@ -133,7 +134,8 @@ public final class ArchivePlace {
         int copied = 0;
         for (String log : logsIn(local)) {
             Segments from = new Segments(new Folder(local, log, clusterId));
-            Archive to = new Archive(new Folder(bucket, log, clusterId), "upload-" + UUID.randomUUID());
+            Archive to = new Archive(
+                    new Folder(bucket, log, clusterId, HistoryTags.ofFiled(history)), "upload-" + UUID.randomUUID());
             for (long start : from.starts()) {
                 copied += upload(from, start, to, !log.equals("ledger")) ? 1 : 0;
             }

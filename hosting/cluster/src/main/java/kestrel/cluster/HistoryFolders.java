@@ -2,8 +2,6 @@ package kestrel.cluster;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import kestrel.protocol.History;
@@ -36,17 +34,6 @@ public final class HistoryFolders {
         }
         List<Path> all = in(named, History.UNKNOWN);
         return all.size() == 1 && !hasFundsLog(named) ? all.getFirst() : named;
-    }
-
-    /** Where two histories part, a replay follows the first archive. Those that are no history's folder keep their order. */
-    public static List<String> latestFirst(Collection<String> archives) {
-        return archives.stream()
-                .sorted(Comparator.comparingLong(archive -> {
-                    String name = String.valueOf(
-                            Path.of(archive).toAbsolutePath().normalize().getFileName());
-                    return name.matches(NAME) ? -number(name) : 0;
-                }))
-                .toList();
     }
 
     /** The archives on the same storage of venues that were restored later. */

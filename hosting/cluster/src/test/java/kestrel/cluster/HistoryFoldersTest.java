@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import kestrel.protocol.History;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,11 +17,5 @@ class HistoryFoldersTest {
 
         assertThat(HistoryFolders.meant(storage, History.UNKNOWN)).isEqualTo(storage);
         assertThat(HistoryFolders.meant(storage, 7)).isEqualTo(storage.resolve("history-7"));
-    }
-
-    @Test
-    void theLatestHistoryIsFollowedInWhateverOrderTheArchivesAreNamed() {
-        assertThat(HistoryFolders.latestFirst(List.of("b", "a", "a/history-7", "a/history-10/")))
-                .containsExactly("a/history-10/", "a/history-7", "b", "a");
     }
 }

@@ -85,7 +85,7 @@ public final class Node implements Agent {
         } else {
             DataFolder data = new DataFolder(spec, history, disk);
             GuardedServices services = new GuardedServices(
-                    mesh, leaders, data, () -> new Services(mesh, leaders, condition, data.top, archiveDisk, quirks));
+                    mesh, leaders, data, () -> new Services(mesh, leaders, condition, data, archiveDisk, quirks));
             role = services;
             reporter = services::report;
             sources = services::sources;

@@ -9,6 +9,7 @@ import kestrel.history.BatchFinder;
 import kestrel.log.Archive;
 import kestrel.log.ArchiveTail;
 import kestrel.log.Folder;
+import kestrel.log.HistoryTags;
 import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.HostVitals;
@@ -56,8 +57,8 @@ final class Services implements Agent {
     private long healthAt;
     private boolean notedLive;
 
-    Services(Mesh mesh, Leaders leaders, Condition condition, Folder data, Disk archiveDisk, Quirks quirks) {
-        disk = data.disk();
+    Services(Mesh mesh, Leaders leaders, Condition condition, DataFolder data, Disk archiveDisk, Quirks quirks) {
+        disk = data.top.disk();
         this.leaders = leaders;
         this.condition = condition;
         ProcessSpec process = mesh.spec().process(mesh.self());
@@ -66,8 +67,9 @@ final class Services implements Agent {
         Folder archived = new Folder(
                 archiveDisk,
                 funds ? ServiceNames.funds(partition) : "ledger",
-                mesh.spec().id());
-        host = new Host(mesh, data, archived);
+                mesh.spec().id(),
+                HistoryTags.ofFiled(data.filedHistory));
+        host = new Host(mesh, data.top, archived);
         host.visitArchive();
         condition.watchDisk(host);
         errands = new BatchErrands(new BatchFinder(mesh, leaders));

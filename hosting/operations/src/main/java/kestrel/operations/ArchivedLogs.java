@@ -1,18 +1,20 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.cluster.CommandException;
-import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
-import kestrel.log.Folder;
-import kestrel.log.Segments;
+import kestrel.log.HistoryTags;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
@@ -24,6 +26,7 @@ import kestrel.protocol.operate.SplitPartition;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 import kestrel.replication.Reliance;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The funds logs in one or more archives, such as those of several hosts. Only entries whose checksums follow on from a
@@ -117,20 +120,21 @@ final class ArchivedLogs {
 
     private record Stop(Cursor at, boolean passedStamp) {}
 
-    private static final int READ_BYTES = 1 << 20;
-
-    private final List<Disk> archives;
+    private final Map<String, Disk> archives;
     private final long clusterId;
-    private final Block block = new Block(READ_BYTES);
-    private final Entry entry = new Entry();
+    private final Map<Integer, ArchiveCopies> copies = new TreeMap<>();
 
-    ArchivedLogs(List<Disk> archives, long clusterId) {
+    /** @param archives by name, in any order */
+    ArchivedLogs(Map<String, Disk> archives, long clusterId) {
         this.archives = archives;
         this.clusterId = clusterId;
     }
 
-    /** @param ends where a backup leaves each partition's log, having all entries up to {@code stamp} */
-    Reach reach(List<Cursor> ends, long stamp, int transferLane) {
+    /**
+     * @param ends where a backup leaves each partition's log, having all entries up to {@code stamp}
+     * @param history the one that the backup's cluster file names
+     */
+    Reach reach(List<Cursor> ends, long stamp, int transferLane, long history) {
         Map<Integer, Stretch> stretches = new TreeMap<>();
         NavigableMap<Integer, Fork> forks = new TreeMap<>();
         for (int partition = 0; partition < ends.size(); partition++) {
@@ -141,6 +145,7 @@ final class ArchivedLogs {
             long first = Split.firstStamp(fork.stamp, fork.partition);
             stretches.put(fork.partition, follow(fork.partition, fork.end, first, transferLane, forks));
         }
+        requireEveryHistoryReached(stretches.values(), history);
         long reached =
                 stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         long beforeRestore = beforeUnsharedRestore(stretches);
@@ -153,6 +158,25 @@ final class ArchivedLogs {
                 && stretches.values().stream()
                         .allMatch(one -> !one.stopsShort() && one.reliesOnAll <= reached && one.reliesOnFirst <= first);
         return new Reach(reached, standAlone ? Long.MAX_VALUE : reached, stretches, List.copyOf(forks.values()));
+    }
+
+    /** An archive that has dropped its history's first entry, or has it damaged, would be passed over for the one before. */
+    private void requireEveryHistoryReached(Collection<Stretch> stretches, long backupsHistory) {
+        Set<Integer> reached = new HashSet<>(List.of(HistoryTags.NONE));
+        reached.add(HistoryTags.ofFiled(backupsHistory));
+        stretches.forEach(one -> one.restores.keySet().forEach(history -> reached.add(HistoryTags.of(history))));
+        List<Map.Entry<String, Integer>> tags = copies.values().stream()
+                .flatMap(log -> log.tags().entrySet().stream())
+                .toList();
+        for (Map.Entry<String, Integer> one : tags) {
+            if (!reached.contains(one.getValue())
+                    && tags.stream().anyMatch(other -> !other.getValue().equals(one.getValue()))) {
+                throw new CommandException(
+                        one.getKey() + " is the archive of a restored venue, and the replay from this"
+                                + " backup does not lead to its history; to bring that venue back use a backup of it, and"
+                                + " otherwise leave that archive out");
+            }
+        }
     }
 
     /**
@@ -185,8 +209,7 @@ final class ArchivedLogs {
                     }
                 })
                 .position();
-        stretch.hasGap = copies(partition).stream()
-                .anyMatch(copy -> copy.starts().higher(end) != null || copy.fileEnd(end) > end);
+        stretch.hasGap = reading(() -> copies(partition).hasMoreAfter(end));
         return stretch;
     }
 
@@ -206,42 +229,27 @@ final class ArchivedLogs {
     }
 
     private Stop readUntilStop(int partition, Cursor from, long stamp, Backup.Sink sink) {
-        List<Segments> copies = copies(partition);
-        Cursor at = from;
-        while (fill(copies, at)) {
-            while (at.position() < block.end()) {
-                if (entry.read(block, at.position()).stamp() > stamp) {
-                    return new Stop(at, true);
-                }
-                at = new Cursor(entry.end(), entry.chain());
-                sink.take(entry.stamp(), entry.payload(), at);
+        ArchiveCopies log = copies(partition);
+        log.rewind();
+        for (Cursor at = from; ; ) {
+            Cursor before = at;
+            Entry entry = reading(() -> log.after(before));
+            if (entry == null || entry.stamp() > stamp) {
+                return new Stop(at, entry != null);
             }
-        }
-        return new Stop(at, false);
-    }
-
-    private boolean fill(List<Segments> copies, Cursor at) {
-        try {
-            // One that was named earlier takes over where it starts, which may be just before the two histories part.
-            long limit = Long.MAX_VALUE;
-            for (Segments copy : copies) {
-                if (copy.readAfter(at, limit, READ_BYTES, block)
-                        || (limit != Long.MAX_VALUE && copy.readAfter(at, Long.MAX_VALUE, READ_BYTES, block))) {
-                    return true;
-                }
-                limit = Math.min(limit, Objects.requireNonNullElse(copy.starts().higher(at.position()), limit));
-            }
-            return false;
-        } catch (UncheckedIOException e) {
-            throw unreadable(e);
+            at = new Cursor(entry.end(), entry.chain());
+            sink.take(entry.stamp(), entry.payload(), at);
         }
     }
 
-    private List<Segments> copies(int partition) {
+    private ArchiveCopies copies(int partition) {
+        return reading(() -> copies.computeIfAbsent(
+                partition, _ -> new ArchiveCopies(archives, ServiceNames.funds(partition), clusterId)));
+    }
+
+    private static <T extends @Nullable Object> T reading(Supplier<T> read) {
         try {
-            return archives.stream()
-                    .map(disk -> new Segments(new Folder(disk, ServiceNames.funds(partition), clusterId)))
-                    .toList();
+            return read.get();
         } catch (UncheckedIOException e) {
             throw unreadable(e);
         }

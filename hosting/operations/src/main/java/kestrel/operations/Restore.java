@@ -54,9 +54,10 @@ public final class Restore {
     /**
      * Reads the whole backup, and fails if it could not be restored. Then finds how far the archives carry it.
      *
+     * @param archives by name
      * @param untilStamp nothing from this stamp on is taken from the archives
      */
-    public Restore(Path backup, List<Disk> archives, long untilStamp) {
+    public Restore(Path backup, Map<String, Disk> archives, long untilStamp) {
         this.backup = backup;
         saved = FolderEdits.saved(backup);
         root = new Folder(new FolderDisk(backup), "", saved.file().id());
@@ -65,7 +66,10 @@ public final class Restore {
         FolderEdits.requireRestorable(saved);
         archived = new ArchivedLogs(archives, root.clusterId());
         ArchivedLogs.Reach all = archived.reach(
-                manifest.fundsEnds(), manifest.stamp(), saved.file().shards());
+                manifest.fundsEnds(),
+                manifest.stamp(),
+                saved.file().shards(),
+                saved.file().history());
         if (untilStamp <= manifest.stamp()) {
             throw new CommandException(
                     "the backup itself reaches " + Manifest.timeOf(manifest.stamp()) + "; use an earlier one");

@@ -202,7 +202,7 @@ public final class Salvage {
     private List<Prefix.Held> withArchived(int partition, Cursor commit, List<Prefix.Held> tail) {
         List<Prefix.Held> archived = new ArrayList<>();
         Cursor end = new ArchivedLogs(
-                        List.of(new ArchivePlace(site.folder).open()),
+                        Map.of("the archive", new ArchivePlace(site.folder).open()),
                         site.folder.file().id())
                 .read(
                         partition,

@@ -3,12 +3,23 @@ package kestrel.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
+import kestrel.log.HistoryTags;
 import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
@@ -21,13 +32,15 @@ import org.junit.jupiter.api.io.TempDir;
 class ArchivedLogsTest {
     private static final long CLUSTER = 7;
     private static final long STAMP = 1 << 20;
+    /** The first entry of a restore by a release that did not mark it. */
+    private static final long UNMARKED = -1;
 
     @Test
     void entriesThatHaveGoneSinceTheyWereCountedFailTheReplay(@TempDir Path archive) {
         FolderDisk disk = new FolderDisk(archive);
         Log.create(new Folder(disk, "funds-0", CLUSTER), STAMP, new BatchWriter(1).finish(0, 0));
-        ArchivedLogs logs = new ArchivedLogs(List.of(disk), CLUSTER);
-        ArchivedLogs.Reach reach = logs.reach(List.of(Cursor.START), 0, 0);
+        ArchivedLogs logs = new ArchivedLogs(Map.of("archive", disk), CLUSTER);
+        ArchivedLogs.Reach reach = logs.reach(List.of(Cursor.START), 0, 0, History.UNKNOWN);
         Runnable replay = () -> logs.readAgain(reach, 0, Cursor.START, reach.stamp(), (_, _, _) -> {});
         assertThat(reach.stamp()).isEqualTo(STAMP);
         replay.run();
@@ -39,31 +52,115 @@ class ArchivedLogsTest {
 
     @Test
     void partitionsOfDifferentHistoriesAreNotReplayedTogether(@TempDir Path path) {
-        Disk old = archive(path.resolve("old"), 0, History.UNKNOWN);
-        Disk restored = archive(path.resolve("restored"), 0, 5);
-        Disk otherHost = archive(path.resolve("other"), 1, 5);
-        List<Cursor> starts = List.of(Cursor.START, Cursor.START);
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, 0, 0, 0);
+        Disk restored = archive(path.resolve("restored"), 0, HistoryTags.of(5), 0, 5, 0);
+        Disk otherHost = archive(path.resolve("other"), 1, HistoryTags.of(5), 0, 5, 0);
 
-        assertThat(new ArchivedLogs(List.of(restored, old, otherHost), CLUSTER)
-                        .reach(starts, 0, 0)
-                        .stamp())
-                .isEqualTo(3 * STAMP);
-        assertThatThrownBy(() -> new ArchivedLogs(List.of(old, otherHost), CLUSTER).reach(starts, 0, 0))
+        assertThat(reach(2, restored, old, otherHost).stamp()).isEqualTo(3 * STAMP);
+        assertThatThrownBy(() -> reach(2, old, otherHost))
                 .hasMessageContaining("that of funds-1 goes on in history 5, and that of funds-0 does not");
     }
 
-    /** Of three entries, of which the second may begin a history. */
-    private static Disk archive(Path path, int partition, long history) {
+    @Test
+    void theLaterHistoryIsFollowedInWhateverOrderTheArchivesAreNamed(@TempDir Path path) {
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, 0, 0, 0, 0, 0, 0, 0);
+        Disk second = archive(path.resolve("second"), 0, HistoryTags.of(5), 0, 5, 0, 0, 0);
+        Disk third = archive(path.resolve("third"), 0, HistoryTags.of(9), 0, 5, 0, 9);
+
+        for (Disk[] order : new Disk[][] {{old, second, third}, {third, second, old}, {second, old, third}}) {
+            ArchivedLogs.Reach reach = reach(1, order);
+            assertThat(reach.stamp()).isEqualTo(4 * STAMP);
+            assertThat(reach.stretches().values()).noneMatch(ArchivedLogs.Stretch::stopsShort);
+        }
+    }
+
+    @Test
+    void twoRestoresOfOneHistoryAreRefused(@TempDir Path path) {
+        Disk early = archive(path.resolve("early"), 0, HistoryTags.of(5), 0, 5, 0);
+        Disk alike = archive(path.resolve("alike"), 0, HistoryTags.of(7), 0, 7, 0);
+        Disk late = archive(path.resolve("late"), 0, HistoryTags.of(9), 0, 0, 9);
+
+        assertRefused(early, alike, "nothing shows which is the venue's");
+        assertRefused(early, late, "does not lead to its history");
+    }
+
+    @Test
+    void aHistoryWhoseBeginningIsGoneIsNotPassedOver(@TempDir Path path) {
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, 0, 0);
+        Disk restored = archive(
+                path.resolve("restored"),
+                0,
+                HistoryTags.of(5),
+                LongStream.range(0, 200).map(entry -> entry == 1 ? 5 : 0).toArray());
+        dropFirstFile(restored);
+
+        assertRefused(old, restored, "does not lead to its history");
+    }
+
+    @Test
+    void historiesThatNothingTellsApartAreRefused(@TempDir Path path) {
+        long[] entries = new long[200];
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, entries);
+        entries[1] = UNMARKED;
+        Disk restored = archive(path.resolve("restored"), 0, HistoryTags.NONE, entries);
+        assertRefused(old, restored, "which part at position");
+
+        dropFirstFile(restored);
+        assertRefused(old, restored, "which part before position");
+    }
+
+    @Test
+    void archivesOfOneHistoryFillEachOthersGaps(@TempDir Path path) {
+        Disk whole = archive(path.resolve("whole"), 0, HistoryTags.NONE, new long[200]);
+        Disk early = archive(path.resolve("early"), 0, HistoryTags.NONE, new long[100]);
+        dropFirstFile(whole);
+
+        assertThat(reach(1, whole, early).stamp()).isEqualTo(200 * STAMP);
+        assertThat(reach(1, early, whole).stamp()).isEqualTo(200 * STAMP);
+    }
+
+    private static void assertRefused(Disk one, Disk other, String cause) {
+        assertThatThrownBy(() -> reach(1, one, other)).hasMessageContaining(cause);
+        assertThatThrownBy(() -> reach(1, other, one)).hasMessageContaining(cause);
+    }
+
+    private static ArchivedLogs.Reach reach(int partitions, Disk... archives) {
+        Map<String, Disk> named = new LinkedHashMap<>();
+        for (Disk archive : archives) {
+            named.put("archive-" + named.size(), archive);
+        }
+        return new ArchivedLogs(named, CLUSTER)
+                .reach(Collections.nCopies(partitions, Cursor.START), 0, 0, History.UNKNOWN);
+    }
+
+    private static void dropFirstFile(Disk archive) {
+        archive.delete(new Segments(new Folder(archive, "funds-0", CLUSTER)).path(0));
+    }
+
+    /** @param begun for each entry, the history that it begins, or zero, or {@link #UNMARKED} */
+    private static Disk archive(Path path, int partition, int tag, long... begun) {
         Disk disk = new FolderDisk(path);
+        Tuning small = Tuning.DEFAULT.with(Setting.FUNDS_SEGMENT_BYTES, 1024);
+        long end;
         try (LogFiles files =
-                new LogFiles(new Folder(disk, "funds-" + partition, CLUSTER), Cursor.START, Tuning.DEFAULT, true)) {
-            for (int entry = 1; entry <= 3; entry++) {
+                new LogFiles(new Folder(disk, "funds-" + partition, CLUSTER, tag), Cursor.START, small, true)) {
+            for (int entry = 1; entry <= begun.length; entry++) {
                 BatchWriter batch = new BatchWriter(1);
-                if (entry == 2 && history != History.UNKNOWN) {
-                    batch.beginHistory(history);
+                if (begun[entry - 1] > 0) {
+                    batch.beginHistory(begun[entry - 1]);
                 }
-                files.log.append(entry * STAMP, new Decoder().wrap(batch.finish(0, 0)));
+                long stamp = entry * STAMP + (begun[entry - 1] == UNMARKED ? 1 : 0);
+                files.log.append(stamp, new Decoder().wrap(batch.finish(0, 0)));
             }
+            end = files.log.end();
+        }
+        // A log's last file is longer than its entries, and an archive's is not.
+        Segments segments = new Segments(new Folder(disk, "funds-" + partition, CLUSTER));
+        long last = segments.starts().last();
+        try (FileChannel file = FileChannel.open(path.resolve(segments.path(last)), StandardOpenOption.WRITE)) {
+            file.truncate(Segments.HEADER_BYTES + end - last);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         return disk;
     }

@@ -203,6 +203,8 @@ public final class Upstream {
             next.add(copy);
         }
         old.forEach(all::release);
+        // Its slot may go to another stream at once.
+        active = next.contains(active) ? active : null;
         // A twin that gateways have just turned to must not stay with the follower that feeds standbys and replays.
         if (!copies.isEmpty() && !next.isEmpty() && !copies.getFirst().equals(next.getFirst())) {
             reviewAt = 0;

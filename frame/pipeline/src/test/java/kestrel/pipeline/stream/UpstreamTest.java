@@ -66,6 +66,23 @@ class UpstreamTest {
     }
 
     @Test
+    void aCopyThatWasLetGoDoesNotTakeAnotherStreamsPlace() {
+        Twins twins = new Twins(1);
+        Upstream moving = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a"), Cursor.START);
+        twins.recordAndTake(10);
+        twins.rig.await(moving::hasNext);
+
+        moving.useCopies(List.of("b"));
+        Upstream later = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a"), Cursor.START);
+        moving.slowTo(1_000_000);
+        twins.rig.runMillis(1000);
+        twins.recordAndTake(20);
+        twins.rig.runMillis(1000);
+
+        assertThat(later.tip()).isEqualTo(twins.a.visible());
+    }
+
+    @Test
     void leavesACopyThatIsOnlySlowAndStaysAway() {
         Twins twins = new Twins(1);
         twins.recordAndTake(10);

@@ -564,7 +564,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             if (split.from() == group.partition && isReady() && !leads()) {
                 store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
             }
-            splitSteps.report(split, isLive() && (newcomer != null || leads()));
+            // A partition that cannot divide yet would hold up every later venue.
+            boolean canDivide = leads() && sequencer != null && sequencer.isPastSplit();
+            splitSteps.report(split, isLive() && (newcomer != null || canDivide));
         } else {
             boolean divided = sequencer != null
                     && isLive()

@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.client.TransferBatch;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -28,6 +30,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Request;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetIsolated;
@@ -107,6 +110,24 @@ class GrowthTest {
         assertThat(market.isAt(Split.Stage.COPYING)).isTrue();
 
         market.within(10, () -> market.isAt(Split.Stage.DONE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aSecondForkWaitsUntilTheFirstHasSettledAndHoldsUpNothing(int from) {
+        Market market = new Market(2);
+        market.cluster.holders(ServiceNames.SETTLEMENT).forEach(twin -> twin.stop(false, Duration.ofSeconds(12)));
+        market.depositForAll();
+        market.addPartition(from);
+        market.within(3, () -> market.venue().listing().partitions() == 3);
+        market.addPartition(from);
+        market.pass(2);
+        assertThat(market.isAt(Split.Stage.COPYING)).isTrue();
+
+        market.operate(new SetIsolated(0, true));
+        market.within(5, () -> market.isAlone(0));
+        market.within(20, () -> market.venue().listing().partitions() == 4);
+        market.requireService();
     }
 
     @Test
@@ -231,6 +252,15 @@ class GrowthTest {
             return cluster.machines.stream()
                     .filter(machine -> members.contains(machine.process))
                     .toList();
+        }
+
+        void depositForAll() {
+            List<Call.Transfers.Row> rows = LongStream.rangeClosed(1, ACCOUNTS)
+                    .mapToObj(account -> new Call.Transfers.Row(account, 0, 1))
+                    .toList();
+            CompletableFuture<?> done = client.transfer(new TransferBatch("all", rows), _ -> {});
+            within(1, done::isDone);
+            done.join();
         }
 
         void operate(Operation operation) {

@@ -12,6 +12,12 @@ public interface DiskFile extends AutoCloseable {
     /** Makes the contents and the size durable. */
     void sync();
 
+    /**
+     * Has later reads ask the device for all that is not waiting to be written. After a failed sync the system may keep
+     * what the device lacks, and a later sync then succeeds without writing it.
+     */
+    default void forgetCached() {}
+
     @Override
     void close();
 }

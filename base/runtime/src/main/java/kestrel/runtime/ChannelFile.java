@@ -121,8 +121,15 @@ final class ChannelFile implements DiskFile {
                 channel.force(false);
             }
         } catch (IOException e) {
-            PageCache.drop(path);
+            forgetCached();
             throw FolderDisk.failed("sync", path, e);
+        }
+    }
+
+    @Override
+    public void forgetCached() {
+        if (syncs) {
+            PageCache.drop(path);
         }
     }
 

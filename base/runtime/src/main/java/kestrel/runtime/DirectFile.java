@@ -98,6 +98,11 @@ final class DirectFile implements DiskFile {
     }
 
     @Override
+    public void forgetCached() {
+        buffered.forgetCached();
+    }
+
+    @Override
     public void close() {
         try (buffered) {
             channel.close();

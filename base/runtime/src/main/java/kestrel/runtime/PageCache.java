@@ -19,17 +19,22 @@ final class PageCache {
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
 
+    /** Linked at the first use. */
+    private static final class Calls {
+        static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
+        static final MethodHandle ADVISE = function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        static final MethodHandle CLOSE = function("close", JAVA_INT);
+    }
+
     private PageCache() {}
 
-    /** Does what it can, since the caller is already failing for a better reason. */
+    /** Pages that have yet to be written stay. A file that cannot be opened cannot be read either. */
     static void drop(Path file) {
         try (Arena arena = Arena.ofConfined()) {
-            MethodHandle advise = function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-            int descriptor =
-                    (int) function("open", ADDRESS, JAVA_INT).invoke(arena.allocateFrom(file.toString()), O_RDONLY);
+            int descriptor = (int) Calls.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
             if (descriptor >= 0) {
-                advise.invoke(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-                function("close", JAVA_INT).invoke(descriptor);
+                var _ = (int) Calls.ADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+                var _ = (int) Calls.CLOSE.invokeExact(descriptor);
             }
         } catch (Throwable _) {
             // Only systems other than Linux lack these functions.

@@ -32,6 +32,7 @@ public final class SimDisk implements Disk {
     private long mostSyncNanos = 400_000;
     private long busyNanos;
     private boolean failNextSync;
+    private boolean killsAtFailedSync;
     private boolean mounted;
     private int readsUntilFailure = -1;
     private @Nullable Halt halt;
@@ -148,6 +149,13 @@ public final class SimDisk implements Disk {
     /** The next sync of a file throws a {@link DiskFault}, and that file's unsynced writes are lost. */
     public void failNextSync() {
         failNextSync = true;
+        killsAtFailedSync = false;
+    }
+
+    /** The next sync of a file fails, and the process is killed before it can have the system forget the lost writes. */
+    public void killAtFailedSync() {
+        failNextSync = true;
+        killsAtFailedSync = true;
     }
 
     /** Lets this many more changes or syncs through, then ends the process in the middle of whatever it is doing. */
@@ -331,10 +339,20 @@ public final class SimDisk implements Disk {
             beforeSync();
             if (failNextSync) {
                 failNextSync = false;
-                file.dropUnsynced();
+                file.failSync();
+                if (killsAtFailedSync) {
+                    haltAfter(0, false);
+                    beforeChange();
+                }
+                file.forgetCached();
                 throw new DiskFault(path + ": the sync failed");
             }
             file.sync();
+        }
+
+        @Override
+        public void forgetCached() {
+            file.forgetCached();
         }
 
         @Override

@@ -22,6 +22,7 @@ final class SimFile implements Inode {
 
     private final List<Write> unsynced = new ArrayList<>();
     private boolean emptiedUnsynced;
+    private boolean cachesUnwritten;
     private Contents visible = new Contents();
     private Contents durable = new Contents();
 
@@ -41,16 +42,37 @@ final class SimFile implements Inode {
     }
 
     void sync() {
-        if (emptiedUnsynced) {
-            durable.resize(0);
+        applyUnsynced(durable);
+        clearUnsynced();
+    }
+
+    /** Readers still see the writes, but no later sync stores them. */
+    void failSync() {
+        clearUnsynced();
+        cachesUnwritten = true;
+    }
+
+    void forgetCached() {
+        if (cachesUnwritten) {
+            visible = durable.copy();
+            applyUnsynced(visible);
+            cachesUnwritten = false;
         }
-        unsynced.forEach(write -> durable.write(write.position, write.bytes, 0, write.bytes.length));
-        unsynced.clear();
-        emptiedUnsynced = false;
     }
 
     void dropUnsynced() {
-        visible = durable.copy();
+        failSync();
+        forgetCached();
+    }
+
+    private void applyUnsynced(Contents contents) {
+        if (emptiedUnsynced) {
+            contents.resize(0);
+        }
+        unsynced.forEach(write -> contents.write(write.position, write.bytes, 0, write.bytes.length));
+    }
+
+    private void clearUnsynced() {
         unsynced.clear();
         emptiedUnsynced = false;
     }
@@ -69,6 +91,7 @@ final class SimFile implements Inode {
 
     @Override
     public void losePower(RandomGenerator random) {
+        forgetCached();
         if (unsynced.isEmpty() && !emptiedUnsynced) {
             return;
         }

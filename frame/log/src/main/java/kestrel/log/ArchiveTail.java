@@ -121,8 +121,9 @@ public final class ArchiveTail {
                     synced = scratch.end();
                 }
             }
-            // Also for what another copy wrote, which may have died before its sync.
+            // Also for what another copy wrote, which may have died before its sync, or just after that failed.
             file.sync();
+            file.forgetCached();
         }
         folder.sync();
     }

@@ -116,6 +116,17 @@ public final class Segments {
         }
     }
 
+    /** Call it before vouching for what another process wrote. See {@link DiskFile#forgetCached}. */
+    public void forgetCached() {
+        for (long start : starts) {
+            try (DiskFile file = openIfPresent(start)) {
+                if (file != null) {
+                    file.forgetCached();
+                }
+            }
+        }
+    }
+
     /** The start of the last segment whose file has been deleted by someone else, or -1. */
     public long lastDeleted() {
         NavigableSet<Long> gone = new TreeSet<>(starts);

@@ -1,6 +1,7 @@
 package kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,20 @@ class ArchiveTailTest {
             assertThat(readableFrom(0)).isEqualTo(end);
         }
         assertThat(new Segments(folder).starts()).containsExactly(0L, 512L, 1024L);
+    }
+
+    @Test
+    void whatAFailedSyncLeftInTheCacheDoesNotPassAsArchived() {
+        Cursor shipped = extend(0, Cursor.START, 128);
+        disk.killAtFailedSync();
+        assertThatThrownBy(() -> extend(0, shipped, 256)).isInstanceOf(Halt.class);
+        disk.disarm();
+
+        assertThat(members.getLast().extend(source.log.segments(), shipped, 256, scratch))
+                .isNull();
+        extend(1, shipped, 256);
+        disk.losePower();
+        assertThat(readableFrom(0)).isEqualTo(256);
     }
 
     @Test

@@ -614,6 +614,7 @@ public final class Store<M extends StateMachine> {
             archivedMark.clear();
         }
         Segments segments = new Segments(logFolder);
+        segments.forgetCached();
         // This stops the process if the files are another cluster's.
         segments.starts().forEach(segments::startCursor);
         return new Found(files, segments, options);

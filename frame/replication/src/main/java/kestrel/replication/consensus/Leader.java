@@ -22,6 +22,10 @@ public final class Leader {
     /** Entries after this position carry the current membership. */
     private long changedAt;
 
+    // A commit that a member which is out has yet to reach, and since when.
+    private long sought;
+    private long soughtAt;
+
     Leader(Group group, ReplicatedLog log, Store<?> store, long voteNanos, long nowNanos) {
         lag = new CommitLag(voteNanos);
         this.group = group;
@@ -135,7 +139,7 @@ public final class Leader {
                                 + " is marked out; until it is back, trading needs both other members. Start it or replace its machine, and restart no other member meanwhile");
             }
             case OUT -> {
-                if (isKeepingUp(feeds[feeds[0].member == member ? 0 : 1], nowNanos)) {
+                if (hasCaughtUp(feeds[feeds[0].member == member ? 0 : 1], nowNanos)) {
                     change(new Membership(Membership.Phase.JOINING, member));
                 }
             }
@@ -152,11 +156,23 @@ public final class Leader {
         return nowNanos - feed.heardAt() > Math.min(group.timeoutNanos, markOutNanos) && group.vouchedFor[feed.member];
     }
 
+    /** By time, since under load a distant member is always as many bytes behind as are on their way. */
+    private boolean hasCaughtUp(FollowerFeed feed, long nowNanos) {
+        if (nowNanos - soughtAt > markOutNanos || sought <= changedAt) {
+            sought = log.commit();
+            soughtAt = nowNanos;
+        }
+        return isKeepingUp(feed, nowNanos) || (isAnswering(feed, nowNanos) && feed.synced() >= sought);
+    }
+
     private boolean isKeepingUp(FollowerFeed feed, long nowNanos) {
+        return isAnswering(feed, nowNanos) && feed.synced() + log.log.options().blockBytes() >= log.commit();
+    }
+
+    private boolean isAnswering(FollowerFeed feed, long nowNanos) {
         return feed.hasAnswered()
                 && nowNanos - feed.countedAt() < Math.min(group.timeoutNanos, markOutNanos)
-                && feed.synced() > changedAt
-                && feed.synced() + log.log.options().blockBytes() >= log.commit();
+                && feed.synced() > changedAt;
     }
 
     private void change(Membership next) {

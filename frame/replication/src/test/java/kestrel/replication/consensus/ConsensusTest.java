@@ -2,6 +2,7 @@ package kestrel.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Proof;
 import kestrel.log.Segments;
@@ -277,6 +279,38 @@ class ConsensusTest {
         trio.start(other);
         trio.await(() -> trio.world.rarePaths().containsKey(RarePath.MEMBER_MARKED_IN));
         assertThat(trio.member(other).log().log.durable()).isGreaterThan(committed.position());
+    }
+
+    @Test
+    void aDistantMemberIsLetInAlthoughTheLoadNeverLetsItComeNear() {
+        trio.host(other).kill();
+        trio.await(() -> trio.world.rarePaths().containsKey(RarePath.MEMBER_MARKED_OUT));
+        trio.world.network().impair(trio.host(other), Duration.ofMillis(40), 0);
+        trio.start(other);
+
+        for (int i = 0; i < 10_000 && !trio.world.rarePaths().containsKey(RarePath.MEMBER_MARKED_IN); i++) {
+            trio.host(leader).post(trio.member(leader)::propose);
+            trio.world.runFor(Duration.ofMillis(1));
+        }
+        assertThat(trio.world.rarePaths()).containsKey(RarePath.MEMBER_MARKED_IN);
+    }
+
+    @Test
+    void aMemberThatWasKilledAtAFailedSyncDoesNotCountWhatItsDeviceLacks() {
+        trio.commit();
+        trio.runSeconds(1);
+        trio.host(follower).disk().killAtFailedSync();
+        trio.commit();
+        trio.await(() -> !trio.host(follower).isRunning());
+        trio.start(follower);
+        Cursor committed = trio.commit();
+        trio.runSeconds(1);
+        assertThat(trio.member(follower).log().log.durable()).isGreaterThanOrEqualTo(committed.position());
+
+        trio.host(follower).cutPower();
+        Segments left = new Segments(new Folder(trio.host(follower).disk(), LOG, Trio.SPEC.id()));
+        assertThat(left.scan(Cursor.START, committed.position(), new Block(256)))
+                .isEqualTo(committed);
     }
 
     @Test

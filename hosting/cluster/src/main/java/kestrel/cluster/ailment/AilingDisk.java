@@ -116,6 +116,11 @@ final class AilingDisk implements Disk {
         }
 
         @Override
+        public void forgetCached() {
+            file.forgetCached();
+        }
+
+        @Override
         public void close() {
             file.close();
         }

@@ -2,6 +2,7 @@ package kestrel.log;
 
 import kestrel.platform.DiskFile;
 import kestrel.protocol.Bytes;
+import kestrel.protocol.ChecksumException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -48,7 +49,7 @@ public final class RecordFile implements AutoCloseable {
         DiskFile file = folder.disk().open(path);
         if (!Preamble.check(folder, path, file)) {
             file.close();
-            throw new MalformedException("its preamble is damaged");
+            throw new ChecksumException("its preamble is damaged");
         }
         return new RecordFile(file, file, new Encoder(0));
     }
@@ -95,7 +96,7 @@ public final class RecordFile implements AutoCloseable {
         chain = Bytes.crc32c(buffer.array(), 0, buffer.size());
         int stored = take(Integer.BYTES);
         if (Bytes.getInt(buffer.array(), stored) != chain) {
-            throw new MalformedException("a checksum is wrong before byte " + offset);
+            throw new ChecksumException("a checksum is wrong before byte " + offset);
         }
         return new Decoder().wrap(buffer.array(), start, length);
     }

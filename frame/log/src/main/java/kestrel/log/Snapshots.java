@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.platform.DiskFile;
 import kestrel.platform.Worker;
+import kestrel.protocol.ChecksumException;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.state.Memory;
@@ -215,8 +216,8 @@ public final class Snapshots {
     }
 
     /**
-     * A file whose checksums hold is as it was written. What cannot be read in it is another release's, unless a read failed
-     * only once.
+     * A file whose checksums hold is as it was written. What cannot be read in it is another release's, unless it was
+     * the reads that failed.
      */
     private <T> Optional<T> readOrDrop(long number, Supplier<T> read) {
         for (boolean again = false; ; again = true) {
@@ -229,7 +230,7 @@ public final class Snapshots {
                     drop(number, e);
                     return Optional.empty();
                 }
-                if (again) {
+                if (again && !(e instanceof ChecksumException)) {
                     throw new ForeignDataException(
                             path(number) + " is intact, but this release cannot read it: " + e.getMessage());
                 }

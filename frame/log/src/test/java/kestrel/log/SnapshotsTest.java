@@ -1,6 +1,7 @@
 package kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
@@ -116,6 +117,17 @@ class SnapshotsTest {
             assertThat(loadedVersion()).isEqualTo(1);
             disk.failReadAfter(reads);
             assertThat(open().verify()).isTrue();
+        }
+    }
+
+    @Test
+    void readsThatFailNowAndThenDoNotPassForAnotherReleasesFormat() {
+        for (int round = 0; round < 200; round++) {
+            disk.failReads(0);
+            take(1);
+            disk.failReads(0.1);
+
+            assertThatCode(() -> open().verify()).doesNotThrowAnyException();
         }
     }
 

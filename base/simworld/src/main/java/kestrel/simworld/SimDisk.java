@@ -35,6 +35,7 @@ public final class SimDisk implements Disk {
     private boolean killsAtFailedSync;
     private boolean mounted;
     private int readsUntilFailure = -1;
+    private double readFailureChance;
     private @Nullable Halt halt;
     private int changesUntilHalt;
 
@@ -129,6 +130,15 @@ public final class SimDisk implements Disk {
         readsUntilFailure = reads;
     }
 
+    /** Each read fails with this chance, from some byte on, until it is set to zero. */
+    public void failReads(double chance) {
+        readFailureChance = chance;
+    }
+
+    public boolean isFailingReads() {
+        return readFailureChance > 0;
+    }
+
     public long usedBytes() {
         return top.usedBytes();
     }
@@ -207,6 +217,13 @@ public final class SimDisk implements Disk {
 
     public void cut(String path, int size) {
         file(path).damage(contents -> contents.resize(size));
+    }
+
+    /** As another program would, for good. */
+    public void deleteFromOutside(String path) {
+        SimFolder folder = folder(folderOf(path));
+        folder.change(file(path), nameOf(path), null);
+        folder.sync();
     }
 
     public Image image() {
@@ -318,6 +335,9 @@ public final class SimDisk implements Disk {
             int count = file.visible().read(position, into, offset, length);
             if (readsUntilFailure >= 0 && readsUntilFailure-- == 0) {
                 Arrays.fill(into, offset, offset + count, (byte) 0);
+            } else if (isFailingReads() && count > 0 && random.nextDouble() < readFailureChance) {
+                Arrays.fill(
+                        into, offset + (random.nextBoolean() ? 0 : random.nextInt(count)), offset + count, (byte) 0);
             }
             return count;
         }

@@ -33,6 +33,7 @@ final class SimProcess implements Platform, Network {
     private final SplittableRandom timing;
     private final SplittableRandom random;
     private final long startNanos;
+    private final long id;
     private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
     private final Set<SimConnection> connections = new LinkedHashSet<>();
     private final List<SimConnection> unflushed = new ArrayList<>();
@@ -50,6 +51,8 @@ final class SimProcess implements Platform, Network {
         this.timing = random.split();
         this.random = random;
         this.startNanos = host.clockNanos();
+        id = ++world.lastProcessId;
+        world.livingProcesses.add(id);
     }
 
     @Override
@@ -116,6 +119,16 @@ final class SimProcess implements Platform, Network {
     @Override
     public long workNanos() {
         return host.workNanos();
+    }
+
+    @Override
+    public long processId() {
+        return id;
+    }
+
+    @Override
+    public boolean isEnding(long processId) {
+        return !world.livingProcesses.contains(processId);
     }
 
     @Override
@@ -197,6 +210,7 @@ final class SimProcess implements Platform, Network {
 
     void stop(boolean peersHear) {
         alive = false;
+        world.livingProcesses.remove(id);
         callbacks.clear();
         List.copyOf(connections).forEach(connection -> connection.abandon(peersHear));
     }

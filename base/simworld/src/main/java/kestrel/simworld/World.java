@@ -3,10 +3,12 @@ package kestrel.simworld;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,6 +33,9 @@ public final class World {
 
     private static final Comparator<Event> BY_TIME =
             (a, b) -> a.nanos != b.nanos ? Long.compare(a.nanos, b.nanos) : Long.compare(a.order, b.order);
+
+    final Set<Long> livingProcesses = new HashSet<>();
+    long lastProcessId;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>(BY_TIME);
     private final Map<String, Host> hosts = new LinkedHashMap<>();

@@ -58,7 +58,10 @@ public final class SimCommand implements Runnable {
                             + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
                             + (withFix ? " --fix" : ""));
         }
-        if (!batch.missedPaths().isEmpty()) {
+        // A cluster of a given size neither grows nor has drills.
+        if (machines == 0
+                && runs >= Batch.RUNS_THAT_REACH_EVERY_PATH
+                && !batch.missedPaths().isEmpty()) {
             throw new CommandException("no run reached " + batch.missedPaths());
         }
     }

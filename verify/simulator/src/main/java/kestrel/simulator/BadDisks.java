@@ -62,6 +62,8 @@ final class BadDisks {
             case OLD_DISK -> restore(machine, outage, Objects.requireNonNull(backups.get(machine)));
             case EMPTY_DISK -> swap(machine, outage, "an empty disk").wipe();
             case FOREIGN_DISK -> plantForeignLogs(machine, outage);
+            case FAILED_READS -> failReads(machine, outage);
+            case DELETED_FILE -> damage(machine, outage, vandal::deleteFiles);
             default -> throw new IllegalArgumentException(wanted + " spoils no disk");
         }
         return true;
@@ -73,6 +75,22 @@ final class BadDisks {
         }
         machine.expectDamage();
         world.note(machine.name(), "* damage: " + harm.apply(machine.host.disk()));
+    }
+
+    /** Half of the time they meet a start, which reads the most. */
+    private void failReads(Machine machine, Duration duration) {
+        SimDisk disk = machine.host.disk();
+        if (random.nextBoolean()) {
+            machine.stop(random.nextBoolean(), duration.dividedBy(4));
+        }
+        int oneIn = Dice.pick(random, List.of(3, 20, 100));
+        world.note(machine.name(), "* one read in " + oneIn + " fails for " + duration.toMillis() + " ms");
+        machine.expectDamage();
+        disk.failReads(1.0 / oneIn);
+        world.after(duration.toNanos(), () -> {
+            disk.failReads(0);
+            redundancy.spoiled(machine);
+        });
     }
 
     private void restore(Machine machine, Duration outage, Backup backup) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,8 +23,11 @@ import kestrel.protocol.Words;
 public final class Batch {
     public static final int LEAST_MACHINES = Scenario.LEAST_MACHINES;
 
-    /** From this many runs on, a rare path that none has reached means that the simulator has lost its grip. */
-    public static final int RUNS_THAT_REACH_EVERY_PATH = 200;
+    /**
+     * From this many runs on, a rare path that none has reached means that the simulator has lost its grip. The rarest comes
+     * in about one run of 50, so 200 runs miss it by chance about once in 50 times, and these practically never.
+     */
+    public static final int RUNS_THAT_REACH_EVERY_PATH = 1000;
 
     /** A machine of a run holds about 7 MB, and the collector needs as much again to keep up. */
     private static final long HEAP_BYTES_PER_MACHINE = 16 << 20;
@@ -91,17 +95,18 @@ public final class Batch {
         return failures.stream().sorted(Comparator.comparingLong(Result::seed)).toList();
     }
 
-    /** The rare paths that a batch of this size should have reached, and did not. */
     public List<RarePath> missedPaths() {
-        return runs < RUNS_THAT_REACH_EVERY_PATH
-                ? List.of()
-                : Arrays.stream(RarePath.values())
-                        .filter(path -> !rarePaths.containsKey(path))
-                        .toList();
+        return Arrays.stream(RarePath.values())
+                .filter(path -> !rarePaths.containsKey(path))
+                .toList();
     }
 
     public long count(Result.Ending ending) {
         return endings.getOrDefault(ending, 0L);
+    }
+
+    Set<Fault> struck() {
+        return faults.keySet();
     }
 
     long fills() {

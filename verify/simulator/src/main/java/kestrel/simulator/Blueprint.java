@@ -75,6 +75,17 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         return new Blueprint(spec, venue.withListing(listing));
     }
 
+    /** Each process still has a simulated machine to itself, so that faults can strike it alone. */
+    Blueprint onOneHost() {
+        return new Blueprint(new ClusterSpec(spec.id(), SECRET, onOneHost(spec.processes()), spec.tuning()), venue);
+    }
+
+    static List<ProcessSpec> onOneHost(List<ProcessSpec> processes) {
+        return IntStream.range(0, processes.size())
+                .mapToObj(i -> processes.get(i).movedTo(new Address("host", 1 + 2 * i), "host"))
+                .toList();
+    }
+
     /** In half of the runs, a few trades or expiries are more than one entry may hold, as a giant sweep's are. */
     int tradesPerEntry() {
         return switch (Math.floorMod(spec.id(), 4)) {

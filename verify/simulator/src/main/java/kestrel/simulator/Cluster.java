@@ -74,7 +74,11 @@ final class Cluster {
         int partition = latest.partitions();
         List<ProcessSpec> processes = new ArrayList<>(latest.processes());
         Blueprint.add(processes, "funds-" + partition, Role.FUNDS, ClusterSpec.MEMBERS, partition);
-        latest = new ClusterSpec(latest.id(), latest.secret(), processes, latest.tuning());
+        latest = new ClusterSpec(
+                latest.id(),
+                latest.secret(),
+                latest.isSpread() ? processes : Blueprint.onOneHost(processes),
+                latest.tuning());
         List<ProcessSpec> members =
                 latest.members(partition).stream().map(latest::process).toList();
         members.forEach(member -> addMachine(latest, member));
@@ -165,10 +169,19 @@ final class Cluster {
         return Objects.requireNonNull(byName.get(name));
     }
 
+    /** Brings {@link #logs} up to date. */
+    void readLogs() {
+        machines.forEach(this::readLogs);
+    }
+
+    private void readLogs(Machine machine) {
+        machine.sources().forEach(source -> logs.check(machine.name(), source, world.nanos()));
+    }
+
     private void makeRound() {
         for (Machine machine : machines) {
             machine.startIfDue();
-            machine.sources().forEach(source -> logs.check(machine.name(), source, world.nanos()));
+            readLogs(machine);
         }
         world.after(ROUND.toNanos(), this::makeRound);
     }

@@ -21,6 +21,7 @@ record Copy(String service, Machine machine) {
                 ServiceStatus status = source.store().status(source);
                 return status.live()
                         && status.whole()
+                        && !machine.host.disk().isFailingReads()
                         && status.settled() >= position
                         && isIntact(log, status.settled())
                         && hasIntactSnapshots(

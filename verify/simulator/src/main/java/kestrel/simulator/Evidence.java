@@ -96,6 +96,9 @@ final class Evidence {
                 ? 1
                 : 0;
         fills += report.event == Event.FILL ? 1 : 0;
+    }
+
+    void judge(Report report) {
         if (complete) {
             witness.heard(report);
         }
@@ -109,7 +112,7 @@ final class Evidence {
         }
     }
 
-    /** The checker needs every report, so it hears no more once a client's cursor has expired. */
+    /** The checker needs every report, so it hears no more once some are lost for good. */
     void missedReports() {
         requireNoViolationSoFar();
         complete = false;

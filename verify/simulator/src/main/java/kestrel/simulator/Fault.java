@@ -1,5 +1,8 @@
 package kestrel.simulator;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** What the simulator does to a cluster. Each run draws from its own subset, so that no fault hides another. */
 public enum Fault {
     KILL,
@@ -29,5 +32,13 @@ public enum Fault {
     DAMAGED_SNAPSHOT,
     OLD_DISK,
     EMPTY_DISK,
-    FOREIGN_DISK
+    FOREIGN_DISK,
+    /** For a while, some reads give zeros, as those of a data disk do once they have failed twice. */
+    FAILED_READS,
+    DELETED_FILE,
+    /** The system's cache keeps what the sync has lost. */
+    KILL_AT_FAILED_SYNC;
+
+    /** Those that a {@link Plot} draws, and not the scenario. */
+    static final Set<Fault> OF_PLOTS = EnumSet.range(FAILED_READS, KILL_AT_FAILED_SYNC);
 }

@@ -2,6 +2,7 @@ package kestrel.simulator;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -9,17 +10,21 @@ import kestrel.log.Block;
 import kestrel.log.Entry;
 import kestrel.log.Log;
 import kestrel.pipeline.stream.Source;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that whatever any copy of a log has ever let out is the same in every copy, for ever after. */
 final class LogAgreement {
-    private record Seen(long start, int chain, String process) {}
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Seen(long start, long end, int chain, String process, long micros, byte[] payload) {}
 
     private record Reader(Log log, long position) {}
 
     /** For each service, its entries by the position after them. */
     private final Map<String, NavigableMap<Long, Seen>> entries = new HashMap<>();
 
-    /** For each service, when its log first reached each length. Entries that are not synced may be readable only later. */
+    /** For each service, when its log first reached each length. Entries may be readable only later. */
     private final Map<String, NavigableMap<Long, Long>> reachedNanos = new HashMap<>();
 
     private final Map<String, Reader> readers = new HashMap<>();
@@ -43,7 +48,7 @@ final class LogAgreement {
             Block block = log.cached(position);
             if (block == null) {
                 block = scratch;
-                log.segments().read(position, log.durable(), log.options().blockBytes(), scratch);
+                log.segments().read(position, log.stored(), log.options().blockBytes(), scratch);
             }
             if (!block.holds(position)) {
                 // Damage or a hole, which the copy has yet to repair.
@@ -57,7 +62,7 @@ final class LogAgreement {
             }
             for (; position < Math.min(block.end(), source.visible()); position = entry.end()) {
                 entry.read(block, position);
-                compare(service, entry.end(), new Seen(position, entry.chain(), process));
+                compare(service, position, process);
             }
         }
         readers.put(copy, new Reader(log, position));
@@ -69,6 +74,18 @@ final class LogAgreement {
         return seen == null ? 0 : seen.lastKey();
     }
 
+    /** All that has been seen from a position on, or null if some of the log was trimmed before it could be seen. */
+    @Nullable
+    List<Seen> entriesFrom(String service, long position) {
+        List<Seen> later = List.copyOf(entries.getOrDefault(service, Collections.emptyNavigableMap())
+                .tailMap(position, false)
+                .values());
+        long bytes = later.stream().mapToLong(seen -> seen.end - seen.start).sum();
+        return seenAtNanos(service, position + bytes) == Long.MAX_VALUE && position + bytes >= end(service)
+                ? later
+                : null;
+    }
+
     /** When a copy was first seen to reach beyond a position, or {@code Long.MAX_VALUE} if none has been. */
     long seenAtNanos(String service, long position) {
         NavigableMap<Long, Long> reached = reachedNanos.getOrDefault(service, Collections.emptyNavigableMap());
@@ -76,13 +93,15 @@ final class LogAgreement {
         return next == null ? Long.MAX_VALUE : next.getValue();
     }
 
-    private void compare(String service, long end, Seen now) {
+    private void compare(String service, long start, String process) {
+        long end = entry.end();
         NavigableMap<Long, Seen> seen = entries.computeIfAbsent(service, _ -> new TreeMap<>());
-        Map.Entry<Long, Seen> overlap = seen.higherEntry(now.start);
+        Map.Entry<Long, Seen> overlap = seen.higherEntry(start);
         if (overlap == null || overlap.getValue().start >= end) {
-            seen.put(end, now);
-        } else if (overlap.getKey() != end || overlap.getValue().chain != now.chain) {
-            throw new Failure("the " + service + " log differs at position " + now.start + ": " + now.process
+            byte[] payload = new Encoder().raw(entry.payload()).toArray();
+            seen.put(end, new Seen(start, end, entry.chain(), process, Stamp.micros(entry.stamp()), payload));
+        } else if (overlap.getKey() != end || overlap.getValue().chain != entry.chain()) {
+            throw new Failure("the " + service + " log differs at position " + start + ": " + process
                     + " holds another entry than " + overlap.getValue().process + " did");
         }
     }

@@ -83,7 +83,7 @@ final class RequestMix {
     }
 
     void heard(Report report) {
-        if (report.pairSeq == 0) {
+        if (report.pairSeq == 0 && report.event != Event.UNKNOWN) {
             unanswered.remove(report.clientOrderId);
         }
         if (report.event == Event.DONE || report.event == Event.REJECTED || report.event == Event.REFUSED) {

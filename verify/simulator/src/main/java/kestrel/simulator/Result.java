@@ -27,8 +27,8 @@ public record Result(
     public enum Ending {
         /** The cluster recovered, and the checker passed everything that clients saw. */
         CHECKED,
-        /** As {@link #CHECKED}, but the checker heard only what came before a client's cursor expired. */
-        CURSOR_EXPIRED,
+        /** As {@link #CHECKED}, but the checker heard only what came before a gap that no {@link Hindsight} could fill. */
+        PARTLY_CHECKED,
         /** More was broken than the design survives, and the cluster gave no wrong answer. */
         STAYED_DOWN,
         FAILED

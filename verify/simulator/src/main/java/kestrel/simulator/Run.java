@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,7 +38,6 @@ public final class Run {
     private static final Duration PATIENCE_BEYOND_REPAIR = Duration.ofSeconds(5);
 
     private static final Duration SMALL_MACHINES_ROUND_TRIP = Duration.ofMillis(2);
-    private static final int GROWING_ONE_IN = 4;
     private static final Duration GLANCE = Duration.ofMillis(50);
 
     /** What a trace shows: faults and the nodes' notes, and if asked, every request and report. */
@@ -75,26 +73,19 @@ public final class Run {
     private boolean funded;
 
     private Run(long seed, int machines, Controls controls, @Nullable Trace trace) {
-        this(seed, machines, controls, false, false, null, trace);
+        this(seed, machines, controls, Plot.PLAIN, trace);
     }
 
-    private Run(
-            long seed,
-            int machines,
-            Controls controls,
-            boolean grows,
-            boolean ownArchives,
-            @Nullable Drill drill,
-            @Nullable Trace trace) {
+    private Run(long seed, int machines, Controls controls, Plot plot, @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
-        this.drill = drill;
-        Scenario drawn = Scenario.draw(random, machines);
-        scenario = drill == Drill.FULL_BUDGET ? drawn.withSmallBudget() : drawn;
+        drill = plot.drill();
+        scenario = plot.applyTo(Scenario.draw(random, machines));
         if (trace != null) {
             world.traceTo(trace.lines());
             trace.lines().accept(scenario.toString());
+            trace.lines().accept(plot.toString());
             trace.lines()
                     .accept(
                             controls.used()
@@ -105,19 +96,20 @@ public final class Run {
         if (scenario.tuning().get(Setting.RELAYS) > 0) {
             world.network().pace(SMALL_MACHINES_ROUND_TRIP);
         }
-        Blueprint plain = Blueprint.draw(scenario, controls.allowance(), random);
+        Blueprint spread = Blueprint.draw(scenario, controls.allowance(), random);
+        Blueprint plain = plot.oneHost() ? spread.onOneHost() : spread;
         Blueprint blueprint = controls.used() ? plain.withProtection() : plain;
         spec = blueprint.spec();
-        cluster = new Cluster(world, blueprint, ownArchives);
+        cluster = new Cluster(world, blueprint, plot.ownArchives());
         redundancy = new Redundancy(cluster);
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
         evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
         treasurer = new Treasurer(world, scenario, blueprint, evidence);
-        grower = grows ? new Grower(seed, world, cluster, treasurer) : null;
+        grower = plot.grows() ? new Grower(seed, world, cluster, treasurer) : null;
         Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
-                .mapToObj(index -> new Trader(world, scenario, blueprint, evidence, grace, controls, index))
+                .mapToObj(index -> new Trader(world, scenario, cluster, evidence, grace, controls, index))
                 .toList();
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         ward = new Ward(seed, world, scenario, cluster, evidence);
@@ -131,27 +123,26 @@ public final class Run {
         return new Run(seed, machines, Controls.draw(seed), trace).play();
     }
 
-    /** What the command runs for a seed: one story in four is of a small cluster that grows, and another has a {@link Drill}.
-     * In one of eight, each host has an archive of its own. */
+    /** What the command runs for a seed. */
     public static Result forSeed(long seed, int machines, boolean withFix, @Nullable Trace trace) {
-        boolean grows = machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 0;
-        boolean drills = machines == 0 && Math.floorMod(seed, GROWING_ONE_IN) == 1;
-        boolean ownArchives = drills && Math.floorMod(seed, 2 * GROWING_ONE_IN) == 1;
-        Drill drill = drills ? Dice.pick(new SplittableRandom(seed), List.of(Drill.values())) : null;
-        Run run = new Run(seed, machines, Controls.draw(seed), grows, ownArchives, drill, trace);
+        Run run = new Run(seed, machines, Controls.draw(seed), Plot.draw(seed, machines), trace);
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
     /** The seed's story, in which funds partitions are added and shards are isolated. */
     static Result withGrowth(long seed, @Nullable Trace trace) {
-        return new Run(seed, 0, Controls.draw(seed), true, false, null, trace).play();
+        return ofPlot(seed, Plot.GROWTH, trace);
     }
 
     /** The seed's cluster and traffic, with a drill in place of the storm. An odd seed gives each host its own archive. */
     static Result ofDrill(long seed, Drill drill, @Nullable Trace trace) {
-        Run run = new Run(seed, 0, Controls.draw(seed), false, seed % 2 != 0, drill, trace);
+        Run run = new Run(seed, 0, Controls.draw(seed), new Plot(false, seed % 2 != 0, drill, false, List.of()), trace);
         run.stormless = true;
         return run.play();
+    }
+
+    static Result ofPlot(long seed, Plot plot, @Nullable Trace trace) {
+        return new Run(seed, 0, Controls.draw(seed), plot, trace).play();
     }
 
     /** The same cluster and storm, with no controls in the traffic. */
@@ -180,8 +171,9 @@ public final class Run {
     }
 
     /** The seed's story, in which all traders but the first are also away for most of the storm. */
-    static Result withAbsences(long seed, Trace trace) {
+    static Result withAbsences(long seed, boolean crossingGaps, Trace trace) {
         Run run = new Run(seed, 0, Controls.draw(seed), trace);
+        run.traders.forEach(trader -> trader.crossesGaps = crossingGaps);
         run.traders.stream().skip(1).forEach(run::planAbsence);
         return run.play();
     }
@@ -217,7 +209,7 @@ public final class Run {
             cancelEverything();
             reckon();
             return result(
-                    evidence.isComplete() || fix != null ? Result.Ending.CHECKED : Result.Ending.CURSOR_EXPIRED, "");
+                    evidence.isComplete() || fix != null ? Result.Ending.CHECKED : Result.Ending.PARTLY_CHECKED, "");
         } catch (Stuck stuck) {
             String state = "no progress: waited in vain for " + stuck.getMessage() + cluster.describe() + "\n  "
                     + traders + (fix == null ? "" : "\n  " + fix) + "\n  weak copies: " + redundancy.weakCopies();
@@ -350,6 +342,7 @@ public final class Run {
                     return client.listBalances(balances::add);
                 }));
         await("every balance read to end", () -> !evidence.hasOpenReads());
+        traders.forEach(trader -> trader.hindsight.finish());
         FinalState state = evidence.finish();
         Closing closing = new Closing(state);
         answer("the listings", () -> treasurer.ask(closing::list));

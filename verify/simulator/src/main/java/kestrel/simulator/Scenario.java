@@ -1,7 +1,9 @@
 package kestrel.simulator;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import kestrel.pipeline.mesh.Relays;
@@ -48,7 +50,7 @@ record Scenario(
         }
         double share = Dice.pick(random, List.of(0.15, 0.4, 1.0));
         List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(_ -> random.nextDouble() < share)
+                .filter(fault -> !Fault.OF_PLOTS.contains(fault) && random.nextDouble() < share)
                 .toList();
         boolean beyondRepair = random.nextInt(10) == 0;
         return new Scenario(
@@ -70,6 +72,18 @@ record Scenario(
     /** With a budget of only a few segments of the funds log. */
     Scenario withSmallBudget() {
         long segment = 64 * 1024;
+        return with(
+                faults, tuning.with(Setting.FUNDS_SEGMENT_BYTES, segment).with(Setting.DISK_BUDGET_BYTES, 6 * segment));
+    }
+
+    /** Together, they strike about as often as the others do. */
+    Scenario withMore(List<Fault> more) {
+        List<Fault> all = new ArrayList<>(faults);
+        more.forEach(fault -> all.addAll(Collections.nCopies(Math.ceilDiv(faults.size(), more.size()), fault)));
+        return with(List.copyOf(all), tuning);
+    }
+
+    private Scenario with(List<Fault> newFaults, Tuning newTuning) {
         return new Scenario(
                 partitions,
                 matchingProcesses,
@@ -80,10 +94,10 @@ record Scenario(
                 requestGap,
                 storm,
                 faultGap,
-                faults,
+                newFaults,
                 beyondRepair,
                 losesMachines,
-                tuning.with(Setting.FUNDS_SEGMENT_BYTES, segment).with(Setting.DISK_BUDGET_BYTES, 6 * segment));
+                newTuning);
     }
 
     int accounts() {

@@ -116,10 +116,18 @@ final class Storm {
             case SLOW_DISK -> inside.forEach(host -> slowDisk(host, duration));
             case FULL_DISK -> inside.forEach(host -> fillDisk(host, duration));
             case FAILED_SYNC -> inside.forEach(host -> host.disk().failNextSync());
+            case KILL_AT_FAILED_SYNC -> inside.forEach(host -> host.disk().killAtFailedSync());
             case CLOCK_JUMP -> withAClient(inside).forEach(this::jumpClock);
             case CLOCK_DRIFT -> inside.forEach(host -> host.driftClocks(random.nextDouble(0.8, FASTEST_CLOCK)));
             case CLIENT_RESTART -> Dice.pick(random, traders).restart(duration.dividedBy(3), random.nextBoolean());
-            case DAMAGED_TAIL, DAMAGED_LOG, DAMAGED_SNAPSHOT, OLD_DISK, EMPTY_DISK, FOREIGN_DISK -> {
+            case DAMAGED_TAIL,
+                    DAMAGED_LOG,
+                    DAMAGED_SNAPSHOT,
+                    OLD_DISK,
+                    EMPTY_DISK,
+                    FOREIGN_DISK,
+                    FAILED_READS,
+                    DELETED_FILE -> {
                 return spoil(fault, victims, duration);
             }
         }

@@ -2,7 +2,9 @@ package kestrel.simulator;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import kestrel.client.Checkpoint;
@@ -17,6 +19,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -26,14 +29,18 @@ import org.jspecify.annotations.Nullable;
 /** A firm that trades some accounts through one gateway, and reads their balances through the other. */
 final class Trader {
     static final String MISSED_FILL = "gets a fill from the ledger";
+    static final String STARTS_AFRESH = "starts afresh, since its cursor has expired";
 
     private static final int MOST_BURST = 30;
     private static final long TIMER = 1;
 
     final ToldFills fills;
+    final Hindsight hindsight;
+    boolean crossesGaps = true;
     private final World world;
     private final Host host;
     private final Blueprint blueprint;
+    private final Cluster cluster;
     private final Evidence evidence;
     private final Grace grace;
     private final RandomGenerator random;
@@ -55,24 +62,30 @@ final class Trader {
     private @Nullable Life life;
     private @Nullable Checkpoint checkpoint;
     private boolean trading;
+    private boolean missedEvents;
+
+    /** By shard, where a cursor that has expired was, until a new one has a place there. */
+    private final Map<Integer, Long> expiredAt = new TreeMap<>();
 
     Trader(
             World world,
             Scenario scenario,
-            Blueprint blueprint,
+            Cluster cluster,
             Evidence evidence,
             Grace grace,
             Controls controls,
             int index) {
         this.grace = grace;
         this.world = world;
-        this.blueprint = blueprint;
+        this.cluster = cluster;
+        blueprint = cluster.blueprint;
         this.evidence = evidence;
         host = world.host("trader-" + index);
         random = world.newRandom();
         long firstAccount = 1L + (long) index * scenario.accountsPerTrader();
         accounts = Accounts.range(firstAccount, firstAccount + scenario.accountsPerTrader() - 1);
         fills = new ToldFills(accounts);
+        hindsight = new Hindsight(evidence, cluster.logs, accounts);
         mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs(), controls.used());
         pairs = scenario.pairs();
         controlRandom = controls.random().split();
@@ -105,6 +118,8 @@ final class Trader {
         }
         if (life.wasReady) {
             checkpoint = Checkpoint.fromBytes(life.client.checkpoint().toBytes());
+        } else if (missedEvents) {
+            life.giveUpCursor();
         }
         stop(powerLost);
         world.after(outage.toNanos(), this::start);
@@ -131,7 +146,7 @@ final class Trader {
     }
 
     void requireTrueStatements() {
-        List<String> problems = statements.problems();
+        List<String> problems = missedEvents ? List.of() : statements.problems();
         if (!problems.isEmpty()) {
             throw new Failure(host + " was told wrongly: " + problems.getFirst());
         }
@@ -214,6 +229,7 @@ final class Trader {
             }
             evidence.clockReads(platform.wallMicros());
             evidence.heard(host, report);
+            hindsight.heard(report);
             statements.heard(report);
             if (report.event == Event.FILL) {
                 fills.heard(report);
@@ -237,8 +253,10 @@ final class Trader {
         @Override
         public boolean onGap(Gap gap) {
             grace.requireOver(host.name(), client.cursor(), gap.toString());
-            evidence.missedReports();
-            return true;
+            if (crossesGaps) {
+                fillIn(gap.shard(), client.cursor().position(gap.shard()), gap.toMicros(), Long.MAX_VALUE);
+            }
+            return crossesGaps;
         }
 
         /** If the ledger cannot stand in for the logs, it is told so, and has to start afresh. */
@@ -248,13 +266,42 @@ final class Trader {
                 throw failure;
             }
             grace.requireOver(host.name(), client.checkpoint().cursor(), String.valueOf(failure.getMessage()));
+            world.note(host.name(), STARTS_AFRESH);
             fills.cursorLost();
-            evidence.missedReports();
+            hindsight.sessionLost();
+            giveUpCursor();
             world.after(0, () -> {
                 checkpoint = null;
                 stop(false);
                 start();
             });
+        }
+
+        @Override
+        public void onCursor(ReportCursor cursor) {
+            for (int shard : List.copyOf(expiredAt.keySet())) {
+                if (cursor.position(shard) != ReportCursor.UNSET) {
+                    fillIn(
+                            shard,
+                            Objects.requireNonNull(expiredAt.remove(shard)),
+                            Long.MAX_VALUE,
+                            cursor.position(shard));
+                }
+            }
+        }
+
+        void giveUpCursor() {
+            ReportCursor cursor = client.cursor();
+            for (int shard = 0; shard < cursor.shards(); shard++) {
+                expiredAt.putIfAbsent(shard, cursor.position(shard));
+            }
+        }
+
+        private void fillIn(int shard, long from, long toMicros, long toPosition) {
+            missedEvents = true;
+            cluster.readLogs();
+            evidence.clockReads(platform.wallMicros());
+            hindsight.fillIn(shard, from, toMicros, toPosition);
         }
 
         private Duration timeout() {
@@ -265,6 +312,7 @@ final class Trader {
             if (client.offer(request, 0)) {
                 evidence.clockReads(platform.wallMicros());
                 evidence.sent(host, request);
+                hindsight.sent(request);
             }
         }
     }

@@ -52,6 +52,25 @@ final class Vandal {
         return victims.stream().map(path -> harmAnywhere(disk, path)).toList().toString();
     }
 
+    /** One file of any kind, or all in its folder. */
+    String deleteFiles(SimDisk disk) {
+        List<String> files = disk.files("");
+        if (files.isEmpty()) {
+            return "nothing";
+        }
+        String folder = Dice.pick(
+                random, files.stream().map(Vandal::folderOf).distinct().toList());
+        List<String> inFolder =
+                files.stream().filter(path -> folderOf(path).equals(folder)).toList();
+        List<String> victims = random.nextInt(4) == 0 ? inFolder : List.of(Dice.pick(random, inFolder));
+        victims.forEach(disk::deleteFromOutside);
+        return "deleted " + victims;
+    }
+
+    private static String folderOf(String path) {
+        return path.substring(0, path.lastIndexOf('/') + 1);
+    }
+
     private List<String> filesOfOneService(SimDisk disk, String folder, String suffix) {
         List<String> services = disk.list(folder);
         return services.isEmpty()

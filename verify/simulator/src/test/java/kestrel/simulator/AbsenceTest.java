@@ -3,6 +3,7 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import kestrel.simworld.World;
@@ -15,14 +16,27 @@ class AbsenceTest {
 
     @Test
     void tradersWhoOutstayTheShardLogsGetEveryFillOnce() {
-        LongAdder missed = new LongAdder();
-        Run.Trace trace = new Run.Trace(line -> missed.add(line.contains(Trader.MISSED_FILL) ? 1 : 0), false);
-        assertThat(Arrays.stream(seedsWithAbsentees())
-                        .parallel()
-                        .mapToObj(seed -> Run.withAbsences(seed, trace))
-                        .filter(result -> result.ending() == Result.Ending.FAILED))
-                .isEmpty();
-        assertThat(missed.sum()).isGreaterThan(RUNS);
+        assertThat(countNotes(true, Trader.MISSED_FILL)).isGreaterThan(RUNS);
+    }
+
+    @Test
+    void theCheckerGoesOnJudgingTradersWhoseCursorsHaveExpired() {
+        assertThat(countNotes(false, Trader.STARTS_AFRESH)).isGreaterThan(RUNS / 6);
+    }
+
+    private static long countNotes(boolean crossingGaps, String note) {
+        LongAdder count = new LongAdder();
+        Run.Trace trace = new Run.Trace(line -> count.add(line.contains(note) ? 1 : 0), false);
+
+        List<Result> results = Arrays.stream(seedsWithAbsentees())
+                .parallel()
+                .mapToObj(seed -> Run.withAbsences(seed, crossingGaps, trace))
+                .toList();
+        assertThat(results).noneMatch(Result::failed);
+        assertThat(results)
+                .filteredOn(result -> result.ending() == Result.Ending.PARTLY_CHECKED)
+                .hasSizeLessThan((int) RUNS / 10);
+        return count.sum();
     }
 
     /** The first trader always stays, so with no other nobody would be away. */

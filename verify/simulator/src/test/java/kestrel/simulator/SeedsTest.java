@@ -20,8 +20,9 @@ class SeedsTest {
                 Batch.run(1_000_000, RUNS, 0, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
         assertThat(batch.failures()).isEmpty();
         assertThat(batch.missedPaths()).isEmpty();
+        assertThat(batch.struck()).containsExactly(Fault.values());
         assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(RUNS * 8 / 10);
-        assertThat(batch.count(Result.Ending.CURSOR_EXPIRED)).isLessThan(RUNS / 25);
+        assertThat(batch.count(Result.Ending.PARTLY_CHECKED)).isLessThan(RUNS / 25);
         // A rule that turned most of the traffic down would pass every other check.
         assertThat(batch.fills()).isGreaterThan(RUNS * 160L);
     }

@@ -1,0 +1,37 @@
+package kestrel.simulator;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run adds to its {@link Scenario}. It is drawn apart from that, so that the seeds which tests name keep their stories.
+ *
+ * @param ownArchives whether each host has an archive of its own
+ * @param oneHost whether the processes believe that they share a host, which changes how they feed and watch each other
+ */
+record Plot(boolean grows, boolean ownArchives, @Nullable Drill drill, boolean oneHost, List<Fault> moreFaults) {
+    static final Plot PLAIN = new Plot(false, false, null, false, List.of());
+    static final Plot GROWTH = new Plot(true, false, null, false, List.of());
+
+    private static final int ONE_IN = 4;
+
+    /** Only a cluster whose size the seed picks grows or has a drill. */
+    static Plot draw(long seed, int machines) {
+        boolean grows = machines == 0 && Math.floorMod(seed, ONE_IN) == 0;
+        boolean drills = machines == 0 && Math.floorMod(seed, ONE_IN) == 1;
+        RandomGenerator random = new SplittableRandom(seed ^ 0x9107).split();
+        return new Plot(
+                grows,
+                drills && Math.floorMod(seed, 2 * ONE_IN) == 1,
+                drills ? Dice.pick(new SplittableRandom(seed), List.of(Drill.values())) : null,
+                machines == 0 && random.nextInt(ONE_IN) == 0,
+                Fault.OF_PLOTS.stream().filter(_ -> random.nextInt(ONE_IN) == 0).toList());
+    }
+
+    Scenario applyTo(Scenario drawn) {
+        Scenario scenario = drawn.withMore(moreFaults);
+        return drill == Drill.FULL_BUDGET ? scenario.withSmallBudget() : scenario;
+    }
+}

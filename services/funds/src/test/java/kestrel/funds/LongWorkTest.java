@@ -134,6 +134,26 @@ class LongWorkTest extends Story {
     }
 
     @Test
+    void onABookThatEachCouldSearchToItsLimitOneLargeFokIsOnItsWayAtATime() {
+        int deep = 100_000;
+        transfer("plenty", new Row(ANN, USD, deep), new Row(BOB, BTC, 10_000_000));
+        for (int id = BIDS + 1; id <= deep + BIDS; id++) {
+            client.send(buy(id, BTC_USD, 1, 1));
+            if (id % BIDS == 0) {
+                venue.run();
+            }
+        }
+        for (int id = 1; id <= 20; id++) {
+            client.send(new Request().limit(BOB, id, BTC_USD, Side.SELL, TimeInForce.FOK, 1, 100_000));
+        }
+
+        venue.turn(0);
+        assertThat(client.unanswered).hasSize(19);
+        venue.run();
+        assertThat(client.unanswered).isEmpty();
+    }
+
+    @Test
     void aSecondLargeMassCancelWaitsForTheFirstAndASmallOneDoesNot() {
         for (int id = 1; id <= 2000; id++) {
             client.send(sell(id, BTC_USD, 5, 1));

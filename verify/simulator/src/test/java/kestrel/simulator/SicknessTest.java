@@ -423,8 +423,8 @@ class SicknessTest {
             within(Duration.ofSeconds(20), cluster::isLive);
             Grace grace = new Grace(world, scenario, cluster);
             List<Trader> traders = List.of(
-                    new Trader(world, scenario, blueprint, evidence, grace, Controls.none(), 0),
-                    new Trader(world, scenario, blueprint, evidence, grace, Controls.none(), 1));
+                    new Trader(world, scenario, cluster, evidence, grace, Controls.none(), 0),
+                    new Trader(world, scenario, cluster, evidence, grace, Controls.none(), 1));
             new Treasurer(world, scenario, blueprint, evidence)
                     .openAccounts(() -> traders.forEach(trader -> trader.trade(true)));
             pass(1);

@@ -109,30 +109,43 @@ class ReleasedFoldersTest {
             succeed("up", restored);
             assertListings(List.of("trades"), restored);
             assertThat(succeed("orders", restored).lines()).hasSize(1);
-            assertThat(totals(succeed("balances", restored)))
-                    .isEqualTo(totals(Files.readString(work.resolve("balances" + ReleaseSample.EXPECTED))));
+            assertRows("balances", unlocked(expected("balances")), restored);
+            for (String order : expected("orders").stream().skip(1).toList()) {
+                String[] columns = order.split(",", -1);
+                assertThat(succeed("history --account=" + columns[0] + " --order=" + columns[1], restored))
+                        .as(order)
+                        .contains("XXXX", columns[2]);
+            }
             succeed("audit", restored);
         } finally {
             succeed("down", restored);
         }
     }
 
-    /** Each row's account, asset and total. The rest changes when a restore cancels the orders. */
-    private static List<List<String>> totals(String balances) {
-        return balances.lines()
-                .map(row -> List.of(row.split(",", -1)).subList(0, 3))
+    /** What the balances are once a restore has cancelled the orders. */
+    private static List<String> unlocked(List<String> balances) {
+        Pattern amounts = Pattern.compile("^(\\d+,[^,]+),([^,]+),[^,]+,[^,]+");
+        return balances.stream()
+                .map(row -> amounts.matcher(row).replaceFirst("$1,$2,$2,0"))
                 .toList();
+    }
+
+    private List<String> expected(String listing) throws IOException {
+        return Files.readAllLines(work.resolve(listing + ReleaseSample.EXPECTED));
     }
 
     private void assertListings(List<String> listings, Path cluster) throws IOException {
         for (String listing : listings) {
-            List<String> then = Files.readAllLines(work.resolve(listing + ReleaseSample.EXPECTED));
-            List<String> now = succeed(listing, cluster).lines().toList();
-            assertThat(now).as(listing).hasSameSizeAs(then);
-            for (int row = 0; row < then.size(); row++) {
-                // A later release may add columns, at the end.
-                assertThat(now.get(row) + ",").as(listing).startsWith(then.get(row) + ",");
-            }
+            assertRows(listing, expected(listing), cluster);
+        }
+    }
+
+    private static void assertRows(String listing, List<String> then, Path cluster) {
+        List<String> now = succeed(listing, cluster).lines().toList();
+        assertThat(now).as(listing).hasSameSizeAs(then);
+        for (int row = 0; row < then.size(); row++) {
+            // A later release may add columns, at the end.
+            assertThat(now.get(row) + ",").as(listing).startsWith(then.get(row) + ",");
         }
     }
 

@@ -21,6 +21,7 @@ class StaleListingTest {
             // With the lease, the order waits for funds. Without, it is refused at once.
             assertThat(web.post("/v1/orders", order).status()).isIn(503, 504);
             TestVenue.await(() -> web.get("/v1/key").status() == 503);
+            web.post("/v1/orders", order).is(503, "{'error':'not_ready'}");
             for (String path : List.of("/v1/history?account=2", "/v1/listing", "/console/state")) {
                 web.get(path).is(503, "{'error':'not_ready'}");
             }

@@ -134,3 +134,13 @@ of 0.4.0. It judged by reading, and ran only the audit's two new tests. Where it
 | `BucketArchiveTest`, a move while the folder is away | It waited for a twin's status to say that the ledger was trimmed, but `archive` looks at the files, which go later | Its author made it wait for the files |
 
 The reviewer found it by reading, and found no other in the added tests that use real processes or threads.
+
+## Three tests that were loosened before 0.4.0
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `LongWorkTest` | Three large `fok` orders were on their way at once, and then ten, since a key is now held to the orders that they could meet | A second case has the first one's 20 orders on a book as deep as their limit, where only one may be on its way |
+| `StaleListingTest` | An order for an unknown pair had to be `not_ready` while funds is away, and then could also time out | It must be `not_ready` once the gateway's lease has ended. Before that it goes to funds, which alone may judge a pair, and may never be called unknown |
+| `ReleasedFoldersTest` | After a restore it compared only totals, where it had compared balances and open orders | Every column of the balances is compared, with the locks released. Each open order of the backup must be cancelled in its shard's log |
+
+`sim` used to fail a batch of 200 fresh seeds that missed a rare path, which happened by chance. It now does so from 1,000 runs. `SeedsTest` still requires every path of its 250, and now every fault too.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
@@ -22,6 +23,7 @@ import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.cluster.ClusterFolder;
+import kestrel.log.Segments;
 import kestrel.system.doors.FixPeer;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,20 +107,32 @@ class ReleasedFoldersTest {
         Path restored = work.resolve("restored");
         succeed("restore --from=" + work.resolve("backup"), restored);
         takeFreePorts(restored);
+        Path file = restored.resolve("cluster.toml");
+        Files.writeString(file, Files.readString(file).replace("resume_grace_ms = 0", "resume_grace_ms = 3600000"));
         try {
             succeed("up", restored);
             assertListings(List.of("trades"), restored);
             assertThat(succeed("orders", restored).lines()).hasSize(1);
             assertRows("balances", unlocked(expected("balances")), restored);
-            for (String order : expected("orders").stream().skip(1).toList()) {
-                String[] columns = order.split(",", -1);
-                assertThat(succeed("history --account=" + columns[0] + " --order=" + columns[1], restored))
-                        .as(order)
-                        .contains("XXXX", columns[2]);
-            }
             succeed("audit", restored);
         } finally {
             succeed("down", restored);
+        }
+        String events = shardLogs(restored);
+        for (String order : expected("orders").stream().skip(1).toList()) {
+            String[] columns = order.split(",", -1);
+            String cancelled = "done account=" + columns[0] + " id=" + columns[1] + " cancelled";
+            assertThat(events.contains(cancelled)).as(cancelled).isTrue();
+        }
+    }
+
+    /** Nothing has been trimmed from them within the grace. */
+    private static String shardLogs(Path cluster) throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.resolve("data"))) {
+            return files.filter(file -> file.toString().matches(".*/log/shard-\\d+/\\d+\\.segment"))
+                    .filter(file -> file.toFile().length() > Segments.HEADER_BYTES)
+                    .map(file -> Invocation.ofLine("inspect " + file).output())
+                    .collect(Collectors.joining());
         }
     }
 

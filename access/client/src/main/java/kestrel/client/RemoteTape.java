@@ -97,6 +97,11 @@ public final class RemoteTape {
         return opened.roomBytes();
     }
 
+    /** See {@link TapeReply.Appended}. As it was when opened. */
+    public long windowBytes() {
+        return opened.windowBytes();
+    }
+
     /** The venue's time at which it was opened. */
     public long openedMicros() {
         return opened.nowMicros();

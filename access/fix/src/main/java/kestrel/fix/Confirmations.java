@@ -59,6 +59,7 @@ final class Confirmations {
     void review() {
         long end = store.tape.end();
         long limit = store.tape.isTight() ? Math.min(limitBytes, TIGHT_LIMIT_BYTES) : limitBytes;
+        limit = Math.min(limit, store.tape.windowBytes());
         boolean wasStalled = stalled;
         // Reports start again on a new connection, so it is not done for a little room.
         stalled = end - confirmedPosition > (stalled ? limit / 2 : limit);

@@ -11,6 +11,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.funds.TapeReply;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ final class Tape {
     private long carried;
 
     private int recordAt;
-    private boolean tight;
+    private TapeReply.@Nullable Appended latest;
 
     private Tape(SessionContext context, RemoteTape remote) {
         this.context = context;
@@ -160,7 +161,12 @@ final class Tape {
 
     /** Whether funds is short of room for this key. */
     boolean isTight() {
-        return tight;
+        return latest != null && latest.tight();
+    }
+
+    /** How much the disk budget of funds lets the session leave unconfirmed. */
+    long windowBytes() {
+        return latest == null ? remote.windowBytes() : latest.windowBytes();
     }
 
     boolean isWriting() {
@@ -272,7 +278,7 @@ final class Tape {
             piece.inFlight = false;
             piece.stored = reply.isPresent();
             piece.overtook = reply.isEmpty();
-            reply.ifPresent(appended -> tight = appended.tight());
+            reply.ifPresent(appended -> latest = appended);
             while (!pieces.isEmpty() && pieces.element().stored) {
                 Piece done = pieces.remove();
                 durable = done.endsBlock ? done.to : durable;

@@ -88,7 +88,7 @@ final class Forwarder implements Backend.Listener {
         }
 
         private void followHolds() {
-            if (isHeld != holds.containsKey(keyTag)) {
+            if (isHeld != (holds.containsKey(keyTag) || holds.containsKey(id))) {
                 isHeld = !isHeld;
                 caller.onBackPressure(isHeld || isPaused);
             }
@@ -113,7 +113,7 @@ final class Forwarder implements Backend.Listener {
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final Set<Route> paused = new LinkedHashSet<>();
-    /** Until when each key that funds has asked to hold is not read. */
+    /** Until when each key or connection that funds has asked to hold is not read. */
     private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
 
     private final LongHashSet newHolds = new LongHashSet();

@@ -56,6 +56,11 @@ public interface LeaderContext {
         return Heaps.UNKNOWN;
     }
 
+    /** What this member may hold on its disk. */
+    default long diskBudgetBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Why a process is too small to take a twin of the service at a placement index, if it is. */
     default Optional<String> heapShortfall(List<List<String>> twins, int service, String process) {
         return Optional.empty();

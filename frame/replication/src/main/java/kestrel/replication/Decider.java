@@ -27,6 +27,7 @@ final class Decider implements LeaderContext {
     private final ReplicatedMachine machine;
     private final HeapCensus heapCensus;
     private final Consumer<Reason> denials;
+    private final long diskBudgetBytes;
 
     private final BatchWriter batch;
     private final Encoder replies = new Encoder();
@@ -39,10 +40,11 @@ final class Decider implements LeaderContext {
     private boolean watermarkRequested = true;
 
     /** {@code first} only says how things stand. */
-    Decider(AppliedState state, HeapCensus heapCensus, Consumer<Reason> denials, Round first) {
+    Decider(AppliedState state, HeapCensus heapCensus, Consumer<Reason> denials, long diskBudgetBytes, Round first) {
         machine = state.machine;
         this.heapCensus = heapCensus;
         this.denials = denials;
+        this.diskBudgetBytes = diskBudgetBytes;
 
         round = first;
         var listing = Objects.requireNonNull(machine.venue()).listing();
@@ -158,6 +160,11 @@ final class Decider implements LeaderContext {
     @Override
     public Heaps heaps() {
         return round.heaps;
+    }
+
+    @Override
+    public long diskBudgetBytes() {
+        return diskBudgetBytes;
     }
 
     @Override

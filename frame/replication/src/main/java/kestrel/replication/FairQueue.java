@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.protocol.funds.TapeCall;
 import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -16,8 +18,12 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class FairQueue {
     private static final int CREDIT_BYTES = 4096;
+    private static final int CONNECTION_BITS = 40;
     /** A request that is like the one before it takes a few bytes, and costs as much as any other. */
     private static final int LEAST_REQUEST_BYTES = 20;
+
+    /** A FIX session's block with a few reports is shorter. */
+    private static final int LARGE_CALL_BYTES = 1024;
 
     /** Reused, since one that waits outlives the young collections, and as garbage would then fill the heap. */
     static final class Message {
@@ -26,6 +32,7 @@ final class FairQueue {
         int weight;
         int origin;
         long serial;
+        Rations.Claim claim = Rations.Claim.ORDINARY;
 
         private Message(int capacity) {
             bytes = new byte[capacity];
@@ -40,6 +47,7 @@ final class FairQueue {
         final ArrayDeque<Message> messages = new ArrayDeque<>(1);
         long bytes;
         long creditBytes = CREDIT_BYTES;
+        boolean hasHungUp;
 
         Line(long id) {
             this.id = id;
@@ -95,14 +103,29 @@ final class FairQueue {
         copy.length = message.remaining();
         System.arraycopy(message.array(), message.offset(), copy.bytes, 0, copy.length);
         sender.read(message);
-        int requests = RequestRun.isNext(message) ? run.checkMessage(message) : 0;
-        copy.weight = Math.max(copy.length, requests * LEAST_REQUEST_BYTES);
         Line key = all.part(sender.keyTag());
         Line connection = key.part(idOf(origin, sender.connection));
+        connection.hasHungUp = Call.Hangup.isNext(message);
+        weigh(copy, message);
         connection.messages.add(copy);
         connection.bytes += copy.weight;
         key.bytes += copy.weight;
         all.bytes += copy.weight;
+    }
+
+    private void weigh(Message copy, Decoder message) {
+        int requests = 0;
+        if (RequestRun.isNext(message)) {
+            boolean onlyCancels = true;
+            for (run.readHeader(message); run.next(message); requests++) {
+                onlyCancels &= run.request.cancels();
+            }
+            copy.claim = onlyCancels ? Rations.Claim.CANCELS : Rations.Claim.ORDINARY;
+        } else {
+            boolean large = message.remaining() > LARGE_CALL_BYTES || TapeCall.Open.isNext(message);
+            copy.claim = large ? Rations.Claim.LARGE : Rations.Claim.ORDINARY;
+        }
+        copy.weight = Math.max(copy.length, requests * LEAST_REQUEST_BYTES);
     }
 
     /** The message is valid until the next {@link #add}. */
@@ -122,12 +145,32 @@ final class FairQueue {
     }
 
     static long idOf(int origin, long connection) {
-        return (long) origin << 40 ^ connection;
+        return (long) origin << CONNECTION_BITS ^ connection;
+    }
+
+    static int originOf(long id) {
+        return (int) (id >>> CONNECTION_BITS);
+    }
+
+    /** The gateway's own number for it. */
+    static long connectionOf(long id) {
+        return id ^ idOf(originOf(id), 0);
     }
 
     boolean has(long keyTag, long connection) {
         Line key = all.parts.get(keyTag);
         return key != null && key.parts.containsKey(connection);
+    }
+
+    /** Of the next message of a connection that has some. */
+    Rations.Claim claimOf(long keyTag, long connection) {
+        return all.parts.get(keyTag).parts.get(connection).messages.element().claim;
+    }
+
+    /** Whether it has closed, and has messages ahead of the one that says so. */
+    boolean isAbandoned(long keyTag, long connection) {
+        Line line = all.parts.get(keyTag).parts.get(connection);
+        return line.hasHungUp && line.messages.size() > 1;
     }
 
     /** As {@link #take}, for a connection that has some. */
@@ -166,6 +209,13 @@ final class FairQueue {
 
     void forEachKeyOver(long bytes, LongConsumer keyTags) {
         all.turns.stream().filter(key -> key.bytes > bytes).forEach(key -> keyTags.accept(key.id));
+    }
+
+    void forEachConnectionOver(long bytes, LongConsumer connections) {
+        all.turns.stream()
+                .flatMap(key -> key.turns.stream())
+                .filter(connection -> connection.bytes > bytes)
+                .forEach(connection -> connections.accept(connection.id));
     }
 
     private Message withRoomFor(int length) {

@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
+import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.funds.KeyHold;
@@ -80,6 +81,17 @@ final class Inbox {
         return noteTaken(behind.takeOf(keyTag, connection));
     }
 
+    Rations.Claim claimOf(long keyTag, long connection) {
+        return behind.claimOf(keyTag, connection);
+    }
+
+    /** If the connection has closed, its messages are lost as they would be with its link. Only the news of its end stays. */
+    void dropIfAbandoned(long keyTag, long connection) {
+        while (behind.has(keyTag, connection) && behind.isAbandoned(keyTag, connection)) {
+            takeOf(keyTag, connection);
+        }
+    }
+
     void passTurn(long keyTag, long connection) {
         behind.passTurn(keyTag, connection);
     }
@@ -98,15 +110,27 @@ final class Inbox {
         return takenUpTo;
     }
 
-    /** Call it every turn. It names the keys that the gateways must hold, as often as that has to be repeated. */
-    void tend(long nowNanos, LongConsumer holdKey) {
+    /**
+     * Call it every turn, and by the time that it returns. It names whom the gateways must hold, as often as that has to be
+     * repeated. Under rations a queue hardly moves, and a key that was held could not cancel, so its connections are held first.
+     */
+    long tend(long nowNanos, LongConsumer holdKey, LongConsumer holdConnection) {
         longSinceNanos = bytes() > FLOOD_BYTES ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
         flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
-        if (behind.bytes() > KEY_SHARE_BYTES && nowNanos >= holdAtNanos) {
-            holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
-            behind.forEachKeyOver(
-                    Math.clamp((MAX_BYTES / 2 - behind.bytes()) / 4, LEAST_SHARE_BYTES, KEY_SHARE_BYTES), holdKey);
+        if (behind.bytes() <= (isRationed ? FLOOD_BYTES : KEY_SHARE_BYTES)) {
+            return Agent.IDLE;
         }
+        if (nowNanos >= holdAtNanos) {
+            holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
+            long share = isRationed
+                    ? MAX_BYTES * 3 / 4 - behind.bytes()
+                    : Math.min((MAX_BYTES / 2 - behind.bytes()) / 4, KEY_SHARE_BYTES);
+            behind.forEachKeyOver(Math.max(LEAST_SHARE_BYTES, share), holdKey);
+            if (isRationed) {
+                behind.forEachConnectionOver(LEAST_SHARE_BYTES, holdConnection);
+            }
+        }
+        return holdAtNanos;
     }
 
     boolean isEmpty() {

@@ -63,11 +63,18 @@ final class Replies {
 
     /** Needs no commit, as it says nothing of any request. */
     void holdKey(long keyTag) {
-        for (Link link : links) {
-            if (link != null) {
-                KeyHold.write(keyTag, link.begin(MessageType.CLIENT_TRAFFIC));
-                link.send();
-            }
+        links.forEach(link -> sendHold(link, keyTag));
+    }
+
+    /** One that {@link FairQueue#idOf} names. */
+    void holdConnection(long id) {
+        sendHold(links.get(FairQueue.originOf(id)), FairQueue.connectionOf(id));
+    }
+
+    private static void sendHold(@Nullable Link link, long tag) {
+        if (link != null) {
+            KeyHold.write(tag, link.begin(MessageType.CLIENT_TRAFFIC));
+            link.send();
         }
     }
 

@@ -59,6 +59,7 @@ final class Sequencer {
     private final Replies replies = new Replies();
     private final Inbox inbox;
     private final LongConsumer holdKey = replies::holdKey;
+    private final LongConsumer holdConnection = replies::holdConnection;
     private final Encoder entry = new Encoder(4096);
     private final Decoder payload = new Decoder();
     private final Decider decider;
@@ -125,7 +126,12 @@ final class Sequencer {
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
         told = new ToldResults(group, laneReaders, lastStamp);
-        decider = new Decider(state, census.heapCensus(), group.host::countDenial, describe(new Round()));
+        decider = new Decider(
+                state,
+                census.heapCensus(),
+                group.host::countDenial,
+                group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
+                describe(new Round()));
     }
 
     boolean isFlooded() {
@@ -216,7 +222,7 @@ final class Sequencer {
         rationsLingerUntil = isRationed ? nowNanos + Rations.LONGEST_GAP_NANOS : rationsLingerUntil;
         holdsTimers = nowNanos < rationsLingerUntil;
         inbox.setRationed(isRationed);
-        inbox.tend(nowNanos, holdKey);
+        long holdsDue = inbox.tend(nowNanos, holdKey, holdConnection);
         long end = log.log.end();
         thrift.observe(end, group.host.platform().polls(), nowNanos);
         finishRounds();
@@ -233,7 +239,8 @@ final class Sequencer {
         if (running.size() >= ROUNDS_AHEAD) {
             return Agent.IDLE;
         }
-        long requestsDue = isRationed ? rations.dueAtNanos() : inbox.isEmpty() ? Agent.IDLE : nowNanos;
+        long requestsDue =
+                isRationed ? Math.min(holdsDue, rations.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : nowNanos;
         long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
         return Math.max(due, nextRoundAt());
     }
@@ -297,9 +304,13 @@ final class Sequencer {
         for (long key : keys) {
             long left = Math.max(1, SERVING_PORTIONS / keys.length);
             for (long connection : inbox.connectionsOf(key)) {
-                for (; left > 0 && inbox.has(key, connection) && rations.allows(key, connection); left--) {
+                for (; left > 0 && mayGoOn(key, connection); left--) {
                     servePortion(key, connection, nowNanos);
                     inbox.passTurn(key, connection);
+                }
+                if (!mayGoOn(key, connection)) {
+                    // Engines that reconnect would otherwise fill their key's share of the queue.
+                    inbox.dropIfAbandoned(key, connection);
                 }
             }
         }
@@ -309,7 +320,7 @@ final class Sequencer {
 
     private void servePortion(long key, long connection, long nowNanos) {
         long downTo = inbox.bytes() - PORTION_BYTES;
-        while (inbox.has(key, connection) && inbox.bytes() > downTo) {
+        while (mayGoOn(key, connection) && inbox.bytes() > downTo) {
             fill(inbox.takeOf(key, connection));
         }
         long version = decidedVenue.version();
@@ -318,11 +329,15 @@ final class Sequencer {
         rations.charge(key, connection, decidedVenue.version() == version ? cost : 0);
     }
 
+    private boolean mayGoOn(long key, long connection) {
+        return inbox.has(key, connection) && rations.allows(key, connection, inbox.claimOf(key, connection));
+    }
+
     private void noteRationed(Round round) {
         for (long key : inbox.keys()) {
             for (long connection : inbox.connectionsOf(key)) {
                 round.rationedConnections.add(connection);
-                if (rations.allows(key, connection)) {
+                if (mayGoOn(key, connection)) {
                     round.rationedKeys.add(key);
                 }
             }

@@ -13,6 +13,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Request;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
@@ -117,15 +118,50 @@ class InboxTest {
         }
         add("light", 1, 1);
 
-        shared.tend(0, held::add);
-        shared.tend(1, held::add);
-        shared.tend(KeyHold.REPEAT_NANOS, held::add);
+        shared.tend(0, held::add, _ -> {});
+        shared.tend(1, held::add, _ -> {});
+        shared.tend(KeyHold.REPEAT_NANOS, held::add, _ -> {});
         while (shared.bytes() > Inbox.KEY_SHARE_BYTES) {
             shared.take();
         }
-        shared.tend(2 * KeyHold.REPEAT_NANOS, held::add);
+        shared.tend(2 * KeyHold.REPEAT_NANOS, held::add, _ -> {});
 
         assertThat(held).containsExactly(Envelope.keyTagOf(key("heavy")), Envelope.keyTagOf(key("heavy")));
+    }
+
+    @Test
+    void underRationsTheConnectionsThatFloodAreHeldAndNotTheirKey() {
+        List<Long> keys = new ArrayList<>();
+        List<Long> connections = new ArrayList<>();
+        shared.setRationed(true);
+        add("firm", 1, 0);
+        while (shared.bytes() < 2 * Inbox.KEY_SHARE_BYTES) {
+            add("firm", 2, 0);
+        }
+
+        assertThat(shared.tend(0, keys::add, connections::add)).isEqualTo(KeyHold.REPEAT_NANOS);
+
+        assertThat(keys).isEmpty();
+        assertThat(connections).containsExactly(FairQueue.idOf(0, 2));
+    }
+
+    @Test
+    void onlyAConnectionThatHasClosedLosesWhatItHasWaiting() {
+        shared.setRationed(true);
+        for (int i = 0; i < 6; i++) {
+            add("firm", 1 + i % 2, i);
+        }
+        Encoder hangup = Envelope.write(1, key("firm"), new Encoder());
+        new Call.Hangup().write(hangup);
+        shared.add(0, new Decoder().wrap(hangup));
+        long firm = Envelope.keyTagOf("firm");
+
+        shared.dropIfAbandoned(firm, 1);
+        shared.dropIfAbandoned(firm, 2);
+
+        assertThat(shared.takeOf(firm, 1).remaining()).isEqualTo(hangup.size());
+        assertThat(takeAll()).extracting(Sent::number).containsExactly(1L, 3L, 5L);
+        assertThat(shared.takenUpTo()).isEqualTo(7);
     }
 
     @Test
@@ -133,13 +169,13 @@ class InboxTest {
         while (shared.bytes() < Inbox.KEY_SHARE_BYTES) {
             add("heavy", 1, 0);
         }
-        shared.tend(0, _ -> {});
-        shared.tend(400_000_000, _ -> {});
+        shared.tend(0, _ -> {}, _ -> {});
+        shared.tend(400_000_000, _ -> {}, _ -> {});
         assertThat(shared.isFlooded()).isFalse();
-        shared.tend(500_000_000, _ -> {});
+        shared.tend(500_000_000, _ -> {}, _ -> {});
         assertThat(shared.isFlooded()).isTrue();
         takeAll();
-        shared.tend(500_000_001, _ -> {});
+        shared.tend(500_000_001, _ -> {}, _ -> {});
         assertThat(shared.isFlooded()).isFalse();
     }
 

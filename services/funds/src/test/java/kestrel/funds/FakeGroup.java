@@ -55,6 +55,7 @@ final class FakeGroup implements LeaderContext {
     /** While set, the leader is told of no later commit. */
     long commitsStopAt = Long.MAX_VALUE;
 
+    long diskBudgetBytes = Long.MAX_VALUE;
     long bodyBytes;
     long micros;
     long doubtMicros;
@@ -84,6 +85,11 @@ final class FakeGroup implements LeaderContext {
     @Override
     public Heaps heaps() {
         return heaps;
+    }
+
+    @Override
+    public long diskBudgetBytes() {
+        return diskBudgetBytes;
     }
 
     FundsMachine machine() {

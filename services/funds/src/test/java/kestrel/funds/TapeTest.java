@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class TapeTest extends Story {
     private static final long NAME = 7;
-    private static final Reply APPENDED = new TapeReply.Appended(1, false);
+    private static final Reply APPENDED = new TapeReply.Appended(1, false, 0);
     private static final Reply STALE = new Reply.Failed(1, Reason.STALE);
     private static final Limits SMALL = Limits.DEFAULT.fitting(16 << 20);
 
@@ -96,12 +96,13 @@ class TapeTest extends Story {
         open(11);
         assertThat(append(11, 0, share, true, 0)).isEqualTo(APPENDED);
         assertThat(append(11, share, share + 8, true, 0)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
-        assertThat(append(11, share, share + 8, true, 8)).isEqualTo(new TapeReply.Appended(1, true));
+        assertThat(append(11, share, share + 8, true, 8)).isEqualTo(new TapeReply.Appended(1, true, 0));
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
         assertThat(other.ask(new TapeCall.Read(1, NAME, 11, 8))).isEqualTo(STALE);
         assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass(), 0)), 11, 0, 0);
-        assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, false, new Decoder().wrap(bytes, 0, 64))))
+        assertThat(withoutWindow(other.ask(
+                        new TapeCall.Append(1, NAME, 11, 0, true, 0, false, new Decoder().wrap(bytes, 0, 64)))))
                 .isEqualTo(APPENDED);
     }
 
@@ -202,6 +203,7 @@ class TapeTest extends Story {
                         end,
                         false,
                         opened.roomBytes(),
+                        opened.windowBytes(),
                         opened.nowMicros(),
                         opened.mayHavePredecessor()));
     }
@@ -224,7 +226,13 @@ class TapeTest extends Story {
 
     private Reply append(long generation, int from, int to, boolean seal, long start) {
         Decoder piece = new Decoder().wrap(bytes, from, to - from);
-        return client.ask(new TapeCall.Append(1, NAME, generation, from, seal, start, false, piece));
+        return withoutWindow(client.ask(new TapeCall.Append(1, NAME, generation, from, seal, start, false, piece)));
+    }
+
+    private static Reply withoutWindow(Reply reply) {
+        return reply instanceof TapeReply.Appended told
+                ? new TapeReply.Appended(told.callId(), told.tight(), 0)
+                : reply;
     }
 
     private byte[] read(long generation, long position) {

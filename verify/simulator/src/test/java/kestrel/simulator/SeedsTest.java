@@ -104,7 +104,7 @@ class SeedsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {68, 300_062, 500_678})
+    @ValueSource(longs = {68, 300_062, 500_678, 23_953_943_421L})
     void aSeedWithFixSessionsThatOnceFailedPasses(long seed) {
         assertThat(Run.withFix(seed, 0, null).failure()).isEmpty();
     }

@@ -141,6 +141,10 @@ public sealed interface Call
     record Hangup() implements Call {
         static final int TYPE = 15;
 
+        public static boolean isNext(Decoder in) {
+            return in.hasRemaining() && in.array()[in.offset()] == TYPE;
+        }
+
         @Override
         public void write(Encoder out) {
             out.u8(TYPE);

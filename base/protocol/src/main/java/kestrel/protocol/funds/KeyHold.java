@@ -5,6 +5,7 @@ import kestrel.protocol.Encoder;
 
 /**
  * From a leader to a gateway, in place of a reply: a key has its share of the queue, so read nothing more from it for now.
+ * In place of the key's tag it may have the number of one of the gateway's connections.
  * The leader repeats this for as long as it is so, and no hold outlasts a leader or a link.
  */
 public final class KeyHold {

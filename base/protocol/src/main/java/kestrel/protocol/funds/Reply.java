@@ -62,9 +62,10 @@ public sealed interface Reply
                         in.flag(),
                         in.varint(),
                         in.varint(),
+                        in.varint(),
                         in.flag());
             case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
-            case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag());
+            case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag(), in.varint());
             default -> throw new MalformedException("unknown reply " + type);
         };
     }

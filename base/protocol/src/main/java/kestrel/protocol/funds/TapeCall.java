@@ -33,6 +33,10 @@ public sealed interface TapeCall extends Call {
 
         static final int TYPE = 48;
 
+        public static boolean isNext(Decoder in) {
+            return in.hasRemaining() && in.array()[in.offset()] == TYPE;
+        }
+
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).i64(name).i64(writer).i64(pass).i64(seenGeneration);

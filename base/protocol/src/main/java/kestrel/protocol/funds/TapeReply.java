@@ -11,6 +11,7 @@ public sealed interface TapeReply extends Reply {
      * A generation of zero says that there is no such tape, or to a writer that there is no room for it.
      *
      * @param roomBytes how long the tape could be, beside the others
+     * @param windowBytes as in {@link Appended}
      * @param nowMicros the venue's time
      * @param mayHavePredecessor for an empty tape: whether another key for its accounts has one of this name, or may have had
      */
@@ -21,6 +22,7 @@ public sealed interface TapeReply extends Reply {
             long end,
             boolean keyHasLostTapes,
             long roomBytes,
+            long windowBytes,
             long nowMicros,
             boolean mayHavePredecessor)
             implements TapeReply {
@@ -35,6 +37,7 @@ public sealed interface TapeReply extends Reply {
                     .varint(end)
                     .flag(keyHasLostTapes)
                     .varint(roomBytes)
+                    .varint(windowBytes)
                     .varint(nowMicros)
                     .flag(mayHavePredecessor);
         }
@@ -50,13 +53,16 @@ public sealed interface TapeReply extends Reply {
         }
     }
 
-    /** {@code tight} says that half of the key's room, or of all the room, is taken. */
-    record Appended(long callId, boolean tight) implements TapeReply {
+    /**
+     * @param tight whether half of the key's room, or of all the room, is taken
+     * @param windowBytes how much of the tape the disk budget lets its session leave unconfirmed
+     */
+    record Appended(long callId, boolean tight, long windowBytes) implements TapeReply {
         static final int TYPE = 50;
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).flag(tight);
+            out.u8(TYPE).varint(callId).flag(tight).varint(windowBytes);
         }
     }
 }

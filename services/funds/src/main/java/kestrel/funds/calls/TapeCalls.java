@@ -32,7 +32,7 @@ public final class TapeCalls {
     public static final int MAX_TAPES_OF_KEY = 4096;
     private static final int MAX_TAPES = 1 << 16;
     /** One key may have one part in this many of the room. */
-    private static final int KEY_PART = 4;
+    static final int KEY_PART = 4;
     /** While orders are refused, enough for sessions to log on and hear of their cancels. */
     private static final long RESERVE_BYTES = 64 << 20;
     /** What a call counts for beyond its bytes, so that empty ones too use up the reserve. */
@@ -48,6 +48,7 @@ public final class TapeCalls {
     private final LeaderContext context;
     private final Recorder recorder;
     private final Capacity capacity;
+    private final TapeBudget budget;
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap bytesByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap reserveByKey = new Long2LongHashMap(0);
@@ -61,6 +62,7 @@ public final class TapeCalls {
         this.context = context;
         this.recorder = recorder;
         this.capacity = capacity;
+        budget = new TapeBudget(context.diskBudgetBytes(), tapes.bytes());
         tapes.slots().forEach(tape -> {
             add(countsByKey, tapes.keyTag(tape), 1);
             add(bytesByKey, tapes.keyTag(tape), tapes.length(tape));
@@ -124,6 +126,7 @@ public final class TapeCalls {
                 tapes.sealed(tape),
                 tapes.hasLostTapes(keyTag),
                 Math.max(0, free) + tapes.length(tape),
+                budget.windowBytes(bytesByKey.get(keyTag), tapes.bytes()),
                 context.micros(),
                 tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()));
     }
@@ -148,7 +151,8 @@ public final class TapeCalls {
                         countsByKey,
                         each -> tapes.keyTag(each) == keyTag)
                 && evictUntil(() -> tapes.size() < MAX_TAPES, countsByKey, _ -> true)
-                && evictUntil(() -> tapes.bytes() < capacity.limits().tapeBytes(), bytesByKey, _ -> true);
+                && evictUntil(() -> tapes.bytes() < capacity.limits().tapeBytes(), bytesByKey, _ -> true)
+                && makeRoomInBudget(keyTag, NONE, 0);
     }
 
     private boolean makeRoomForBytes(int tape, long growth) {
@@ -158,7 +162,15 @@ public final class TapeCalls {
                         () -> bytesByKey.get(keyTag) + growth <= room / KEY_PART,
                         bytesByKey,
                         each -> each != tape && tapes.keyTag(each) == keyTag)
-                && evictUntil(() -> tapes.bytes() + growth <= room, bytesByKey, each -> each != tape);
+                && evictUntil(() -> tapes.bytes() + growth <= room, bytesByKey, each -> each != tape)
+                && makeRoomInBudget(keyTag, tape, growth);
+    }
+
+    private boolean makeRoomInBudget(long keyTag, int tape, long growth) {
+        return evictUntil(
+                () -> budget.allows(bytesByKey.get(keyTag) + growth, tapes.bytes() + growth),
+                bytesByKey,
+                each -> each != tape && tapes.keyTag(each) == keyTag);
     }
 
     /** Returns false if there is nothing more to drop. */
@@ -218,8 +230,11 @@ public final class TapeCalls {
                 }
             }
         }
-        long used = Math.max(tapes.bytes(), bytesByKey.get(tapes.keyTag(tape)) * KEY_PART);
-        return new TapeReply.Appended(call.callId(), used > capacity.limits().tapeBytes() / 2);
+        long keyBytes = bytesByKey.get(tapes.keyTag(tape));
+        boolean tight =
+                Math.max(tapes.bytes(), keyBytes * KEY_PART) > capacity.limits().tapeBytes() / 2
+                        || budget.isTight(keyBytes, tapes.bytes());
+        return new TapeReply.Appended(call.callId(), tight, budget.windowBytes(keyBytes, tapes.bytes()));
     }
 
     private @Nullable Reason obstacle(int tape, TapeCall.Append call) {

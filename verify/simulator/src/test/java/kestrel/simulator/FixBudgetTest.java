@@ -1,0 +1,86 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** With a disk budget that the sessions' stored messages could fill. */
+@Tag("slow")
+class FixBudgetTest extends FixScene {
+    private static final long BUDGET_BYTES = 2 << 20;
+    private static final int BATCHES = 40;
+    private static final int BATCH = 250;
+    private static final int REJECTS = 4000;
+
+    private long nextId = 1L << 40;
+
+    FixBudgetTest() {
+        super(TUNING.with(Setting.DISK_BUDGET_BYTES, BUDGET_BYTES)
+                .with(Setting.REPLACE_TWIN_MS, 3_600_000)
+                .with(Setting.FUNDS_SEGMENT_BYTES, 64 << 10)
+                .with(Setting.SEGMENT_BYTES, 32 << 10));
+    }
+
+    @Test
+    void sessionsThatConfirmNothingLeaveRoomForOrdersAndAreOwedEveryReport() {
+        RandomGenerator random = world.newRandom();
+        List<ScriptedFirm> firms = IntStream.range(0, 8)
+                .mapToObj(n -> firm("F" + n).logOn(0, "|9002=6"))
+                .toList();
+        for (int batch = 0; batch < BATCHES; batch++) {
+            for (ScriptedFirm firm : firms) {
+                for (int i = 0; i < REJECTS / BATCHES; i++) {
+                    String id = "%016x%016x%016x".formatted(random.nextLong(), random.nextLong(), random.nextLong());
+                    firm.send(buy(id, 6, 0, 1));
+                }
+            }
+            run(50);
+        }
+        run(2000);
+
+        assertThat(leader().vital(Vital.DISK_SHORT)).isZero();
+        assertThat(firms).allSatisfy(firm -> assertThat(firm.sync()).hasSize(REJECTS));
+    }
+
+    @Test
+    void sessionsThatFloodAndReconnectUnderRationsStopNoCancelOfTheirKey() {
+        Request[] resting = orders(3, 1, TimeInForce.GTC, BATCHES);
+        fromDesk(resting);
+        cluster.holders(ServiceNames.shard(0)).forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        while (leader().vital(Vital.DISK_USED_BYTES) < BUDGET_BYTES * 13 / 16) {
+            fromDesk(orders(4, 1, TimeInForce.IOC, leader().vital(Vital.DISK_SHORT) == 0 ? BATCH : 1));
+        }
+
+        for (Request order : resting) {
+            for (int n = 0; n < 4; n++) {
+                ScriptedFirm flooder = firm("F" + nextId++).dial(0, "|9002=6");
+                for (int i = 0; i < BATCH; i++) {
+                    flooder.send(buy("order-" + nextId++, 6, 1, 1));
+                }
+            }
+            run(1000);
+            long sentMicros = world.trueWallMicros();
+            fromDesk(new Request().cancel(3, nextId++, 1, order.clientOrderId));
+            assertThat(world.trueWallMicros() - sentMicros).isLessThan(3_000_000);
+        }
+        assertThat(leader().vital(Vital.DISK_USED_BYTES)).isLessThan(BUDGET_BYTES);
+    }
+
+    private Request[] orders(long account, int pair, TimeInForce tif, int count) {
+        return LongStream.range(0, count)
+                .mapToObj(_ -> new Request().limit(account, nextId++, pair, Side.BUY, tif, 1, 1))
+                .toArray(Request[]::new);
+    }
+}

@@ -33,6 +33,17 @@ class TimerAnswerTest extends Story {
     }
 
     @Test
+    void aCallThatComesBeforeAFiringCanHaveBeenToldIsToldOfItToo() {
+        set(200, 11);
+        passMillis(1000);
+        group.commitsStopAt = group.stampFloor();
+        assertThat(set(5000, 12)).isEqualTo(NOT_RUNNING);
+        assertThat(set(5000, 13)).isEqualTo(NOT_RUNNING);
+        group.commitsStopAt = Long.MAX_VALUE;
+        assertThat(set(5000, 14)).isEqualTo(RUNNING);
+    }
+
+    @Test
     void aRememberedAnswerCancelsNothingAndIsForgottenInTime() {
         answers(buy(1, BTC_USD, 1, 1));
         set(5000, 11);

@@ -68,6 +68,9 @@ public final class DisconnectTimers {
      */
     private final SequencedMap<Integer, Long> unanswered = new LinkedHashMap<>();
 
+    /** Likewise, those whose start has yet to be told. */
+    private final SequencedMap<Integer, Long> untoldStarts = new LinkedHashMap<>();
+
     public DisconnectTimers(
             FundsState state,
             LeaderContext context,
@@ -125,7 +128,12 @@ public final class DisconnectTimers {
         if (call.token() != 0) {
             order.note(keyTag, call.name(), call.account(), clock.now());
         }
-        boolean answer = answers.wasRunning(keyTag, call, wasRunning);
+        // Nobody can be renewing on the strength of a start that has not been told, so this may be a copy of that call.
+        boolean mayBeCopy = call.session() == 0
+                && !changes
+                && untoldStarts.containsKey(timer)
+                && untoldStarts.get(timer) >= context.committedStamp();
+        boolean answer = answers.wasRunning(keyTag, call, wasRunning && !mayBeCopy);
         if (changes && timer != NONE) {
             stop(timer);
         }
@@ -142,6 +150,9 @@ public final class DisconnectTimers {
             deadlines.remove(timer, 0);
             unanswered.putLast(timer, context.stampFloor());
             renewers.put(timer, caller);
+            if (!wasRunning) {
+                untoldStarts.putLast(timer, context.stampFloor());
+            }
         }
         return new AccountReply.TimerSet(call.callId(), answer);
     }
@@ -156,6 +167,9 @@ public final class DisconnectTimers {
     public boolean work() {
         while (!unanswered.isEmpty() && unanswered.firstEntry().getValue() < context.committedStamp()) {
             schedule(unanswered.pollFirstEntry().getKey(), 0);
+        }
+        while (!untoldStarts.isEmpty() && untoldStarts.firstEntry().getValue() < context.committedStamp()) {
+            untoldStarts.pollFirstEntry();
         }
         answers.dropExpired(WORK_PER_TURN);
         for (int left = WORK_PER_TURN; left > 0 && deadlines.isDue(clock.now()); left--) {
@@ -241,6 +255,7 @@ public final class DisconnectTimers {
         count(countsByKey, timers.keyTag(row), -1);
         deadlines.remove(row, 0);
         unanswered.remove(row);
+        untoldStarts.remove(row);
         recorder.stopTimer(row);
     }
 

@@ -40,9 +40,8 @@ A model tester then found that a key's second mass cancel overwrote what its fir
 
 Release 0.4.0 noted no mass cancel or replace, so a copy could pass one across the upgrade, as a model found by reading. The first new leader notes one for every account, at the old log's last stamp.
 
-**Not taken.** A new final reason, at once: it is false for a later copy, and clients of 0.4.0 cannot decode it. Ignoring ids altogether: a firm that dates each order as it
-makes it could not quote for 5 s after each of its own mass cancels. So one wrong placing remains possible, in which two statements of one key are false together: its
-clock is ahead, or it sent a mass cancel ahead of its WebSocket's resends; and its order ids run above its mass cancel's, though no order that was open or refused showed that.
+**Not taken.** A new final reason, at once: it is false for a later copy, and clients of 0.4.0 cannot decode it.
+This fix still trusted a key's own dates and ids together, which [a later one](copy-passes-its-own-keys-mass-cancel.md) ended.
 
 **Cost.** A later copy that nothing shows to be later is refused: an undated HTTP one for a minute after a mass cancel, and a dated one for 5 s after another source's. So is any copy that may be from before the upgrade.
 The log record of a replace or mass cancel marked `once` grows by about 10 bytes, and its row by 40. Two more flags of a request pass from doors to funds.

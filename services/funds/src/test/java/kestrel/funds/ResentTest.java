@@ -66,15 +66,25 @@ class ResentTest extends Story {
     @Test
     void anOrderFromAfterItIsTaken() {
         answers(massCancel(10, BTC_USD));
-        assertThat(answers(order(12, group.micros))).containsOnly("locked 1");
         skipSeconds(6);
         assertThat(answers(order(HASH, group.micros))).containsExactly("locked 1");
 
         long clientsTime = group.micros - 3_000_000;
-        answers(resent(massCancel(13, ETH_USD), clientsTime));
-        assertThat(answers(resent(buy(2, ETH_USD, 1, 1), clientsTime), resent(buy(3, ETH_USD, 1, 1), clientsTime + 1)))
-                .as("a dated mass cancel is on the client's own clock")
+        answers(streamed(resent(massCancel(13, ETH_USD), clientsTime)));
+        failOver();
+        assertThat(answers(
+                        streamed(resent(buy(2, ETH_USD, 1, 1), clientsTime)),
+                        streamed(resent(buy(3, ETH_USD, 1, 1), clientsTime + 1))))
+                .as("a stream's dates are from one clock")
                 .containsExactly(HELD, "locked 1");
+    }
+
+    @Test
+    void aKeysOwnDatesAndIdsShowNothingWithinTheSkewEither() {
+        long aheadMicros = group.micros + 2_000_000;
+        answers(massCancel(100, BTC_USD), resent(massCancel(101, ETH_USD), group.micros));
+        assertThat(answers(order(5000, aheadMicros), resent(buy(5001, ETH_USD, 1, 1), aheadMicros)))
+                .containsOnly(HELD);
     }
 
     @Test
@@ -113,27 +123,36 @@ class ResentTest extends Story {
     }
 
     @Test
-    void anUndatedCopyFollowsAMassCancelOfItsOwnStreamByItsId() {
-        answers(streamed(massCancel(10, BTC_USD)));
+    void aStreamOrdersOnlyItsOwnRequestsAndOnlyByTheirDates() {
+        answers(streamed(resent(massCancel(10, BTC_USD), group.micros)), streamed(massCancel(20, ETH_USD)));
+        long aheadMicros = group.micros + 2_000_000;
         failOver();
         FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
-        long number = other.send(streamed(order(12, UNDATED)));
-        assertThat(answers(streamed(order(9, UNDATED)), streamed(order(11, UNDATED))))
-                .containsExactly(HELD, "locked 1");
+        long number = other.send(streamed(order(12, aheadMicros)));
+        assertThat(answers(
+                        streamed(order(9, UNDATED)),
+                        streamed(order(11, UNDATED)),
+                        streamed(resent(buy(5000, ETH_USD, 1, 1), aheadMicros)),
+                        streamed(order(13, aheadMicros))))
+                .containsExactly(HELD, HELD, HELD, "locked 1");
         assertThat(other.answer(number)).isEqualTo(HELD);
     }
 
     @Test
     void aLaterMassCancelHidesNothingThatAnEarlierOneShowed() {
-        answers(massCancel(7, BTC_USD), streamed(resent(massCancel(200, BTC_USD), UNDATED)));
-        assertThat(answers(streamed(order(201, UNDATED)))).containsExactly(HELD);
+        answers(massCancel(7, BTC_USD), streamed(resent(massCancel(200, BTC_USD), group.micros - 2)));
+        assertThat(answers(streamed(order(201, UNDATED)), streamed(order(202, group.micros - 1))))
+                .containsOnly(HELD);
 
         answers(buy(5000, ETH_USD, 1, 1), massCancel(100, ETH_USD));
         answers(massCancel(101, ETH_USD));
         assertThat(answers(resent(buy(5001, ETH_USD, 1, 1), group.micros + 2_000_000)))
                 .containsExactly(HELD);
-        answers(massCancel(5002, ETH_USD));
-        assertThat(answers(resent(buy(5003, ETH_USD, 1, 1), group.micros)))
+        skipSeconds(Fate.MIN_WINDOW_SECONDS + 1);
+        assertThat(answers(resent(buy(5002, ETH_USD, 1, 1), UNDATED))).containsExactly(HELD);
+        answers(massCancel(5003, ETH_USD));
+        skipSeconds(Fate.MIN_WINDOW_SECONDS + 1);
+        assertThat(answers(resent(buy(5004, ETH_USD, 1, 1), UNDATED)))
                 .as("the ids have only raced")
                 .containsExactly("locked 1");
     }

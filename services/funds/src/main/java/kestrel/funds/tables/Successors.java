@@ -32,7 +32,7 @@ public final class Successors {
     private static final int OTHERS_MICROS = 4;
     /** A copy with a higher stamp is later. */
     private static final int SURE_STAMP = 5;
-    /** So is one with this stamp or a higher one, if its id agrees. */
+    /** So is a replace with this stamp or a higher one, if its id agrees. */
     private static final int LIKELY_STAMP = 6;
     /** When the latest was accepted that did not come on the latest one's stream. */
     private static final int OFF_STREAM_MICROS = 7;
@@ -59,13 +59,18 @@ public final class Successors {
     }
 
     public boolean followsMassCancels(Request order, Sending copy) {
-        return followsMassCancel(massCancels.find(order.account, order.pair), copy)
-                && followsMassCancel(massCancels.find(order.account, Request.ALL_PAIRS), copy);
+        boolean isNumbered = order.sequence != 0;
+        return followsMassCancel(massCancels.find(order.account, order.pair), copy, isNumbered)
+                && followsMassCancel(massCancels.find(order.account, Request.ALL_PAIRS), copy, isNumbered);
     }
 
     /** One order's replaces take their ids from one counter, whatever its key does with other requests. */
     public boolean followsReplaces(int order, Sending copy) {
-        return follows(replaces, replaces.find(order, 0), copy, true);
+        int slot = replaces.find(order, 0);
+        boolean byId = idAgrees(replaces, slot, copy)
+                && (copy.stamp() == 0 || copy.stamp() >= replaces.get(slot, LIKELY_STAMP));
+        return followsByClock(replaces, slot, copy)
+                || (areAllOfItsSource(replaces, slot, copy) && (byId || copy.stamp() > replaces.get(slot, SURE_STAMP)));
     }
 
     public boolean followsUpgrade(Sending copy) {
@@ -145,29 +150,31 @@ public final class Successors {
         table.set(slot, field, Math.max(table.get(slot, field), value));
     }
 
-    /** On a stream, what was lost before a mass cancel is resent before it too, so an id that agrees is a second sign. */
-    private boolean followsMassCancel(int slot, Sending copy) {
+    /**
+     * A key's dates may be from several clocks, and a mass cancel's id from another counter than the orders'. So only the stamps of one
+     * session are compared, and an id counts only for an undated copy, once it could be from beyond the window.
+     */
+    private boolean followsMassCancel(int slot, Sending copy, boolean isNumbered) {
         boolean areAllOfItsStream = copy.stream() != 0
                 && copy.stream() == massCancels.get(slot, STREAM)
                 && copy.micros() > massCancels.get(slot, OFF_STREAM_MICROS);
-        return follows(massCancels, slot, copy, areAllOfItsStream);
+        return followsByClock(massCancels, slot, copy)
+                || ((isNumbered || areAllOfItsStream)
+                        && areAllOfItsSource(massCancels, slot, copy)
+                        && copy.stamp() > massCancels.get(slot, SURE_STAMP));
     }
 
-    private static boolean follows(RecordTable table, int slot, Sending copy, boolean isIdEnough) {
-        if (slot == NONE) {
-            return true;
-        }
+    private static boolean followsByClock(RecordTable table, int slot, Sending copy) {
+        return slot == NONE
+                || (copy.micros() > table.get(slot, MICROS) && (copy.stamp() != 0 || idAgrees(table, slot, copy)));
+    }
+
+    private static boolean areAllOfItsSource(RecordTable table, int slot, Sending copy) {
+        return copy.source() == table.get(slot, SOURCE) && copy.micros() > table.get(slot, OTHERS_MICROS);
+    }
+
+    private static boolean idAgrees(RecordTable table, int slot, Sending copy) {
         long id = table.get(slot, ID);
-        boolean idAgrees = id > 0 && copy.id() > id && copy.id() - id <= MAX_ID_STEP;
-        boolean byClock = copy.micros() > table.get(slot, MICROS);
-        boolean stampsSuffice =
-                copy.source() == table.get(slot, SOURCE) && copy.micros() > table.get(slot, OTHERS_MICROS);
-        if (copy.stamp() == 0) {
-            return idAgrees && (byClock || (stampsSuffice && isIdEnough));
-        }
-        return byClock
-                || (stampsSuffice
-                        && (copy.stamp() > table.get(slot, SURE_STAMP)
-                                || (idAgrees && copy.stamp() >= table.get(slot, LIKELY_STAMP))));
+        return id > 0 && copy.id() > id && copy.id() - id <= MAX_ID_STEP;
     }
 }

@@ -72,7 +72,7 @@ public final class NodeCommand implements Runnable {
         }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {
-            Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE);
+            Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE, folder.certificatesEnd(name));
             MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
         }
         // Forty matching processes may be replaying together, and should not all set up their tuners together either.

@@ -67,6 +67,10 @@ final class Authority {
         return new Authority(Pem.certificates(pem)[0], Pem.key(pem));
     }
 
+    X509Certificate certificate() {
+        return certificate;
+    }
+
     String publicPem() {
         return pem(certificate);
     }

@@ -3,9 +3,14 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import kestrel.runtime.Pem;
 
 /** The TLS files among a cluster's credentials. */
@@ -35,6 +40,30 @@ final class Certificates {
         return readIdentity(Files.exists(own) ? own : hostFile(host));
     }
 
+    /** When the first certificate ends that a host depends on. Others among the trusted ones may well have ended. */
+    Instant firstEnd(String host) {
+        List<X509Certificate> chain = List.of(Pem.certificates(identity(host)));
+        Optional<X509Certificate> issuer = Stream.of(Pem.certificates(authority()))
+                .filter(trusted ->
+                        trusted.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+                .max(Comparator.comparing(X509Certificate::getNotAfter));
+        return Stream.of(chain.stream(), issuer.stream(), Stream.of(Pem.certificates(doorIdentity(host))))
+                .flatMap(Function.identity())
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /** Whether the key is here of an authority that the cluster trusts. */
+    boolean canIssue() {
+        return Files.exists(folder.resolve(AUTHORITY_KEY))
+                && List.of(Pem.certificates(authority())).contains(signer().certificate());
+    }
+
+    private Authority signer() {
+        return Authority.parse(read(folder.resolve(AUTHORITY_KEY), Authority::parse));
+    }
+
     Path hostFile(String host) {
         return folder.resolve("host-" + host + ".pem");
     }
@@ -43,7 +72,11 @@ final class Certificates {
     void issue(long clusterId, List<String> hosts, Function<String, List<String>> names) throws IOException {
         Authority authority;
         if (Files.exists(folder.resolve(AUTHORITY))) {
-            authority = Authority.parse(read(folder.resolve(AUTHORITY_KEY), Authority::parse));
+            authority = signer();
+            if (!canIssue()) {
+                throw new CommandException(folder.resolve(AUTHORITY_KEY) + " is not the key of any certificate in "
+                        + AUTHORITY + ", so nobody would trust what it signs; ask that file's issuer instead");
+            }
         } else {
             authority = Authority.generate(clusterId);
             DurableFiles.replace(folder.resolve(AUTHORITY_KEY), authority.privatePem(), DurableFiles.PRIVATE);

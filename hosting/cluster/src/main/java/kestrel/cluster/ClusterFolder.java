@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -218,6 +219,11 @@ public final class ClusterFolder {
     /** What a process presents on its {@link ProcessSpec#endpoints}, as PEM, or null if the cluster has no TLS. */
     public @Nullable String doorIdentity(String name) {
         return file.tls() ? certificates().doorIdentity(member(name).address().host()) : null;
+    }
+
+    /** When the first certificate ends that a process needs, or null if the cluster has no TLS. */
+    public @Nullable Instant certificatesEnd(String name) {
+        return file.tls() ? certificates().firstEnd(member(name).address().host()) : null;
     }
 
     /** The URL of an HTTP endpoint, with no final slash. */

@@ -216,7 +216,7 @@ public final class FolderEdits {
 
     /** The hosts that could not start on a copy of this folder. As a rule, each host has only its own certificate. */
     public static List<String> uncertified(ClusterFolder folder) {
-        return !folder.file().tls() || Files.exists(credentials(folder).resolve(Certificates.AUTHORITY_KEY))
+        return !folder.file().tls() || canCertify(folder)
                 ? List.of()
                 : folder.hosts().stream()
                         .filter(host -> !isCertified(folder, host))
@@ -238,10 +238,11 @@ public final class FolderEdits {
             String host = member.address().host();
             if (folder.file().tls()
                     && !folder.hosts().contains(host)
-                    && Files.notExists(credentials(folder).resolve(Certificates.AUTHORITY_KEY))
-                    && !isCertified(folder, host)) {
-                throw new CommandException(host + " needs a certificate; put " + Certificates.AUTHORITY_KEY + " in "
-                        + credentials(folder) + " first");
+                    && !isCertified(folder, host)
+                    && !canCertify(folder)) {
+                throw new CommandException(
+                        host + " needs a certificate; put " + Certificates.AUTHORITY_KEY + " in " + credentials(folder)
+                                + " first, if it is the key of authority.pem, or else host-" + host + ".pem");
             }
         }
         if (!folder.file().tls()
@@ -252,7 +253,7 @@ public final class FolderEdits {
     }
 
     private static void complete(ClusterFolder folder) throws IOException {
-        if (folder.file().tls() && Files.exists(credentials(folder).resolve(Certificates.AUTHORITY_KEY))) {
+        if (folder.file().tls() && canCertify(folder)) {
             folder.certify(folder.hosts().stream()
                     .filter(host -> !isCertified(folder, host))
                     .toList());
@@ -260,6 +261,10 @@ public final class FolderEdits {
         FolderWriter writer = new FolderWriter(folder);
         writer.prepareProcesses();
         writer.publish();
+    }
+
+    private static boolean canCertify(ClusterFolder folder) {
+        return new Certificates(credentials(folder)).canIssue();
     }
 
     private static boolean isCertified(ClusterFolder folder, String host) {

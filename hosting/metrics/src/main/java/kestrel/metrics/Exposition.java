@@ -15,13 +15,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Vitals.Reading;
 import kestrel.protocol.Words;
-import kestrel.runtime.Pem;
 import org.jspecify.annotations.Nullable;
 
 /** One page of metrics in Prometheus's text format. */
@@ -35,21 +35,18 @@ final class Exposition {
     private Exposition() {}
 
     /** Without vitals, the page says that the loop does not answer, and has only what is known from outside it. */
-    static String of(@Nullable Vitals vitals, @Nullable String identity) throws IOException {
+    static String of(@Nullable Vitals vitals, @Nullable Instant certificatesEnd) throws IOException {
         Exposition exposition = new Exposition();
         exposition.add(
                 "kestrel_responsive", "Whether the process's loop answered this scrape.", vitals == null ? 0 : 1);
         if (vitals != null) {
             exposition.addVitals(vitals);
         }
-        if (identity != null) {
+        if (certificatesEnd != null) {
             exposition.add(
                     "kestrel_certificate_expiry_seconds",
-                    "When the certificate that this process loaded ends, since the Unix epoch.",
-                    (double) Pem.certificates(identity)[0]
-                            .getNotAfter()
-                            .toInstant()
-                            .getEpochSecond());
+                    "When the first certificate that this process needs ends, since the Unix epoch.",
+                    (double) certificatesEnd.getEpochSecond());
         }
         exposition.addProcess();
         ByteArrayOutputStream out = new ByteArrayOutputStream();

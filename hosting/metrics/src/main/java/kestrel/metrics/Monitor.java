@@ -2,6 +2,7 @@ package kestrel.metrics;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -27,18 +28,20 @@ public final class Monitor {
     private final Executor loop;
     private final Supplier<Vitals> source;
     private final Duration patience;
+    private final @Nullable Instant certificatesEnd;
     private @Nullable CompletableFuture<Vitals> asked;
 
     /** The source is called only through {@code loop}. */
-    public Monitor(Executor loop, Supplier<Vitals> source, Duration patience) {
+    public Monitor(Executor loop, Supplier<Vitals> source, Duration patience, @Nullable Instant certificatesEnd) {
         this.loop = loop;
         this.source = source;
         this.patience = patience;
+        this.certificatesEnd = certificatesEnd;
     }
 
-    Page get(String path, @Nullable String identity) throws IOException {
+    Page get(String path) throws IOException {
         return switch (path) {
-            case "/metrics" -> new Page(200, Exposition.CONTENT_TYPE, Exposition.of(vitals(), identity));
+            case "/metrics" -> new Page(200, Exposition.CONTENT_TYPE, Exposition.of(vitals(), certificatesEnd));
             case "/health" -> vitals() == null ? stuck() : Page.text(200, "ok");
             case "/ready" -> readiness(vitals());
             default -> Page.text(404, "this port serves /metrics, /health and /ready");

@@ -74,7 +74,7 @@ final class Visits {
             return Page.text(400, "this is not an HTTP/1 request of under " + MAX_HEAD_BYTES + " bytes");
         }
         return request.group(1).matches("GET|HEAD")
-                ? monitor.get(request.group(2), identity)
+                ? monitor.get(request.group(2))
                 : Page.text(405, "this port takes GET and HEAD");
     }
 

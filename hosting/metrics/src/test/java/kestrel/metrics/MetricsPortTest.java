@@ -98,7 +98,7 @@ class MetricsPortTest {
     }
 
     private MetricsPort open(int port, Executor loop) {
-        Monitor monitor = new Monitor(loop, () -> vitals, Duration.ofMillis(10));
+        Monitor monitor = new Monitor(loop, () -> vitals, Duration.ofMillis(10), null);
         return MetricsPort.open(new Address("127.0.0.1", port), null, monitor, notes::add);
     }
 

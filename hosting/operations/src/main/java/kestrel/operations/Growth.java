@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.audit.Survey;
 import kestrel.client.BlockingClient;
+import kestrel.client.ClientException;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.ProcessState;
@@ -73,8 +74,18 @@ public final class Growth {
                         .findFirst());
     }
 
-    private boolean isEnrolled(ProcessSpec process) {
-        return site.withClient(BlockingClient::venue).placement().enrolled().contains(process.enrolment());
+    private void log(ProcessSpec process) {
+        try {
+            if (!site.withClient(BlockingClient::venue).placement().enrolled().contains(process.enrolment())) {
+                site.operate(new Enrol(process.enrolment()));
+            }
+        } catch (ClientException e) {
+            if (!e.timedOut() || Site.leader(site.survey(), 0).isEmpty()) {
+                throw e;
+            }
+            // The last gateway may be what is lost.
+            LostMember.tellLeader(site, process);
+        }
     }
 
     /** Gives a process that has stopped another address. It then copies its data from its peers. */
@@ -90,31 +101,36 @@ public final class Growth {
 
     /** Moves a process's twins away, stops it if it runs here, and takes it out of the cluster file. */
     public ProcessSpec remove(String name) {
-        ProcessSpec process = site.folder.names().contains(name)
-                ? site.folder.member(name)
-                : site.survey().wiring().spec().find(name).orElseGet(() -> site.folder.member(name));
+        List<ProcessSpec> known = site.processes();
+        ProcessSpec process = known.stream()
+                .filter(member -> member.name().equals(name))
+                .findFirst()
+                .orElseGet(() -> site.folder.member(name));
+        List<ProcessSpec> rest =
+                known.stream().filter(member -> !member.name().equals(name)).toList();
+        long peers =
+                rest.stream().filter(member -> member.role() == process.role()).count();
         if (process.role() == Role.FUNDS) {
             throw new CommandException("a funds member can be replaced, but not removed");
         }
-        if (site.folder.members(Role.GATEWAY).equals(List.of(process))) {
+        if (process.role() == Role.GATEWAY && peers == 0) {
             throw new CommandException(name + " is the only gateway");
         }
-        if (process.role() == Role.MATCHING
-                && site.folder.members(Role.MATCHING).size() <= Placement.TWINS) {
+        if (process.role() == Role.MATCHING && peers < Placement.TWINS) {
             throw new CommandException("a cluster keeps two matching processes; add one first");
         }
         List<MoveTwin> moves = movesFrom(name, awaitMoves());
+        if (known.contains(process)) {
+            // The steps below look for it in the file, which may be older than it is.
+            FolderEdits.setMembers(site.folder, known);
+        }
         IsolationPause.during(site, () -> {
             carryOut(moves);
             Readiness.await(site, name);
             site.operate(new Dismiss(name));
             site.cluster.processes().stop(List.of(name));
         });
-        FolderEdits.setMembers(
-                site.folder,
-                site.folder.members().stream()
-                        .filter(member -> !member.equals(process))
-                        .toList());
+        FolderEdits.setMembers(site.folder, rest);
         return process;
     }
 
@@ -181,8 +197,8 @@ public final class Growth {
                 site.folder, Stream.concat(known.stream(), Stream.of(process)).toList());
         if (awaited) {
             LostMember.relocate(site, process);
-        } else if (!isEnrolled(process)) {
-            site.operate(new Enrol(process.enrolment()));
+        } else {
+            log(process);
         }
         FolderEdits.setMembers(site.folder, members);
         if (ThisMachine.hosts(process)) {

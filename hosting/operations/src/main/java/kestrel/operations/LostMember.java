@@ -2,6 +2,8 @@ package kestrel.operations;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import kestrel.audit.Survey;
 import kestrel.cluster.CommandException;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
@@ -10,7 +12,10 @@ import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
-/** Gives a funds member a new address while its partition, which waits to hear from it, has no leader to log that. */
+/**
+ * Gives a process its address when an operator's action cannot: its partition has no leader until it hears from that
+ * member, or no gateway is left to carry the action.
+ */
 final class LostMember {
     private LostMember() {}
 
@@ -31,20 +36,43 @@ final class LostMember {
                             + " must both run; start them, or see the runbooks if two disks are lost");
         }
 
+        Encoder question = question(successor, survey);
+        for (String survivor : survivors) {
+            site.await(
+                    survivor + " to take the new address",
+                    () -> Site.unless(
+                            give(site, survivor, question), "it does not answer, or has been given a later one"));
+        }
+    }
+
+    /** Returns once the address is logged. */
+    static void tellLeader(Site site, ProcessSpec process) {
+        Encoder question = question(process, site.survey());
+        site.await("funds to log the address", () -> {
+            Survey survey = site.survey();
+            if (survey.wiring().venue().placement().enrolled().contains(process.enrolment())) {
+                return Optional.empty();
+            }
+            boolean given = Site.leader(survey, 0)
+                    .filter(leader -> give(site, leader, question))
+                    .isPresent();
+            return Optional.of(given ? "it has not announced it" : "partition 0 has no leader");
+        });
+    }
+
+    private static Encoder question(ProcessSpec successor, Survey survey) {
         Encoder question = new Encoder();
         Relocation.of(
                         successor.enrolment(),
                         Instant.now().toEpochMilli(),
                         survey.wiring().venue())
                 .write(question);
-        for (String survivor : survivors) {
-            site.await(
-                    survivor + " to take the new address",
-                    () -> Site.unless(
-                            site.remote
-                                    .call(survivor, MessageType.RELOCATE, question, Decoder::flag)
-                                    .orElse(false),
-                            "it does not answer, or has been given a later one"));
-        }
+        return question;
+    }
+
+    private static boolean give(Site site, String member, Encoder question) {
+        return site.remote
+                .call(member, MessageType.RELOCATE, question, Decoder::flag)
+                .orElse(false);
     }
 }

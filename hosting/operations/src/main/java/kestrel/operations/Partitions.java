@@ -78,8 +78,8 @@ public final class Partitions {
         site.notes().disk().delete(UNFINISHED_FILE);
         FolderEdits.setMembers(
                 site.folder,
-                site.folder.members().stream()
-                        .filter(member -> !members.contains(member))
+                site.processes().stream()
+                        .filter(member -> member.role() != Role.FUNDS || member.partition() != added)
                         .toList());
     }
 

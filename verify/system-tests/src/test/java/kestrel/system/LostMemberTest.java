@@ -109,6 +109,22 @@ class LostMemberTest {
         }
     }
 
+    @Test
+    void theOnlyGatewayCanBeReplaced() {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            String balances = cluster.succeed("balances");
+            cluster.handle.processes().kill(List.of("gateway-0"));
+
+            Invocation.of("process", "replace", "gateway-0", "--dir=" + dir, "--host=127.0.0.2")
+                    .output();
+
+            assertThat(ClusterFolder.open(dir).member("gateway-0").address().host())
+                    .isEqualTo("127.0.0.2");
+            assertThat(cluster.succeed("balances")).isEqualTo(balances);
+        }
+    }
+
     private static void losePowerAndOneDisk(TestCluster cluster) {
         cluster.handle.processes().kill(cluster.folder.names());
         ClusterFolder.deleteTree(cluster.folder.dataDir(LOST));

@@ -2,6 +2,8 @@ package kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +50,28 @@ class ProcessCommandsTest {
                 assertThat(ClusterFolder.open(dir).names()).doesNotContain("matching-3");
                 assertThat(cluster.succeed("operations").lines().toList().getLast())
                         .contains("processes of its own");
+            } finally {
+                cluster.succeed("down");
+            }
+        }
+    }
+
+    @Test
+    void aRemovalFromAnOlderClusterFileKeepsTheProcessesThatCameLater() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            Path file = dir.resolve("cluster.toml");
+            String older = Files.readString(file);
+            try {
+                operate("process", "add", "spare", "--host=127.0.0.2");
+                operate("process", "add", "spare", "--host=127.0.0.3");
+                Files.writeString(file, older);
+
+                operate("process", "remove", "spare-1");
+
+                assertThat(ClusterFolder.open(dir).names())
+                        .contains("spare-0", "spare-2")
+                        .doesNotContain("spare-1");
             } finally {
                 cluster.succeed("down");
             }

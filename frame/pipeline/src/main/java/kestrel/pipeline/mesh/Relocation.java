@@ -7,8 +7,8 @@ import kestrel.protocol.Enrolment;
 import kestrel.protocol.Venue;
 
 /**
- * An operator's word that a funds member's machine is lost, and where its successor runs, given while no leader can log that.
- * It holds until the log enrols the member anew.
+ * An operator's word that a member's machine is lost, and where its successor runs, given while no leader can log that, or
+ * no gateway can carry it. It holds until the log enrols the member anew.
  *
  * @param serial of two for one member, the higher holds
  * @param afterVersion that of the venue when it was given

@@ -1,0 +1,65 @@
+package kestrel.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import kestrel.runtime.Pem;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificatesTest {
+    private static final String HOST = "a.test";
+
+    @TempDir
+    Path folder = Path.of("");
+
+    private final Authority other = Authority.generate(2);
+
+    @BeforeEach
+    void issue() throws IOException {
+        new Certificates(folder).issue(1, List.of(HOST), List::of);
+    }
+
+    @Test
+    void aKeyThatTheClusterDoesNotTrustReplacesNoCertificate() throws IOException {
+        Certificates certificates = new Certificates(folder);
+        String own = other.certify(List.of(HOST));
+        Files.writeString(folder.resolve("authority.pem"), other.publicPem());
+        Files.writeString(certificates.hostFile(HOST), own);
+
+        assertThat(certificates.canIssue()).isFalse();
+        assertThatThrownBy(() -> certificates.issue(1, List.of(HOST), List::of))
+                .hasMessageContaining("is not the key of any certificate in authority.pem");
+        assertThat(certificates.identity(HOST)).isEqualTo(own);
+    }
+
+    @Test
+    void theKeyOfAnyTrustedAuthorityIssues() throws IOException {
+        Certificates certificates = new Certificates(folder);
+        Files.writeString(folder.resolve("authority.pem"), other.publicPem() + certificates.authority());
+
+        assertThat(certificates.canIssue()).isTrue();
+    }
+
+    /** An authority's certificate outlasts a host's by years, so it stands for a long-lived one here. */
+    @Test
+    void theFirstEndCountsWhetherItIsTheHostsOrTheDoors() throws IOException {
+        Certificates certificates = new Certificates(folder);
+        String brief = certificates.identity(HOST);
+        Instant end = Pem.certificates(brief)[0].getNotAfter().toInstant();
+        Path doors = folder.resolve("doors-" + HOST + ".pem");
+
+        Files.writeString(doors, other.privatePem());
+        assertThat(certificates.firstEnd(HOST)).isEqualTo(end);
+
+        Files.writeString(doors, brief);
+        Files.writeString(certificates.hostFile(HOST), other.privatePem());
+        assertThat(certificates.firstEnd(HOST)).isEqualTo(end);
+    }
+}

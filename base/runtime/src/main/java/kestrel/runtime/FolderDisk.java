@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk that is a folder of the file system. The folder is created with the first file. */
 public final class FolderDisk implements Disk {
+    static final String RENAMING_LOCK = "renaming.lock";
+
     private final Path root;
     private final Path mountPoint;
     private final Shredder shredder = new Shredder();
@@ -170,10 +172,26 @@ public final class FolderDisk implements Disk {
             return false;
         } catch (IOException | UnsupportedOperationException _) {
             // Some file systems have no hard links. Any other cause fails the rename too.
-            return Disk.super.renameIfAbsent(from, to);
+            return renameUnderLock(from, to);
         }
         delete(from);
         return true;
+    }
+
+    /** The lock ends with its process. It is not waited for, since its holder may be paused; the caller tries again later. */
+    private boolean renameUnderLock(String from, String to) {
+        Path lock = resolve(to).resolveSibling(RENAMING_LOCK);
+        // A process loses its lock on a file when it closes any descriptor of it.
+        synchronized (FolderDisk.class) {
+            try (FileChannel channel = FileChannel.open(lock, WRITE, CREATE)) {
+                if (channel.tryLock() == null) {
+                    throw new IOException("another process is storing a file there");
+                }
+                return Disk.super.renameIfAbsent(from, to);
+            } catch (IOException e) {
+                throw failed("lock", lock, e);
+            }
+        }
     }
 
     @Override

@@ -89,6 +89,38 @@ class FolderDiskTest {
         assertThat(folder.resolve("c")).hasContent("first");
     }
 
+    /** No file system links a folder, so folders stand in for files that cannot be linked. */
+    @Test
+    void withoutHardLinksNoRenameComesBetweenAnothersLookAndItsRename(@TempDir Path folder) throws Exception {
+        Disk disk = new FolderDisk(folder);
+        Files.createDirectory(folder.resolve("a"));
+        Files.createDirectory(folder.resolve("b"));
+        Path program = Files.writeString(folder.resolve("Holder.java"), """
+                void main(String[] file) throws Exception {
+                    var lock = new RandomAccessFile(file[0], "rw").getChannel().lock();
+                    System.out.println();
+                    System.in.read();
+                    lock.release();
+                }
+                """);
+        String java = ProcessHandle.current().info().command().orElseThrow();
+        Process holder = new ProcessBuilder(
+                        java,
+                        program.toString(),
+                        folder.resolve(FolderDisk.RENAMING_LOCK).toString())
+                .start();
+        try {
+            assertThat(holder.getInputStream().read()).isPositive();
+            assertThatThrownBy(() -> disk.renameIfAbsent("a", "c")).isInstanceOf(UncheckedIOException.class);
+            assertThat(disk.exists("c")).isFalse();
+        } finally {
+            holder.destroyForcibly().waitFor();
+        }
+
+        assertThat(disk.renameIfAbsent("a", "c")).isTrue();
+        assertThat(disk.renameIfAbsent("b", "c")).isFalse();
+    }
+
     @Test
     void aFileThatCannotBeLookedUpDoesNotPassAsMissing(@TempDir Path folder) throws IOException {
         Disk disk = new FolderDisk(folder);

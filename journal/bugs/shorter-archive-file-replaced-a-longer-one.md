@@ -1,0 +1,16 @@
+# Without hard links, a shorter archive file could replace a longer one
+
+**Found by** a model tester that had not written the code, who saw it happen with no loss.
+
+**How it showed.** Twins that share an archive can store files with the same start and different ends. On a file system without hard links the shorter could come last. The twin that had stored the
+longer one may by then have trimmed its log, so the rest was only on the other twin's disk until that archived it again.
+
+**Cause.** A link is what makes a file's name exclusive. Where linking failed, the code looked for the name and then renamed, with nothing to keep the other twin from coming between.
+
+**Fix.** There the look and the rename now happen under a lock on `renaming.lock` in that folder. A twin that finds it held tries again later.
+
+**Left.** Replacing a file whose first entry cannot be read is still a look and a rename, on any file system. For that to cost a copy, both twins must mend the same file at the same moment; the archive's scrubber then finds the gap.
+
+**Cost.** Storage with neither hard links nor locks can no longer hold the archive, and says so. A twin that is paused with the lock holds up the other's archiving.
+
+**Test.** `FolderDiskTest.withoutHardLinksNoRenameComesBetweenAnothersLookAndItsRename`.

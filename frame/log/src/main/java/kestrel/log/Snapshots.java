@@ -109,12 +109,7 @@ public final class Snapshots {
     public boolean verify() {
         List<Kept> before = kept;
         for (Kept candidate : before) {
-            var _ = readOrDrop(candidate.number(), () -> {
-                if (!folder.disk().exists(path(candidate.number()))) {
-                    throw new MalformedException("it is gone");
-                }
-                return SnapshotFile.verify(folder, path(candidate.number()));
-            });
+            var _ = readOrDrop(candidate.number(), () -> SnapshotFile.verify(folder, path(candidate.number())));
         }
         return before.size() == kept.size();
     }
@@ -222,6 +217,9 @@ public final class Snapshots {
     private <T> Optional<T> readOrDrop(long number, Supplier<T> read) {
         for (boolean again = false; ; again = true) {
             try {
+                if (!folder.disk().exists(path(number))) {
+                    throw new MalformedException("it is gone");
+                }
                 return Optional.of(read.get());
             } catch (UnknownFormatException e) {
                 throw new ForeignDataException(path(number) + ": " + e.getMessage());

@@ -132,6 +132,17 @@ class SnapshotsTest {
     }
 
     @Test
+    void aSnapshotThatIsDeletedAfterItWasListedGivesWayToTheOneBefore() {
+        take(1);
+        take(2);
+        Snapshots listed = open();
+        disk.delete(listed.path(listed.kept().getLast().number()));
+
+        assertThat(listed.loadNewest(Versioned::new, _ -> {})).isNotNull();
+        assertThat(listed.kept()).hasSize(1);
+    }
+
+    @Test
     void aCancelledSnapshotNeverCountsAndFreesTheWriter() {
         ManualWorker worker = new ManualWorker();
         SnapshotWriter writer = new SnapshotWriter(worker);

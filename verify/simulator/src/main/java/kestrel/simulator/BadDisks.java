@@ -63,7 +63,12 @@ final class BadDisks {
             case EMPTY_DISK -> swap(machine, outage, "an empty disk").wipe();
             case FOREIGN_DISK -> plantForeignLogs(machine, outage);
             case FAILED_READS -> failReads(machine, outage);
-            case DELETED_FILE -> damage(machine, outage, vandal::deleteFiles);
+            case DELETED_FILE ->
+                damage(machine, outage, disk -> {
+                    List<String> paths = vandal.deleteFiles(disk);
+                    machine.expectMissing(paths);
+                    return "deleted " + paths;
+                });
             default -> throw new IllegalArgumentException(wanted + " spoils no disk");
         }
         return true;

@@ -1,8 +1,11 @@
 package kestrel.simulator;
 
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -29,6 +32,7 @@ final class Machine {
     private final World world;
     private final Function<Platform, Node> program;
     private final BooleanSupplier mayGiveUp;
+    private final Set<String> deleted = new HashSet<>();
     private @Nullable BiFunction<Platform, Node, Agent> companion;
     private @Nullable Node node;
     private long downUntilNanos;
@@ -122,6 +126,7 @@ final class Machine {
     void startIfDue() {
         if (!host.isRunning() && world.nanos() >= downUntilNanos) {
             node = null;
+            deleted.clear();
             var _ = host.tryStart(this::start);
         }
     }
@@ -139,6 +144,11 @@ final class Machine {
     /** A node that finds its files changing under it may stop, and be started again. */
     void expectDamage() {
         damaged = true;
+    }
+
+    /** A node may also stop when it turns to one of these files, which it had been using. */
+    void expectMissing(List<String> paths) {
+        deleted.addAll(paths);
     }
 
     /** While the disk is another cluster's, the node may refuse it, and the operator then empties it. */
@@ -183,6 +193,7 @@ final class Machine {
             foreign = false;
             host.disk().wipe();
         } else if (!DiskFault.caused(cause)
+                && !(cause.getCause() instanceof NoSuchFileException missing && deleted.contains(missing.getFile()))
                 && !(damaged && message.endsWith("start the process again") && message.contains("damaged"))
                 && !(mayGiveUp.getAsBoolean() && message.startsWith("broken invariant"))) {
             throw new Failure(name() + " stopped: " + cause, cause);

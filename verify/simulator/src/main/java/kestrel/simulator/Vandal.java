@@ -52,11 +52,11 @@ final class Vandal {
         return victims.stream().map(path -> harmAnywhere(disk, path)).toList().toString();
     }
 
-    /** One file of any kind, or all in its folder. */
-    String deleteFiles(SimDisk disk) {
+    /** One file of any kind, or all in its folder. Returns their paths. */
+    List<String> deleteFiles(SimDisk disk) {
         List<String> files = disk.files("");
         if (files.isEmpty()) {
-            return "nothing";
+            return files;
         }
         String folder = Dice.pick(
                 random, files.stream().map(Vandal::folderOf).distinct().toList());
@@ -64,7 +64,7 @@ final class Vandal {
                 files.stream().filter(path -> folderOf(path).equals(folder)).toList();
         List<String> victims = random.nextInt(4) == 0 ? inFolder : List.of(Dice.pick(random, inFolder));
         victims.forEach(disk::deleteFromOutside);
-        return "deleted " + victims;
+        return victims;
     }
 
     private static String folderOf(String path) {

@@ -19,4 +19,4 @@ It now leaves after two seconds under its own id. With several partitions, a tap
 
 **Test.** `FixNamesTest.anOrderThatFirstArrivesAsACopyIsADuplicateIfItsClOrdIdIsTaken`, and the same for a mass cancel.
 
-With several partitions the mass cancel's form also shows after a clean Logout, as a model that wrote its known-issue case saw twice. Why has not been looked into.
+The number on the tape has since given way to [an origin in the receipt](fix-message-is-taken-for-a-copy-of-another.md), which ends the cases that were left, and the mass cancel's wait.

@@ -6,7 +6,7 @@
 
 **Cause.** The side was checked only against orders that had been reported, and `ExecInst` was never read.
 
-**Fix.** Both get a Reject, and so does post only for an order that is not. The door still does not know these terms of another session's order, which keeps them.
+**Fix.** Both get a Reject, and so does post only for an order that is not. The door does not know these terms of another session's order; [funds and the shard check those](fix-replace-of-another-sessions-order-ignores-its-terms.md).
 
 **Test.** `FixNamesTest.aReplaceCannotAskForAnotherSideOrAnInstructionThatTheVenueLacks`.
 

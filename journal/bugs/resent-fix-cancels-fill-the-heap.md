@@ -12,4 +12,4 @@ outcome of the first copy may still be on its way.
 
 **Cost.** If over about 40,000 resent cancels wait for a shard, the rejects of the oldest give the order's present name in place of the one that was sent.
 
-**Tests.** `FixMemoryTest`.
+**Tests.** `FixMemoryTest` and `TargetNamesTest`.

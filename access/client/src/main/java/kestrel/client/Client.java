@@ -217,7 +217,12 @@ public final class Client implements Agent {
 
     /** For the venue's own doors: as {@link #fate}, but it answers {@code ACCEPTED} where that would wait for a shard that is down. */
     public CompletableFuture<Fate> fateOfRepeat(long account, long clientOrderId) {
-        return query(queries -> queries.fate(account, clientOrderId, true));
+        return fateOfRepeat(account, clientOrderId, 0);
+    }
+
+    /** The same, for the request with this {@link Request#origin} alone, unless that is zero. */
+    public CompletableFuture<Fate> fateOfRepeat(long account, long clientOrderId, int origin) {
+        return query(queries -> queries.fate(account, clientOrderId, true, origin));
     }
 
     /** One account's resting orders, in one pair or {@link Request#ALL_PAIRS}, and the cursor at which they are true. */
@@ -391,6 +396,11 @@ public final class Client implements Agent {
         return partition < attachments.size() && outages.isAway(attachments.get(partition));
     }
 
+    /** For the venue's own doors: the limit that the key has reached, if every gateway has turned the client away, and one for that. */
+    public @Nullable String crowding() {
+        return gateway.crowding();
+    }
+
     public long reconnects() {
         return gateway.reconnects();
     }
@@ -491,7 +501,8 @@ public final class Client implements Agent {
 
     /** It cannot wait for the client to be ready, since a resumed client is ready only once such requests are answered. */
     private CompletableFuture<Fate> fateOfFirst(Request repeated) {
-        return new Queries(calls, () -> markets().listing()).fate(repeated.account, repeated.clientOrderId, true);
+        return new Queries(calls, () -> markets().listing())
+                .fate(repeated.account, repeated.clientOrderId, true, repeated.origin);
     }
 
     private void whileMidFrame(Runnable reporting) {

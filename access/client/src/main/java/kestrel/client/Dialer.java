@@ -1,6 +1,7 @@
 package kestrel.client;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
@@ -80,6 +81,10 @@ final class Dialer {
     private long venueVersion = -1;
     private long connections;
     private String lastProblem = "no gateway has answered yet";
+    /** The gateways that have closed a connection since one last served the session, and why the last that was full did. */
+    private final BitSet failed = new BitSet();
+
+    private @Nullable String fullness;
     private boolean closed;
 
     Dialer(Platform platform, ClientOptions options, Owner owner) {
@@ -110,6 +115,11 @@ final class Dialer {
 
     long reconnects() {
         return Math.max(0, connections - 1);
+    }
+
+    @Nullable
+    String crowding() {
+        return failed.cardinality() == gateways.size() ? fullness : null;
     }
 
     String describe() {
@@ -301,6 +311,7 @@ final class Dialer {
         @Override
         public void onClose(String cause) {
             lastProblem = "gateway " + address() + ": " + cause;
+            failed.set(index);
             if (current == this) {
                 lastDialled = index;
                 failures = platform.nanos() - startNanos > STABLE_NANOS ? 0 : failures;
@@ -339,6 +350,7 @@ final class Dialer {
         private void onMessage(GatewayMessage message) {
             switch (message) {
                 case GatewayMessage.Closing(Closure closure, String detail) -> {
+                    fullness = closure == Closure.TOO_MANY_CONNECTIONS ? detail : fullness;
                     if (closure.retryable()) {
                         onClose(Words.of(closure) + ": " + detail);
                     } else {
@@ -348,6 +360,8 @@ final class Dialer {
                 case GatewayMessage.Welcome welcome -> onWelcome(welcome);
                 case GatewayMessage.Status status
                 when current == this -> {
+                    failed.clear();
+                    fullness = null;
                     setImpairment(status.impairment());
                     paceNanos = status.paceMillis() * MILLI;
                     owner.onMessage(status);

@@ -46,9 +46,13 @@ final class Queries {
     }
 
     CompletableFuture<Fate> fate(long account, long clientOrderId, boolean ofRepeat) {
+        return fate(account, clientOrderId, ofRepeat, 0);
+    }
+
+    CompletableFuture<Fate> fate(long account, long clientOrderId, boolean ofRepeat, int origin) {
         return calls.make(
                         ownerOf(account),
-                        id -> new AccountCall.ReadFate(id, account, clientOrderId, ofRepeat),
+                        id -> new AccountCall.ReadFate(id, account, clientOrderId, ofRepeat, origin),
                         AccountReply.FateOf.class)
                 .thenApply(AccountReply.FateOf::fate);
     }

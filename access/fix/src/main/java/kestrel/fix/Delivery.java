@@ -44,11 +44,6 @@ final class Delivery {
         return lastReportSeq > Math.max(confirmedSeq, partedSeq);
     }
 
-    /** Whether the last connection got as far as noting its end. */
-    boolean hasEnded() {
-        return neverSentFrom != NONE;
-    }
-
     /** Whether the next block should not wait for other news. */
     boolean isDue() {
         return due;

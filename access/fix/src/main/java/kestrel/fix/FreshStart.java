@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import kestrel.client.AccountOrders;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
@@ -76,10 +77,28 @@ final class FreshStart {
             sequel.run();
             return;
         }
+        sendScout(client -> new Search(client, store, sequel).start(accounts));
+    }
+
+    /** Changes nothing, and runs the sequel once a gateway has had room to follow the Logon's accounts. */
+    void findRoom(Runnable sequel) {
+        sendScout(_ -> {
+            stop();
+            sequel.run();
+        });
+    }
+
+    /** See {@link Client#crowding}. */
+    @Nullable
+    String crowding() {
+        return scout == null ? null : scout.crowding();
+    }
+
+    private void sendScout(Consumer<Client> whenReady) {
         ClientOptions options = thread.clientOptions(logon.login()).accounts(logon.accounts());
         Client client = thread.connect(options.callTimeout(Session.CALL_TIMEOUT), _ -> {});
         scout = client;
-        context.then(client.whenReady(), _ -> new Search(client, store, sequel).start(accounts));
+        context.then(client.whenReady(), _ -> whenReady.accept(client));
     }
 
     /** Gives the store its table, and the cursor to go on from. */

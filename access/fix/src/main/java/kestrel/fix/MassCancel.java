@@ -52,6 +52,11 @@ final class MassCancel {
         }
     }
 
+    /** An earlier sending may have covered the account, so another try could take later orders. */
+    void spare(long account) {
+        renamed.add(account);
+    }
+
     /** Why it has had no effect, or null if it must be completed. */
     @Nullable
     Reason denial() {
@@ -75,7 +80,7 @@ final class MassCancel {
         return renamed.contains(account);
     }
 
-    /** For its report: the accounts that funds would not take under any id, if there are any. */
+    /** For its report: the accounts that were spared, or that funds would not take under any id, if there are any. */
     String shortfall() {
         return givenUp.isEmpty() ? "" : "not_cancelled accounts=" + givenUp;
     }

@@ -40,7 +40,6 @@ final class MassCancels {
     void start(Ticket ticket, int pair, RequestOptions options) {
         Set<Long> accounts = ticket.account != 0 ? Set.of(ticket.account) : scope(ticket, pair);
         store.scopes.put(ticket.seq, accounts);
-        store.noteOrder(ticket.seq);
         MassCancel mass = new MassCancel(pair, accounts, ticket.possDup && ticket.account == 0);
         ticket.mass = mass;
         open.add(mass);
@@ -53,6 +52,9 @@ final class MassCancels {
 
     void onAnswer(Ticket ticket, MassCancel mass, long account, @Nullable Reason denial) {
         mass.onAnswer(account, denial);
+        if (ticket.possResend && denial == Reason.DUPLICATE_ID) {
+            mass.spare(account);
+        }
         if (!mass.isWaiting()) {
             conclude(ticket, mass);
         }
@@ -94,8 +96,7 @@ final class MassCancels {
 
     /** It has begun in time, so its ValidUntilTime no longer counts. */
     private void retry(Ticket ticket, MassCancel mass, long account) {
-        long id =
-                mass.isRenamed(account) ? Ids.of(logon.name() + "\1" + ticket.seq + "\1" + ticket.clOrdId) : ticket.id;
+        long id = mass.isRenamed(account) ? Ids.of(ticket.origin + "\1" + ticket.clOrdId) : ticket.id;
         part.massCancel(account, id, mass.pair)
                 .with(RequestOptions.NONE.withOnce().withLabel(ticket.clOrdId));
         entry.offerAsItIs(ticket, part);

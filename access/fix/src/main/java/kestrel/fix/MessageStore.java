@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.protocol.Action;
@@ -33,7 +35,7 @@ final class MessageStore {
     private static final long NOWHERE = Long.MAX_VALUE;
 
     /** The first had no stamps, labels or state of the table. The second had no history, sent orders or events' times.
-     * The third had no delivery or passing names, and less in a row. */
+     * The third had no delivery, origins or passing names, and less in a row. */
     static final int FORMAT_VERSION = 4;
 
     /** A session's short numbers change only when funds evicts it, so older ones are long finished with. */
@@ -48,9 +50,11 @@ final class MessageStore {
     final PassingNames names;
     final MassScopes scopes;
     final TargetNames targets;
+    final NamelessRejects nameless;
     final EndedOrders ended = new EndedOrders();
     final Delivery delivery = new Delivery();
     private final SessionContext context;
+    private final RandomGenerator random;
     private final StoredMessages messages;
     private final NavigableSet<Long> answered = new TreeSet<>();
     private final SequencedSet<Long> senders = new LinkedHashSet<>();
@@ -71,8 +75,10 @@ final class MessageStore {
     private long sendersEnd;
     private long nextSeq = 1;
     private long decidedSeq;
-    /** The last incoming message whose new order or mass cancel may have left for funds. */
-    private long lastOrderSeq;
+    /** Drawn whenever the sequences start, so that a number that comes round again has another origin. */
+    private int firstOrigin;
+    /** The MsgSeqNum of the Logon with which the origins began, or zero. */
+    private long firstOriginSeq;
     /** The MsgSeqNum of the Logon with which these sequences began, if they may have been another key's. */
     private long firstLogonSeq;
     /** One that waits for the requests before it to be decided. */
@@ -89,12 +95,14 @@ final class MessageStore {
 
     /** Throws {@link MalformedException} if the tape has another format. It writes nothing yet. */
     MessageStore(SessionContext context, Tape tape, boolean trades, long salt) {
+        random = new SplittableRandom(salt);
         this.context = context;
         this.tape = tape;
         sent = new SentOrders(tape);
         names = new PassingNames(tape, this::nextSeq);
         scopes = new MassScopes(tape);
         targets = new TargetNames(tape);
+        nameless = new NamelessRejects(tape);
         orders = new OrderTable(tape, sent, names, trades, salt);
         messages = new StoredMessages(tape);
         recorded = new ReportCursor(context.markets().listing().shards());
@@ -126,13 +134,11 @@ final class MessageStore {
 
     /** Before the first write of a connection that goes on with the session's numbers. */
     void resume(long logonSeq) {
-        // A mass cancel may have gone to another partition while the tape's was away. See WriteAhead.
-        if (!delivery.hasEnded() && context.markets().listing().partitions() > 1) {
-            noteOrder(logonSeq);
-        }
         delivery.resume(nextSeq);
+        nameless.expectCopiesBefore(logonSeq > decidedSeq + 1 ? logonSeq : 0);
         if (loadedVersion != FORMAT_VERSION) {
-            lastOrderSeq = logonSeq;
+            firstOrigin = random.nextInt();
+            firstOriginSeq = logonSeq;
             upgradeSeq = loadedVersion < 3 ? logonSeq : upgradeSeq;
             upgrade();
             restate();
@@ -149,6 +155,7 @@ final class MessageStore {
             sent.clear();
             names.clear();
             ended.clear();
+            nameless.clear();
             delivery.restart();
             delivery.onSent(nextSeq - 1);
             Arrays.fill(startedAt, NOWHERE);
@@ -250,14 +257,14 @@ final class MessageStore {
         return inUse;
     }
 
-    /** For a new order or a mass cancel, which leaves only behind the block that says so. Write a record too. */
-    void noteOrder(long seq) {
-        lastOrderSeq = Math.max(lastOrderSeq, seq);
+    /** The {@link Request#origin} of every copy of this incoming message. None is read before the Logon's reply is durable. */
+    int originOf(long seq) {
+        return (firstOrigin + (int) seq) | Integer.MIN_VALUE;
     }
 
     /** After {@link #resetIn}. An engine may bring its numbers from a session that this tape knows nothing of. */
     void beginAt(long logonSeq) {
-        lastOrderSeq = logonSeq;
+        firstOriginSeq = logonSeq;
         firstLogonSeq = tape.mayHavePredecessor() ? logonSeq : 0;
     }
 
@@ -266,9 +273,9 @@ final class MessageStore {
         return seq < firstLogonSeq;
     }
 
-    /** Whether an earlier copy of this incoming message, which is a new order or a mass cancel, may have reached funds. */
-    boolean mayHaveSentOrder(long seq) {
-        return seq <= lastOrderSeq;
+    /** Whether an earlier release, or another session, may have sent this incoming message to funds without its origin. */
+    boolean predatesOrigins(long seq) {
+        return seq < firstOriginSeq;
     }
 
     boolean isAnswered(long seq) {
@@ -290,11 +297,13 @@ final class MessageStore {
                 .toList();
         nextSeq = 1;
         decidedSeq = 0;
-        lastOrderSeq = 0;
+        firstOrigin = random.nextInt();
+        firstOriginSeq = 0;
         firstLogonSeq = 0;
         upgradeSeq = 0;
         confirmation = null;
         answered.clear();
+        nameless.expectCopiesBefore(0);
         scopes.dropThrough(Long.MAX_VALUE);
         delivery.restart();
         names.renumber(owed.size() + 1L);
@@ -466,7 +475,7 @@ final class MessageStore {
         messages.onRestatement(tape.align(), nextSeq);
         Encoder out = tape.begin(TapeRecord.RESTATEMENT).u8(FORMAT_VERSION).varint(nextSeq);
         accounts.write(out);
-        out.varint(history).varint(upgradeSeq);
+        out.varint(history).varint(upgradeSeq).i32(firstOrigin);
         tape.finish();
         senders.forEach(sender -> logNumber(TapeRecord.SENDER, sender));
         answered.forEach(seq -> logNumber(TapeRecord.ANSWERED, seq));
@@ -475,6 +484,7 @@ final class MessageStore {
         names.restate();
         scopes.restate();
         targets.restate();
+        nameless.restate();
         delivery.restate(tape);
         for (int shard = 0; shard < reportsFrom.length; shard++) {
             if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
@@ -491,7 +501,7 @@ final class MessageStore {
                 .varint(nextSeq)
                 .varint(decidedSeq)
                 .flag(idle);
-        out.code(tableState).varint(lastOrderSeq).varint(firstLogonSeq);
+        out.code(tableState).varint(firstOriginSeq).varint(firstLogonSeq);
         for (int shard = 0; cursor != null && shard <= cursor.transferLane(); shard++) {
             long stamp = recorded.stamp(shard);
             if (cursor.position(shard) > recorded.position(shard) || cursor.stamp(shard) > stamp) {
@@ -520,6 +530,7 @@ final class MessageStore {
                 accounts = Accounts.read(in);
                 history = loadedVersion > 2 ? in.varint() : History.FIRST;
                 upgradeSeq = loadedVersion > 2 ? in.varint() : 0;
+                firstOrigin = loadedVersion > 3 ? in.i32() : 0;
                 senders.clear();
                 answered.clear();
                 Arrays.fill(reportsFrom, 0);
@@ -534,7 +545,7 @@ final class MessageStore {
                     in.flag();
                 }
                 tableState = loadedVersion > 1 ? TableState.ofCode(in.u8(), loadedVersion) : TableState.EXACT;
-                lastOrderSeq = loadedVersion > 3 ? in.varint() : 0;
+                firstOriginSeq = loadedVersion > 3 ? in.varint() : 0;
                 firstLogonSeq = loadedVersion > 3 ? in.varint() : 0;
                 while (in.hasRemaining()) {
                     loadPlace(in.count(), in);
@@ -551,6 +562,7 @@ final class MessageStore {
         names.load(kind, in);
         scopes.load(kind, in);
         targets.load(kind, in);
+        nameless.load(kind, in);
         orders.load(kind, in, loadedVersion);
     }
 

@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static kestrel.state.RecordTable.NONE;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
@@ -8,6 +9,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import kestrel.client.ClientException;
 import kestrel.client.Markets;
 import kestrel.client.Report;
@@ -28,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After a failover the client resends all that the store does not show as decided. Every request is marked
  * {@code once}, so funds takes no second copy, and one that is resent is valid only while funds is sure to remember the
- * first.
+ * first. Funds keeps each request's origin, and so can tell a message's own first copy from another use of its ClOrdID.
  */
 final class OrderEntry {
     /**
      * Beyond this the connection is not read. It is enough for a million requests a second, and a longer backlog is better
      * kept in the socket: here it would be copied by each collection, and the tape's appends would queue behind it in funds.
      */
-    private static final int MAX_UNDECIDED = 1 << 13;
+    static final int MAX_UNDECIDED = 1 << 13;
 
     /** The same for those that wait for a shard, or were answered ahead of an undecided one. */
     private static final int MAX_UNFINISHED = 1 << 16;
@@ -159,8 +161,9 @@ final class OrderEntry {
     private void onOrder(Fields message, Ticket ticket) {
         boolean mass = ticket.is(FIX44MsgTypes.OrderMassCancelRequest);
         ticket.clOrdId = message.text(FIX44Tags.ClOrdID);
-        ticket.mayHaveActed = ticket.possDup
-                && (!(mass || ticket.is(FIX44MsgTypes.NewOrderSingle)) || store.mayHaveSentOrder(ticket.seq));
+        // Only a mass cancel that is wrongly taken for a copy does harm, so only it is held to an origin that it may
+        // lack.
+        ticket.origin = mass || !store.predatesOrigins(ticket.seq) ? store.originOf(ticket.seq) : 0;
         ticket.possResend = message.flag(FIX44Tags.PossResend);
         if (mass) {
             ticket.massType = message.choice(FIX44Tags.MassCancelRequestType, "17");
@@ -342,9 +345,9 @@ final class OrderEntry {
 
     void offerAsItIs(Ticket ticket, Request next) {
         undecided.add(ticket);
+        next.origin = ticket.origin;
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
-            store.noteOrder(ticket.seq);
             ticket.sent = store.sent.add(next);
         }
         context.wake();
@@ -363,16 +366,20 @@ final class OrderEntry {
 
     /** What is said of a resent request must also be true of its first copy. */
     private void onDenied(Ticket ticket, long account, Reason reason) {
-        if (ticket.possDup || (ticket.possResend && reason == Reason.REPEATED)) {
-            venue.persist(
-                    () -> Answer.of(venue.client().fateOfRepeat(account, ticket.id)),
-                    answer -> onResentDenied(
-                            ticket, account, reason, answer.value() == null ? Fate.UNKNOWN : answer.value()));
+        if (ticket.possDup) {
+            askFate(ticket, account, ticket.origin, first -> onResentDenied(ticket, account, reason, first));
         } else {
-            onDecided(ticket, account, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
+            onFirstDenied(ticket, account, reason);
         }
     }
 
+    private void askFate(Ticket ticket, long account, int origin, Consumer<Fate> sequel) {
+        venue.persist(
+                () -> Answer.of(venue.client().fateOfRepeat(account, ticket.id, origin)),
+                answer -> sequel.accept(answer.value() == null ? Fate.UNKNOWN : answer.value()));
+    }
+
+    /** {@code first} is the fate of this very message's first copy. */
     private void onResentDenied(Ticket ticket, long account, Reason reason, Fate first) {
         Action action = switch (ticket.type.charAt(0)) {
             case FIX44MsgTypes.NewOrderSingle -> Action.NEW;
@@ -380,24 +387,39 @@ final class OrderEntry {
             case FIX44MsgTypes.OrderCancelReplaceRequest -> Action.REPLACE;
             default -> Action.MASS_CANCEL;
         };
-        boolean same =
-                first.action() == action && reason != Reason.DUPLICATE_ID && (ticket.mayHaveActed || ticket.possResend);
+        boolean unknown = first.state() == Fate.State.UNKNOWN;
         boolean outlived = first.reason() == Reason.STALE
                 ? ticket.validUntil == 0
                         || ticket.validUntil > ticket.rememberedUntil
                         || clock.venueMicros() > ticket.rememberedUntil
-                : first.state() == Fate.State.UNKNOWN
-                        && (reason == Reason.STALE || clock.venueMicros() > ticket.rememberedUntil);
-        if (outlived && ticket.possDup) {
+                : unknown && (reason == Reason.STALE || clock.venueMicros() > ticket.rememberedUntil);
+        boolean inDoubt = unknown && reason == Reason.REPEATED && store.predatesOrigins(ticket.seq);
+        if (outlived || inDoubt) {
             onStale(ticket, account);
-        } else if (first.state() == Fate.State.UNKNOWN || !same) {
-            onDecided(ticket, account, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
-        } else if (first.state() == Fate.State.REJECTED || ticket.mayHaveActed || action == Action.MASS_CANCEL) {
-            onDecided(ticket, account, first.reason());
+        } else if (unknown || first.action() != action || reason == Reason.DUPLICATE_ID) {
+            onFirstDenied(ticket, account, reason);
         } else {
-            release(ticket, true);
-            statusRequests.tellStatus(ticket, () -> finish(ticket, true));
+            onDecided(ticket, account, first.reason());
         }
+    }
+
+    /**
+     * For a message of which no copy has had effect. With PossResend it may repeat an earlier one, and gets that one's order's status. A
+     * mass cancel has no such answer, and to call it accepted would say that the account's present orders are gone.
+     */
+    private void onFirstDenied(Ticket ticket, long account, Reason reason) {
+        if (reason != Reason.REPEATED || !ticket.possResend || ticket.mass != null) {
+            onDecided(ticket, account, reason == Reason.REPEATED ? Reason.DUPLICATE_ID : reason);
+            return;
+        }
+        askFate(ticket, account, 0, earlier -> {
+            if (earlier.state() == Fate.State.UNKNOWN || earlier.reason() != null) {
+                deny(ticket, requireNonNullElse(earlier.reason(), Reason.DUPLICATE_ID));
+            } else {
+                release(ticket, true);
+                statusRequests.tellStatus(ticket, () -> finish(ticket, true));
+            }
+        });
     }
 
     private void onStale(Ticket ticket, long account) {

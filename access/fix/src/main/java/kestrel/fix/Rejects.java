@@ -42,9 +42,19 @@ final class Rejects {
     void noteTarget(Ticket ticket) {
         if (ticket.possDup) {
             store.targets.putOfCopy(ticket.account, ticket.id, ticket.origClOrdId);
+            NamelessRejects.Held held = store.nameless.take(ticket.account, ticket.id);
+            if (held != null) {
+                held.ticket().origClOrdId = ticket.origClOrdId;
+                tooLate(held.ticket(), held.text());
+            }
         } else {
             keepTarget(ticket);
         }
+    }
+
+    /** Every incoming message before this one has been read, or passed over with a gap fill. */
+    void onExpecting(long seq) {
+        store.nameless.takeOverdue(seq).forEach(held -> tooLate(held.ticket(), held.text()));
     }
 
     /** Funds has taken the request for new. If it was a copy, its outcome is therefore still to come. */
@@ -122,20 +132,30 @@ final class Rejects {
         Ticket ticket = new Ticket(0, replace ? "G" : "F", false);
         ticket.clOrdId = request.options.label();
         ticket.account = request.account;
+        ticket.id = request.clientOrderId;
         ticket.target = request.target;
         ticket.symbol = context.markets().pair(done.pair).name();
-        boolean ended = store.ended.statusOf(request.account, request.target) != NOT_KNOWN;
         ticket.origClOrdId = origClOrdId(request, done.order);
-        int code = done.outcome != Outcome.TOO_LATE
-                ? CxlRejReasonValues.Other
-                : ended ? CxlRejReasonValues.TooLateToCancel : CxlRejReasonValues.UnknownOrder;
         String text = done.reasonText() + " pair_seq=" + done.pairSeq;
         if (replace && request.locked != 0) {
             int asset = context.markets().pair(done.pair).paidAsset(request.side);
             text += " locked=" + context.markets().amountText(asset, request.locked) + " asset="
                     + context.markets().asset(asset).name();
         }
-        cancelReject(ticket, done.order == null ? statusOf(ticket) : Execution.openStatus(done.order), code, text);
+        boolean isNamed = store.targets.find(ticket.account, ticket.id) != null
+                || !Ids.textOf(ticket.target).isEmpty();
+        if (done.outcome != Outcome.TOO_LATE) {
+            char status = done.order == null ? statusOf(ticket) : Execution.openStatus(done.order);
+            cancelReject(ticket, status, CxlRejReasonValues.Other, text);
+        } else if (isNamed || !store.nameless.hold(ticket, text)) {
+            tooLate(ticket, text);
+        }
+    }
+
+    private void tooLate(Ticket ticket, String text) {
+        boolean ended = store.ended.statusOf(ticket.account, ticket.target) != NOT_KNOWN;
+        int code = ended ? CxlRejReasonValues.TooLateToCancel : CxlRejReasonValues.UnknownOrder;
+        cancelReject(ticket, statusOf(ticket), code, text);
     }
 
     /** A report that is about no accepted order. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
@@ -32,6 +33,7 @@ final class SentOrders {
         boolean mayTake;
 
         private int undecidedCopies;
+        private @Nullable CompletableFuture<Boolean> decision;
         /** By {@link #mark}. An order from an earlier connection may have been accepted at any time before. */
         private long acceptedAt;
 
@@ -74,6 +76,20 @@ final class SentOrders {
         } else if (sent.undecidedCopies == 0 && sent.acceptedAt == NEVER && orders.remove(sent.id, sent)) {
             logGone(sent.id);
         }
+        CompletableFuture<Boolean> awaited = sent.decision;
+        if (awaited != null) {
+            sent.decision = null;
+            awaited.complete(accepted);
+        }
+    }
+
+    /** For an order that is on its way, and not accepted. Completes with the next answer to a copy of it. */
+    CompletableFuture<Boolean> whenDecided(long account, long id) {
+        Sent sent = get(account, id);
+        if (sent.decision == null) {
+            sent.decision = new CompletableFuture<>();
+        }
+        return sent.decision;
     }
 
     /** Null unless the session has sent this order and had no report of it. */

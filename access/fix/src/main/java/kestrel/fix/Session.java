@@ -6,10 +6,12 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
@@ -49,6 +51,9 @@ final class Session implements SessionContext, Inbound.Listener {
 
     /** A Logon sits out a failover of its tape's partition. */
     private static final long AWAY_NANOS = 2_000_000_000L;
+
+    /** A Logon waits this long for room, such as that of the connection which it replaces. */
+    private static final long CROWDED_NANOS = 3_000_000_000L;
 
     private static final long HANG_UP_NANOS = 200_000_000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
@@ -350,6 +355,8 @@ final class Session implements SessionContext, Inbound.Listener {
             enter(Stage.ENDING);
         } else if (!hasReadTape && inStageNanos > AWAY_NANOS && isTapeAway()) {
             turnAway(TAPE_AWAY);
+        } else if (stage == Stage.OPENING && inStageNanos > CROWDED_NANOS && crowding() != null) {
+            turnAway("too_many_connections: " + crowding());
         } else if (inStageNanos > CALL_TIMEOUT.toNanos()) {
             abort();
         }
@@ -376,6 +383,14 @@ final class Session implements SessionContext, Inbound.Listener {
                 Tape.load(this, remote, copy -> withStore(copy, this::judge));
             }
         });
+    }
+
+    /** Why no gateway has room for one of the clients that the Logon needs, or null. */
+    private @Nullable String crowding() {
+        return Stream.of(keeper.crowding(), fresh.crowding(), parts == null ? null : parts.venue.crowding())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private boolean isTapeAway() {
@@ -410,6 +425,9 @@ final class Session implements SessionContext, Inbound.Listener {
             turnAway(SHORT_OF_MEMORY);
         } else if (logon.isDropCopy() && fresh.isNeeded(copy, history())) {
             fresh.prepare(copy, takeOver);
+        } else if (!copy.isNew() && !SameAccounts.test(copy.accounts(), logon.accounts())) {
+            // For the same accounts, the connection that has the session makes room by going.
+            fresh.findRoom(takeOver);
         } else {
             takeOver.run();
         }
@@ -470,6 +488,9 @@ final class Session implements SessionContext, Inbound.Listener {
         long position = open.outbound.position();
         boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump();
         more |= connection.read(stage == Stage.OPEN ? MESSAGES_PER_TURN : Integer.MAX_VALUE);
+        if (stage == Stage.OPEN) {
+            open.venue.rejects.onExpecting(open.inbound.expected());
+        }
         if (!connection.socket.isOpen()) {
             store.delivery.onEnded(open.outbound.nextSeq());
         }
@@ -559,7 +580,8 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void checkLimits(MessageStore store) {
-        long neededBytes = store.tape.heldBytes() + store.targets.heldBytes() + readAhead.heldBytes();
+        long neededBytes =
+                store.tape.heldBytes() + store.targets.heldBytes() + store.nameless.heldBytes() + readAhead.heldBytes();
         if (!seat.hold(neededBytes + store.ended.heldBytes())) {
             store.ended.shrink();
         }

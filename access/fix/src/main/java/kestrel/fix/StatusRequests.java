@@ -8,6 +8,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class StatusRequests {
     private static final int MAX_OPEN = 256;
     private static final int MAX_TRIES = 3;
+    private static final Duration DECISION_WAIT = Duration.ofSeconds(2);
 
     /** {@code events} is by order id. */
     private record Watch(long account, long sinceNanos, Map<Long, Report> events) {}
@@ -135,6 +137,9 @@ final class StatusRequests {
             } else if (latest != null && (triesLeft > 0 || (fate.state() == Fate.State.UNKNOWN && triesLeft == 0))) {
                 askFate(ticket, triesLeft - 1, done);
                 return;
+            } else if (fate.state() == Fate.State.UNKNOWN && store.sent.isOnItsWay(ticket.account, ticket.target)) {
+                tellOnceDecided(ticket, triesLeft, done);
+                return;
             } else {
                 tell(ticket, fate, latest);
             }
@@ -142,14 +147,31 @@ final class StatusRequests {
         });
     }
 
+    /** Funds does not know an order that waits in it. Pending New says that an order is accepted, which this one may never be. */
+    private void tellOnceDecided(Ticket ticket, int triesLeft, Runnable done) {
+        if (store.sent.isAccepted(ticket.account, ticket.target)) {
+            store.send(rejects.pendingNew(ticket, ExecTypeValues.OrderStatus)
+                    .put(FIX44Tags.OrdStatusReqID, ticket.statusRequestId));
+            done.run();
+            return;
+        }
+        watches.put(ticket, new Watch(ticket.account, context.nanos(), new HashMap<>()));
+        venue.then(venue.within(DECISION_WAIT, store.sent.whenDecided(ticket.account, ticket.target)), answer -> {
+            watches.remove(ticket);
+            if (answer.denial() != null) {
+                rejects.deny(ticket, answer.denial());
+                done.run();
+            } else if (store.sent.isAccepted(ticket.account, ticket.target)) {
+                tellOnceDecided(ticket, triesLeft, done);
+            } else {
+                askFate(ticket, triesLeft, done);
+            }
+        });
+    }
+
     /** {@code latest} is the order's last event since funds was asked. */
     private void tell(Ticket ticket, Fate fate, @Nullable Report latest) {
         Reason rejection = fate.reason();
-        if (fate.state() == Fate.State.UNKNOWN && store.sent.isOnItsWay(ticket.account, ticket.target)) {
-            store.send(rejects.pendingNew(ticket, ExecTypeValues.OrderStatus)
-                    .put(FIX44Tags.OrdStatusReqID, ticket.statusRequestId));
-            return;
-        }
         if (fate.state() == Fate.State.UNKNOWN || rejection != null || fate.action() != Action.NEW) {
             int code = rejection == null ? OrdRejReasonValues.UnknownOrder : Rejects.orderReason(rejection);
             String text = rejection == null ? "unknown" : Words.of(rejection);

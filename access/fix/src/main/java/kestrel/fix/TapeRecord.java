@@ -4,7 +4,7 @@ package kestrel.fix;
 enum TapeRecord {
     /** One byte, without a length. */
     PADDING,
-    /** Format version, next MsgSeqNum out, accounts, history. The state is empty here, and the records that follow state all of it again. */
+    /** Format version, next MsgSeqNum out, accounts, history, origins. The state is empty here, and the records that follow state all of it again. */
     RESTATEMENT,
     /** Next MsgSeqNum out, the number in up to which all is decided, how the session ended, the state of its table, and where the cursor has moved. */
     PROGRESS,
@@ -32,7 +32,9 @@ enum TapeRecord {
     /** One account of one of the {@link MassScopes}. */
     MASS_SCOPE,
     /** One of the {@link TargetNames}, or with no text its end. */
-    TARGET_NAME;
+    TARGET_NAME,
+    /** One of the {@link NamelessRejects}, or with only its key its end. */
+    NAMELESS_REJECT;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

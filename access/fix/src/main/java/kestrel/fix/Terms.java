@@ -65,7 +65,7 @@ final class Terms {
         char time = message.has(FIX44Tags.TimeInForce)
                 ? message.choice(FIX44Tags.TimeInForce, "01346")
                 : market ? '3' : '1';
-        boolean postOnly = message.has(FIX44Tags.ExecInst) && message.choice(FIX44Tags.ExecInst, "6") == '6';
+        boolean postOnly = asksForPostOnly(message);
         if (message.has(FIX44Tags.ExpireTime) && time != GOOD_TILL_DATE) {
             throw new InvalidField(FIX44Tags.TimeInForce, Fault.VALUE);
         }
@@ -91,15 +91,20 @@ final class Terms {
         if (message.has(FIX44Tags.TimeInForce)) {
             message.choice(FIX44Tags.TimeInForce, "016");
         }
-        if (message.has(FIX44Tags.ExecInst)) {
-            message.choice(FIX44Tags.ExecInst, "6");
-        }
+        boolean postOnly = asksForPostOnly(message);
         replace.replace(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target, 0, 0);
+        replace.tif = postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
+        replace.side = side(ticket);
+        replace.statesSide = message.has(FIX44Tags.Side);
         new TermsReader().require(replace, new Amounts(message), markets);
     }
 
     static Side side(Ticket ticket) {
         return ticket.side == '1' ? Side.BUY : Side.SELL;
+    }
+
+    private static boolean asksForPostOnly(Fields message) {
+        return message.has(FIX44Tags.ExecInst) && message.choice(FIX44Tags.ExecInst, "6") == '6';
     }
 
     private static TimeInForce timeInForce(char time, boolean postOnly) {

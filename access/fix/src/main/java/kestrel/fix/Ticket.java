@@ -11,8 +11,8 @@ final class Ticket {
     /** Whether an earlier copy may have reached the venue. */
     final boolean possDup;
 
-    /** The same, unless the tape shows that none did. What funds has under its id is then another request. */
-    boolean mayHaveActed;
+    /** See {@link MessageStore#originOf}. */
+    int origin;
 
     boolean possResend;
     /** After this time of its own, the venue may have forgotten an earlier copy. */

@@ -38,6 +38,7 @@ final class VenueSession implements ReportListener {
     static final long PACE_NANOS = 500_000_000;
 
     final OrderEntry entry;
+    final Rejects rejects;
     final WriteAhead writeAhead;
     final FenceQuestions fenceQuestions;
     private final SessionContext context;
@@ -76,7 +77,7 @@ final class VenueSession implements ReportListener {
         this.store = store;
         reversals = new Reversals(this, context, store, logon.isDropCopy());
         fenceQuestions = new FenceQuestions(store, confirmations);
-        Rejects rejects = new Rejects(context, store, new Inquiries(this));
+        rejects = new Rejects(context, store, new Inquiries(this));
         executions = new Executions(store, rejects, logon.isDropCopy());
         statusRequests = new StatusRequests(this, logon, store, rejects, context);
         repair = new GapRepair(this, context, logon, store);
@@ -99,6 +100,12 @@ final class VenueSession implements ReportListener {
 
     Client client() {
         return requireNonNull(client);
+    }
+
+    /** See {@link Client#crowding}. */
+    @Nullable
+    String crowding() {
+        return client == null ? null : client.crowding();
     }
 
     Proxy proxy() {
@@ -212,7 +219,7 @@ final class VenueSession implements ReportListener {
                 && isSettled()
                 && !logon.isDropCopy()
                 && store.tableState() == TableState.EXACT) {
-            store.setIdle(store.orders.orders() == 0);
+            store.setIdle(store.orders.orders() == 0 && store.nameless.isEmpty());
         }
         if (client != null) {
             client.close();

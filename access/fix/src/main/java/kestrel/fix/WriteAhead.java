@@ -16,7 +16,7 @@ import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a new order or a mass cancel back until it cannot reach the funds log before the tape's record of it, and what the client sent after
+ * Holds a new order back until it cannot reach the funds log before the tape's record of it, and what the client sent after
  * it, so that nothing overtakes it. Every request also waits for the record of the number that it will carry in the shard logs.
  */
 final class WriteAhead {
@@ -65,7 +65,7 @@ final class WriteAhead {
 
     /** Copies the request if it must wait. One that the tape has a record of waits to follow all that is on it now. */
     void send(Ticket ticket, Request request) {
-        boolean isRecorded = request.action == Action.NEW || request.action == Action.MASS_CANCEL;
+        boolean isRecorded = request.action == Action.NEW;
         if (!isRecorded && held.isEmpty() && sendersEnd.getAsLong() <= tape.durable()) {
             sender.accept(ticket, request);
             return;

@@ -12,7 +12,9 @@ public final class Request {
     /** On an accepted replace, funds sets this to the target's side. */
     public Side side = Side.BUY;
 
+    /** A FIX replace that is post only takes nothing, whatever its order is. Funds makes every other replace {@code GTC}. */
     public TimeInForce tif = TimeInForce.GTC;
+
     public boolean market;
     /** In ticks. */
     public long price;
@@ -63,6 +65,15 @@ public final class Request {
      * {@link #firstSentMicros} is by the venue's clock, and never too late.
      */
     public long sequence;
+
+    /**
+     * Set by the FIX door, on a request marked once: a negative number that only the copies of one message share, or zero. Funds
+     * keeps it in the receipt, which so tells a copy from another message with the same id and terms.
+     */
+    public int origin;
+
+    /** Set by the FIX door, on a replace: funds rejects it unless {@link #side} is its target's. */
+    public boolean statesSide;
 
     /** Set by the WebSocket door, on a request marked once: its session resends what has no answer in the order first sent. */
     public boolean isStreamed;
@@ -165,6 +176,8 @@ public final class Request {
         pastRate = other.pastRate;
         firstSentMicros = other.firstSentMicros;
         sequence = other.sequence;
+        origin = other.origin;
+        statesSide = other.statesSide;
         isStreamed = other.isStreamed;
         return with(other.options);
     }
@@ -193,6 +206,8 @@ public final class Request {
         resent = false;
         firstSentMicros = 0;
         sequence = 0;
+        origin = 0;
+        statesSide = false;
         isStreamed = false;
         with(RequestOptions.NONE);
     }

@@ -36,6 +36,8 @@ public final class RequestCodec {
     private static final long FIRST_SENT = MASS_CANCEL << 4;
     private static final long SEQUENCE = MASS_CANCEL << 5;
     private static final long STREAMED = MASS_CANCEL << 6;
+    private static final long ORIGIN = MASS_CANCEL << 7;
+    private static final long STATES_SIDE = MASS_CANCEL << 8;
 
     private final boolean accepted;
 
@@ -159,7 +161,13 @@ public final class RequestCodec {
                 | (mayBeCopy(request) && request.resent ? RESENT : 0)
                 | (isDated(request) ? FIRST_SENT : 0)
                 | (isNumbered(request) ? SEQUENCE : 0)
-                | (mayBeCopy(request) && request.isStreamed ? STREAMED : 0);
+                | (mayBeCopy(request) && request.isStreamed ? STREAMED : 0)
+                | (hasOrigin(request) ? ORIGIN : 0)
+                | (isNumbered(request) && request.statesSide ? STATES_SIDE : 0);
+    }
+
+    private boolean hasOrigin(Request request) {
+        return !accepted && request.options.once() && request.origin != 0;
     }
 
     private boolean mayBeCopy(Request request) {
@@ -182,6 +190,9 @@ public final class RequestCodec {
         if (isNumbered(request)) {
             out.varint(request.sequence);
         }
+        if (hasOrigin(request)) {
+            out.i32(request.origin);
+        }
         if (request.action == Action.REMOVE) {
             out.code(request.removal).varint(request.quantity);
         }
@@ -193,8 +204,11 @@ public final class RequestCodec {
         request.resent = !accepted && (flags & RESENT) != 0;
         request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
         request.sequence = !accepted && (flags & SEQUENCE) != 0 ? in.varint() : 0;
+        request.origin = !accepted && (flags & ORIGIN) != 0 ? in.i32() : 0;
+        request.statesSide = !accepted && (flags & STATES_SIDE) != 0;
         request.isStreamed = !accepted && (flags & STREAMED) != 0;
-        long kind = (flags - optionFlags) & ~(accepted ? 0 : RESENT | FIRST_SENT | SEQUENCE | STREAMED);
+        long kind = (flags - optionFlags)
+                & ~(accepted ? 0 : RESENT | FIRST_SENT | SEQUENCE | STREAMED | ORIGIN | STATES_SIDE);
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
 
         if (kind == 0 || request.expiresByTimer) {

@@ -33,6 +33,8 @@ class RequestOptionsTest {
         copy.firstSentMicros = 1234;
         copy.sequence = 56;
         copy.isStreamed = true;
+        copy.origin = -78;
+        copy.statesSide = true;
         survive(RequestCodec.forSent(), copy, order().with(ALL));
     }
 

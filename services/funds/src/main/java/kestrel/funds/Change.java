@@ -118,7 +118,9 @@ enum Change {
     /** Account, whose orders a freeze has all had removed. */
     CLEARED(1),
     /** Asset, units of room for deposits that another partition has handed over. */
-    ROOM_RECEIVED(2);
+    ROOM_RECEIVED(2),
+    /** Receipt, its request's origin. Follows the change that made the receipt. */
+    ORIGIN_NOTED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

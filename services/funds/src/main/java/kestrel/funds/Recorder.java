@@ -143,6 +143,7 @@ public final class Recorder {
         slice(shard).request(request);
         barriers.onSending(shard, request.account);
         finder.onAdded(state.accept(request, subject));
+        noteOrigin(request);
     }
 
     void answerMassCancel(int session, long number, int removals) {
@@ -160,6 +161,15 @@ public final class Recorder {
         body.varint(kind).varint(request.price).varint(total).varint(request.target);
         state.receipts.addFinished(
                 request.account, request.clientOrderId, fingerprint, kind, request.price, total, request.target);
+        noteOrigin(request);
+    }
+
+    private void noteOrigin(Request request) {
+        if (request.origin < 0 && request.options.once()) {
+            int receipt = state.receipts.find(request.account, request.clientOrderId);
+            body.code(Change.ORIGIN_NOTED).varint(receipt).varint(Integer.toUnsignedLong(request.origin));
+            state.receipts.noteOrigin(receipt, request.origin);
+        }
     }
 
     void finishRequest(int receipt, Outcome outcome) {

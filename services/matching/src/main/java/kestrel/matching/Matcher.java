@@ -204,7 +204,7 @@ final class Matcher {
             reportResting(pair, request);
         } else if (lotsPaidFor(pair, request.side, request.price) < openLots) {
             return Outcome.SHORT_LOCK;
-        } else if (Traits.has(traits, Traits.POST_ONLY) && crosses(request)) {
+        } else if ((Traits.has(traits, Traits.POST_ONLY) || request.tif == TimeInForce.POST_ONLY) && crosses(request)) {
             return Outcome.WOULD_CROSS;
         } else {
             books.remove(order);

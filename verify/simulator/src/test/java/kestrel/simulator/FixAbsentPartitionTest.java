@@ -15,6 +15,8 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Even accounts are in partition 0. Partition 1, with the odd ones, goes away for a while. */
 class FixAbsentPartitionTest extends FixScene {
@@ -151,6 +153,28 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
+    void aRejectWaitsForTheCopyThatHasItsTargetsName() {
+        ScriptedFirm firm = cancelUnknownOrderWhileTheTapeIsAway();
+        firm.logOn(1, "").expect("35=2");
+        run(500);
+        firm.logOn(0, "").expectOnly("35=9|11=c|41=my-order");
+        firm.logOn(1, "").expectOnly();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andComesWithoutItIfNoCopyDoes(boolean resets) {
+        ScriptedFirm firm = cancelUnknownOrderWhileTheTapeIsAway();
+        long begin = Long.parseLong(firm.logOn(1, "").expect("35=2").getOrDefault(7, ""));
+        if (resets) {
+            firm.logOn(0, "|141=Y");
+        } else {
+            firm.write(begin, "35=4|43=Y|123=Y|36=" + firm.nextOut);
+        }
+        firm.expectOnly("35=9|11=c|58=too_late*");
+    }
+
+    @Test
     void aReplaceDoesNotOvertakeACopyOfAMassCancel() {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
         firm.send(buy("a", 2, 1, 10)).expectOnly("150=0");
@@ -164,6 +188,18 @@ class FixAbsentPartitionTest extends FixScene {
     void aSessionThatIsStoredThereIsToldSo() {
         stopPartition();
         storedIn(1, "KESTREL").dial(0, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");
+    }
+
+    private ScriptedFirm cancelUnknownOrderWhileTheTapeIsAway() {
+        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "");
+        firm.send(buy("first", 2, 1, 10)).expectOnly("150=0");
+        stopPartition();
+        firm.send(cancel("c", "my-order", 2));
+        run(100);
+        gateway(0).stop(false, Duration.ofMillis(100));
+        await(cluster::isLive);
+        run(1000);
+        return firm;
     }
 
     private ScriptedFirm storedIn(int partition, String target) {

@@ -3,6 +3,7 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import kestrel.pipeline.spec.Role;
@@ -124,12 +125,21 @@ class FixNamesTest extends FixScene {
     }
 
     @Test
-    void anOrderThatWaitsInFundsIsPendingNew() {
+    void anOrderThatWaitsInFundsIsPendingNewOnceItIsAccepted() {
         bob.send(buy("offer", BOB, 5, 10).replace("|54=1", "|54=2")).expect("150=0");
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
         ann.send(buy("a", 1, 1, 5))
                 .send(buy("m", 1, 1, 10).replace("|40=2", "|40=1").replace("|44=10", ""));
-        ann.send("35=H|11=m|1=1").expect("150=I|39=A");
+        ann.send("35=H|11=m|1=1");
+        assertThat(statusIn(ann.sync())).containsEntry(39, "A");
+    }
+
+    @Test
+    void anOrderThatWaitsInFundsAndIsRejectedIsNeverPendingNew() {
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
+        ann.send(buy("a", 1, 1, 5)).send(buy("dear", 1, 1000, 1000)).send("35=H|11=dear|1=1");
+        run(500);
+        assertThat(statusIn(ann.sync())).containsEntry(39, "8").containsEntry(58, "insufficient_funds");
     }
 
     @Test
@@ -139,7 +149,8 @@ class FixNamesTest extends FixScene {
         ann.send(buy("a", 1, 1, 5))
                 .send(buy("m", 1, 1, 10).replace("|40=2", "|40=1").replace("|44=10", ""))
                 .send(onB(buy("s", 1, 7, 10)).replace("|54=1", "|54=2"));
-        ann.send("35=H|11=s|1=1").expect("150=I|39=A|54=2|55=B|151=7");
+        ann.send("35=H|11=s|1=1");
+        assertThat(statusIn(ann.sync())).matches(status -> ScriptedFirm.has(status, "39=A|54=2|55=B|151=7"));
     }
 
     @Test
@@ -255,6 +266,18 @@ class FixNamesTest extends FixScene {
     }
 
     @Test
+    void aReplaceOfAnotherSessionsOrderIsHeldToItsSideAndToPostOnly() {
+        bob.send(buy("offer", BOB, 5, 20).replace("|54=1", "|54=2")).expect("150=0");
+        ann.send(buy("a", 1, 10, 10)).expect("150=0");
+        ScriptedFirm other = firm("OTHER").logOn(1, "");
+
+        other.send(replace("b", "a", 1, "20") + "|54=2").expectOnly("35=9|39=0|58=bad_id*");
+        other.send(replace("c", "a", 1, "20") + "|18=6").expectOnly("35=9|39=0|58=would_cross*");
+        other.send(replace("d", "a", 1, "19") + "|54=1|18=6").expectOnly("150=5|14=0");
+        other.send(replace("e", "a", 1, "20")).expectOnly("150=5", "150=F|32=5");
+    }
+
+    @Test
     void aCancelOfARefusedOrderKeepsItsTargetsNameThroughAMove() {
         cluster.holders("shard-0").forEach(twin -> twin.stop(false, Duration.ofSeconds(6)));
         run(2000);
@@ -263,5 +286,12 @@ class FixNamesTest extends FixScene {
         ann.logOn(1, "");
         await(cluster::isLive);
         ann.expectOnly("35=9|41=my-order");
+    }
+
+    private static Map<Integer, String> statusIn(List<Map<Integer, String>> told) {
+        return told.stream()
+                .filter(each -> ScriptedFirm.has(each, "150=I"))
+                .findFirst()
+                .orElseThrow();
     }
 }

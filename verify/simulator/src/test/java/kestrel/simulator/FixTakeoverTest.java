@@ -93,10 +93,26 @@ class FixTakeoverTest extends FixScene {
 
     @Test
     void aLogonWithAccountsThatNoGatewayServesIsRefused() {
-        String slices = IntStream.rangeClosed(2, 18)
-                .mapToObj(each -> "1-40%" + each + "=1")
-                .collect(Collectors.joining(","));
-        ann.standby().dial(1, "|141=Y|9002=" + slices).expect("35=5|58=tag 9002*");
+        ann.standby().dial(1, "|141=Y" + withModuli(2, 18)).expect("35=5|58=tag 9002*");
         ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    @Test
+    void aLogonPastItsKeysShareOfSlicesIsRefusedAndDisplacesNobody() {
+        // Ann's and Bob's plain ranges take the sixteenth.
+        firm("CROWD").logOn(0, withModuli(2, 16));
+        firm("THRONG").logOn(1, withModuli(2, 16));
+
+        String refusal = "35=5|58=too_many_connections: a key's subscriptions*";
+        ann.standby().dial(1, "|141=Y" + withModuli(17, 17)).expect(refusal);
+        firm("NEW").dial(0, withModuli(17, 17)).expect(refusal);
+        dropCopy().dial(0, withModuli(17, 17)).expect(refusal);
+        ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    private static String withModuli(int first, int last) {
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(each -> "1-40%" + each + "=1")
+                .collect(Collectors.joining(",", "|9002=", ""));
     }
 }

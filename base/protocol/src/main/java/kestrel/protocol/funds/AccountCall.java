@@ -13,12 +13,18 @@ public sealed interface AccountCall extends Call {
      * Answered by {@link AccountReply.FateOf}.
      *
      * @param ofRepeat whether {@link Fate.State#ACCEPTED} will do, if the request's results cannot be had
+     * @param origin of a repeat, or zero. A request with another {@link kestrel.protocol.Request#origin} counts as unknown
      */
-    record ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat) implements AccountCall {
+    record ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat, int origin)
+            implements AccountCall {
         static final int TYPE = 16;
 
         public ReadFate(long callId, long account, long clientOrderId) {
             this(callId, account, clientOrderId, false);
+        }
+
+        public ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat) {
+            this(callId, account, clientOrderId, ofRepeat, 0);
         }
 
         @Override
@@ -26,6 +32,9 @@ public sealed interface AccountCall extends Call {
             out.u8(TYPE).varint(callId).varint(account).varint(clientOrderId);
             if (ofRepeat) {
                 out.flag(true);
+                if (origin != 0) {
+                    out.i32(origin);
+                }
             }
         }
     }

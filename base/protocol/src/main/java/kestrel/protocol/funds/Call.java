@@ -49,7 +49,12 @@ public sealed interface Call
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
             case AccountCall.ReadFate.TYPE ->
-                new AccountCall.ReadFate(in.varint(), in.varint(), in.varint(), in.hasRemaining() && in.flag());
+                new AccountCall.ReadFate(
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.hasRemaining() && in.flag(),
+                        in.hasRemaining() ? in.i32() : 0);
             case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
             case AccountCall.CancelAfter.TYPE ->

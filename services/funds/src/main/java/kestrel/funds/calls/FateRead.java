@@ -61,6 +61,9 @@ final class FateRead implements ReadQueues.Answer {
 
     private Fate fate() {
         Receipt receipt = state.receipts.lookUp(read.account(), read.clientOrderId());
+        if (read.origin() != 0) {
+            return receipt != null && receipt.hasOrigin(read.origin()) ? receipt.fate() : Fate.UNKNOWN;
+        }
         int order = state.orders.find(read.account(), read.clientOrderId());
         // An order without a receipt of its own may have reused the id, and must not hide the first's fate.
         // Nor may a request that was rejected for using an order's id hide that order.

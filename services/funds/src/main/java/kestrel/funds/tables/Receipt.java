@@ -24,6 +24,9 @@ public final class Receipt {
     /** Half of the request's, which is enough to tell two that share an id apart. */
     int fingerprint;
 
+    /** See {@link Request#origin}. */
+    int origin;
+
     /** From the high bit: pair (32 bits), action (8), side (8), state (8), and the outcome or reason (8). */
     long kind;
 
@@ -74,6 +77,10 @@ public final class Receipt {
         return fingerprint == (int) fingerprint(request);
     }
 
+    public boolean hasOrigin(int wanted) {
+        return origin == wanted;
+    }
+
     /** Whether it was rejected because another request had its id. */
     public boolean isOfDuplicate() {
         return byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal()
@@ -118,6 +125,9 @@ public final class Receipt {
         out.u8(byteOf(kind, ACTION_SHIFT) << 4 | byteOf(kind, SIDE_SHIFT) << 3 | byteOf(kind, STATE_SHIFT));
         out.u8(byteOf(kind, 0)).signed(kind >> Integer.SIZE).i32(fingerprint);
         out.varint(price).varint(total).varint(detail).varint(filledValue);
+        if (origin != 0) {
+            out.i32(origin);
+        }
     }
 
     /** Sets only the account, the id and the action. */
@@ -135,6 +145,8 @@ public final class Receipt {
         total = in.varint();
         detail = in.varint();
         filledValue = in.varint();
+        // A row is padded with zeros.
+        origin = in.remaining() < Integer.BYTES ? 0 : in.i32();
     }
 
     private static int byteOf(long word, int shift) {

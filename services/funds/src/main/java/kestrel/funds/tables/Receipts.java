@@ -32,7 +32,10 @@ public final class Receipts {
 
     private static final int FILLED_VALUE = 5;
 
-    /** The next in the queue (low half). Releases up to 0.2.0 dated it, in the high half, and kept it here. */
+    /**
+     * The next in the queue (low half). The high half is the origin, which is negative. Releases up to 0.2.0 had a date there, and
+     * kept the receipt here.
+     */
     private static final int QUEUE = 6;
 
     // The rows of {@link #ends}.
@@ -97,6 +100,10 @@ public final class Receipts {
 
     public void addFinished(long account, long id, long fingerprint, long kind, long price, long total, long target) {
         enqueue(add(account, id, fingerprint, kind, price, total, target));
+    }
+
+    public void noteOrigin(int receipt, int origin) {
+        receipts.set(receipt, QUEUE, (long) origin << Integer.SIZE | next(receipt));
     }
 
     public void finish(int receipt, Outcome outcome) {
@@ -214,6 +221,7 @@ public final class Receipts {
         view.account = receipts.keyA(receipt);
         view.clientOrderId = receipts.keyB(receipt);
         view.fingerprint = (int) receipts.get(receipt, FINGERPRINT);
+        view.origin = Math.min(0, (int) (receipts.get(receipt, QUEUE) >> Integer.SIZE));
         view.kind = receipts.get(receipt, KIND);
         view.price = receipts.get(receipt, PRICE);
         view.total = receipts.get(receipt, TOTAL);

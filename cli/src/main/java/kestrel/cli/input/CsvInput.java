@@ -36,7 +36,8 @@ final class CsvInput {
 
     private static final String WHOLE_PART = "[+-]?([0-9]*|[0-9]{1,3}([.\\h][0-9]{3})+)";
     private static final Pattern DECIMAL_COMMA = Pattern.compile(WHOLE_PART + ",[0-9]+");
-    private static final Pattern CENTS = Pattern.compile(WHOLE_PART + ",[0-9]{2}");
+    /** A last zero may have been dropped. */
+    private static final Pattern CENTS = Pattern.compile(WHOLE_PART + ",[0-9]{1,2}");
 
     private record Layout(char separator, long headerLine, List<String> names) {}
 

@@ -99,6 +99,7 @@ class InputFilesTest {
                 Arguments.of("account,asset,amount,note\n1,USD,7,a\n1,USD,7\n1,USD,1,250\n", "line 4, column 3"),
                 Arguments.of("account,asset,amount,note\n1,USD,+1,250.50\n", "could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,12,50\n", "'12,50' could be one number"),
+                Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,7,5\n", "'12,50' could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,12,5\n2,USD,7\n", "'12,5' could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,1.250,5\n2,USD,7\n", "could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,1.250,00\n", "could be one number"),

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cluster implements AutoCloseable {
     private static final Duration STATUS_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration LISTENERS_PATIENCE = Duration.ofSeconds(15);
     private static final Duration POLL_PATIENCE = Duration.ofMillis(250);
     private static final long POLL_GAP_NANOS = 20_000_000;
     private static final int MAX_NAMES_SHOWN = 6;
@@ -128,12 +129,28 @@ public final class Cluster implements AutoCloseable {
 
     /** Fails if the processes run and will not talk, as those of another release. */
     public List<ProcessState> status() {
-        StatusProbe.Answers answers =
-                ask(folder.names(), STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
+        StatusProbe.Answers answers = insist(folder.names());
         if (answers.refusal() != null) {
             throw new CommandException("cannot talk to " + answers.refusal());
         }
         return states(folder.names(), answers);
+    }
+
+    /** For a decision that rests on a process being down. */
+    public List<ProcessState> status(Collection<String> names) {
+        return states(names, insist(names));
+    }
+
+    /** Only its answer shows that another machine's process runs, and on a busy host TLS alone can take seconds. */
+    private StatusProbe.Answers insist(Collection<String> names) {
+        StatusProbe.Answers first = ask(names, STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
+        return Listeners.askAgain(
+                first,
+                names.stream()
+                        .map(folder::member)
+                        .filter(member -> !ThisMachine.hosts(member))
+                        .toList(),
+                slow -> ask(slow, LISTENERS_PATIENCE));
     }
 
     /** Returns as soon as all have answered, and at the latest after {@code patience}. */

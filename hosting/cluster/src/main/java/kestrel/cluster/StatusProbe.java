@@ -29,7 +29,13 @@ final class StatusProbe implements Agent {
             Map<String, ProcessStatus> statuses,
             ClusterSpec asked,
             @Nullable Venue venue,
-            @Nullable String refusal) {}
+            @Nullable String refusal) {
+        Answers and(Answers later) {
+            Map<String, ProcessStatus> all = new HashMap<>(statuses);
+            all.putAll(later.statuses);
+            return new Answers(Map.copyOf(all), later.asked, later.venue, all.isEmpty() ? later.refusal : null);
+        }
+    }
 
     private static final class Round {
         final Set<String> unasked;

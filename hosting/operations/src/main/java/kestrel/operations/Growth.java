@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -91,7 +90,7 @@ public final class Growth {
     /** Gives a process that has stopped another address. It then copies its data from its peers. */
     public ProcessSpec replace(String name, Place place) {
         ProcessSpec old = site.folder.member(name);
-        if (site.cluster.status(List.of(name), Duration.ofSeconds(1)).getFirst().health() != ProcessState.Health.DOWN) {
+        if (site.cluster.status(List.of(name)).getFirst().health() != ProcessState.Health.DOWN) {
             throw new CommandException(name + " still runs; stop it first, after kestrel ready-to-stop " + name);
         }
         return enrol(old.movedTo(

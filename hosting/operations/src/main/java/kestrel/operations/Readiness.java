@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -178,8 +177,7 @@ public final class Readiness {
     }
 
     private boolean isLive(List<String> anyOf) {
-        return site.cluster.status(anyOf, Duration.ofSeconds(1)).stream()
-                .anyMatch(state -> state.health() == ProcessState.Health.LIVE);
+        return site.cluster.status(anyOf).stream().anyMatch(state -> state.health() == ProcessState.Health.LIVE);
     }
 
     private Optional<String> memberObstacle(ProcessSpec member) {

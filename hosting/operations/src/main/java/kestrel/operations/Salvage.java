@@ -1,7 +1,6 @@
 package kestrel.operations;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -105,7 +104,7 @@ public final class Salvage {
                 throw new CommandException("every funds partition has a leader, so there is nothing to force");
             }
             if (damaged.size() < prefixes.size()
-                    && site.cluster.status(gateways, Duration.ofSeconds(1)).stream()
+                    && site.cluster.status(gateways).stream()
                             .anyMatch(state -> state.health() != ProcessState.Health.DOWN)) {
                 throw new CommandException(
                         "stop the gateways first, or the other partitions go on acknowledging what would be lost");

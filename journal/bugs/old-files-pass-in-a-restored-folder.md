@@ -21,6 +21,7 @@ it now also tries those in its own data.
 | The history's number as every venue's tag | A process with an empty disk would have to ask for it before it could write a file |
 
 Left: on a venue that 0.4.0 restored, a twin's old files pass if they are already in place at the first start of 0.5.0. Nothing in them says which history they are of.
+[A later fix](old-twin-files-pass-at-an-upgrade.md) has such files prove themselves.
 
 **Tests.** `OtherHistoryTest`, `HistoryTagsTest`, `LostMemberTest` and `TestimonyTest`. The last required that two members outvote a later history, and now requires that they do not.
 

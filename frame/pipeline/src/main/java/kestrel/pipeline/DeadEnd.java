@@ -33,6 +33,12 @@ final class DeadEnd {
                 + " no longer has, so acknowledged data has been lost. Put the files back, or restore a backup");
     }
 
+    void onDoubt() {
+        observe(
+                "its files are from before this release, and upstream's logs do not go on from them, so they may be of another"
+                        + " history. If all else is live, move its data folder away and start the process again");
+    }
+
     void onProgress() {
         cause = "";
         noted = false;

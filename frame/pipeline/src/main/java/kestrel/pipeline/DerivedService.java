@@ -13,6 +13,7 @@ import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
+import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
@@ -145,7 +146,9 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     /** All of a turn's work but applying. */
     public long tend(long nowNanos) {
-        if (store.needsSnapshot()) {
+        if (store.needsSnapshot() && store.isInDoubt()) {
+            deadEnd.onDoubt();
+        } else if (store.needsSnapshot()) {
             deadEnd.onTrimmed(name, peers());
         }
         if (run != null) {
@@ -288,7 +291,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
     private Inputs openInputs(Restored<DerivedMachine> state) {
         state.machine().setAside(wiring.venue().placement().asideStamps(index));
-        return new Inputs(host, index, () -> wiring, inputCount, state.header());
+        return new Inputs(host, index, () -> wiring, inputCount, state.header(), store.isInDoubt());
     }
 
     /** The service from the loading of one snapshot on. */
@@ -387,7 +390,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
             if (nowNanos >= tickAt) {
                 tickAt = nowNanos + Upkeep.TICK_NANOS;
-                tendInputs();
+                if (store.isInDoubt()) {
+                    tendDoubt();
+                } else {
+                    tendInputs();
+                }
             }
         }
 
@@ -440,6 +447,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 if (index >= wiring.shards() || output.isRegenerating()) {
                     throw failure.cause();
                 }
+                store.trust();
                 halt = new Halt(host, name, peers(), output.cursor(), failure.stamp(), failure.cause());
                 watermark = Math.max(watermark, failure.stamp() - 1);
                 live = false;
@@ -448,6 +456,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         private void checkLive() {
             if (inputsCaughtUp.cardinality() == inputs.size() && !output.isRegenerating()) {
+                store.trust();
                 live = true;
                 followWiring();
                 store.schedule.onLive();
@@ -459,6 +468,25 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                                     + " bytes of its log, all identical");
                 }
             }
+        }
+
+        /** Another copy's snapshot would prove nothing of the log, which would be kept beside it. */
+        private void tendDoubt() {
+            if (inputs.stream().anyMatch(Upstream::isDiverged)) {
+                throw new ConfigurationException(
+                        "the data folder of " + host.mesh().self()
+                                + " belongs to another history, or at least its " + name
+                                + " does; move the data folder away and start the process again");
+            }
+            inputs.forEach(input -> input.pin(consumerName, 0));
+            boolean isStuck = inputs.stream().allMatch(Upstream::isCaughtUp)
+                    || inputs.stream().anyMatch(input -> input.isTrimmed() || input.isUnreadable());
+            if (isStuck && appliedBytes == appliedAtTick) {
+                deadEnd.onDoubt();
+            } else {
+                deadEnd.onProgress();
+            }
+            appliedAtTick = appliedBytes;
         }
 
         private void tendInputs() {

@@ -234,8 +234,10 @@ public final class Host {
         return stallNanos;
     }
 
+    /** Null also for one whose files are in doubt. */
     public @Nullable Source source(String service) {
-        return sources.get(service);
+        Source source = sources.get(service);
+        return source == null || source.store().isInDoubt() ? null : source;
     }
 
     /** Whether a backup is running, for which nothing is trimmed. */

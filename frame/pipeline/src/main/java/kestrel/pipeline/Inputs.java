@@ -23,14 +23,16 @@ final class Inputs {
     /** Of logs that were met at their fork. */
     private long skippedBytes;
 
-    Inputs(Host host, int index, Supplier<Wiring> latest, int firstCount, SnapshotHeader from) {
+    /** @param inDoubt whether the snapshot may be of another history, so that its cursors prove nothing against upstream */
+    Inputs(Host host, int index, Supplier<Wiring> latest, int firstCount, SnapshotHeader from, boolean inDoubt) {
         this.host = host;
         this.index = index;
         this.latest = latest;
         Wiring wiring = latest.get();
         for (Wiring.Input input : wired(Math.max(firstCount, from.inputs().size()))) {
-            streams.add(host.upstreams()
-                    .open(input.stream(), wiring.forCatchingUp(index, input.copies()), from.input(streams.size())));
+            List<String> copies = wiring.forCatchingUp(index, input.copies());
+            Cursor cursor = from.input(streams.size());
+            streams.add(inDoubt ? host.upstreams().openClaimed(input.stream(), copies, cursor) : host.upstreams().open(input.stream(), copies, cursor));
         }
         merge = new Merge(streams, wiring.firstInput(index));
         if (!wiring.isSettlement(index)) {

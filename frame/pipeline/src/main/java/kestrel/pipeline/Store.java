@@ -148,6 +148,7 @@ public final class Store<M extends StateMachine> {
     private final SnapshotTaker<M> taker;
     private final Mark startMark;
     private final Mark archivedMark;
+    private final Mark doubtMark;
     final TailCopy tail;
     final Retention retention;
     final @Nullable Archiver archiver;
@@ -157,6 +158,7 @@ public final class Store<M extends StateMachine> {
     private @Nullable Snapshots snapshots;
     private @Nullable Log log;
     private @Nullable Scrubber scrubber;
+    private boolean inDoubt;
     private boolean fetching;
     private boolean needsSnapshot;
     private boolean closed;
@@ -180,6 +182,8 @@ public final class Store<M extends StateMachine> {
         Folder marks = host.folder(marksPath(service));
         startMark = new Mark(marks, ".start");
         archivedMark = new Mark(marks, ArchiveVisits.MARK);
+        doubtMark = doubtMark(marks);
+        inDoubt = doubtMark.get().isPresent();
         tail = new TailCopy(marks, options);
         taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, tail, this::tellNotes);
         retention = new Retention(host, service, owner, graceNanos);
@@ -198,6 +202,29 @@ public final class Store<M extends StateMachine> {
 
     public static String marksPath(String service) {
         return "marks/" + service;
+    }
+
+    /** Durably puts a derived service's files {@link #isInDoubt in doubt}. */
+    public static void doubt(Folder data, String service) {
+        doubtMark(data.in(marksPath(service))).set(0);
+    }
+
+    private static Mark doubtMark(Folder marks) {
+        return new Mark(marks, ".doubt");
+    }
+
+    /** Whether its files may be of another history. Until {@link #trust}, nobody is given them, and nothing rests on them. */
+    boolean isInDoubt() {
+        return inDoubt;
+    }
+
+    /** For a state that upstream's logs go on from, and that has made the rest of its log again. */
+    void trust() {
+        if (inDoubt) {
+            doubtMark.clear();
+            doubtMark.folder().sync();
+            inDoubt = false;
+        }
     }
 
     public String service() {
@@ -226,6 +253,9 @@ public final class Store<M extends StateMachine> {
     public long step(long nowNanos) {
         if (closed) {
             return Agent.IDLE;
+        }
+        if (inDoubt) {
+            return nowNanos + Upkeep.TICK_NANOS;
         }
         if (needsSnapshot) {
             replaceWith(_ -> true);
@@ -349,6 +379,7 @@ public final class Store<M extends StateMachine> {
                     tail.delete();
                     startMark.clear();
                     archivedMark.clear();
+                    doubtMark.clear();
                 },
                 () -> {});
         host.snapshotWorker.drain();

@@ -2,6 +2,7 @@ package kestrel.node;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.log.RecordFile;
@@ -55,6 +56,13 @@ final class DataFolder {
     boolean wasAdopted() {
         Decoder mark = RecordFile.read(top, MARK);
         return mark != null && mark.i32() == top.historyTag();
+    }
+
+    /** A twin's files do not say which history they are of, and its copy of the venue can be moved without them. */
+    void doubtTwins() {
+        Stream.concat(services("log").stream(), services("snapshots").stream())
+                .distinct()
+                .forEach(service -> Store.doubt(top, service));
     }
 
     void adopt(HistoryTags tags) {

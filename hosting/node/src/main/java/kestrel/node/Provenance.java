@@ -200,6 +200,9 @@ final class Provenance implements Agent {
     }
 
     private void admit() {
+        if (own.history() != History.FIRST && mesh.spec().process(mesh.self()).role() != Role.FUNDS) {
+            data.doubtTwins();
+        }
         data.adopt(tags);
         admitted = true;
     }

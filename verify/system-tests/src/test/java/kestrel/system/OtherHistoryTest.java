@@ -124,6 +124,49 @@ class OtherHistoryTest {
     }
 
     @Test
+    void oldFilesOfATwinAtTheFirstStartAfterAnUpgradeFeedNobody() throws IOException {
+        Path dir = files.resolve("restored");
+        String twin = "matching-0";
+        Path old;
+        String kept;
+        try (TestCluster before = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=300")) {
+            old = before.folder.dataDir(twin);
+            before.upAndFund();
+            before.trade(10);
+            before.succeed("backup", "--to=" + files.resolve("backup"));
+            kept = before.succeed("trades");
+            before.trade(2000);
+            TestCluster.await(() -> {
+                var log = before.logOf(twin, "shard-0");
+                return log.snapshots().stream().anyMatch(saved -> saved.header().output().position() == log.end());
+            });
+            before.succeed("down");
+        }
+        Invocation.in(dir, "restore", "--from=" + files.resolve("backup"), "--no-archive")
+                .output();
+        ClusterFolder folder = ClusterFolder.open(dir);
+        for (String part : List.of("log", "snapshots")) {
+            Path place = folder.dataDir(twin).resolve(part);
+            ClusterFolder.deleteTree(Files.createDirectories(place));
+            Files.move(Files.createDirectories(old.resolve(part)), place);
+        }
+        forgetTheRestore(folder);
+
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(dir))) {
+            List<String> others =
+                    folder.names().stream().filter(name -> !name.equals(twin)).toList();
+            restored.handle.processes().start(twin);
+            restored.handle.start(others, Duration.ofMinutes(3));
+            TestCluster.await(() -> restored.handle.processes().exitCause(twin).isPresent()
+                    || !restored.handle.status(List.of(twin)).getFirst().deadEnds().isEmpty());
+
+            assertThat(restored.succeed("trades")).isEqualTo(kept);
+            assertThat(isLive(restored, twin)).isFalse();
+            assertThat(restored.handle.processes().running(others)).isEqualTo(others);
+        }
+    }
+
+    @Test
     void aRestoredMemberMendsALogThatIsDamagedBeforeTheRestoresEntries() throws IOException {
         Path dir = files.resolve("restored");
         long backedUp;

@@ -94,7 +94,9 @@ final class Subscription {
         position = from.position();
         chain = from.chain();
         unproven = terms.unproven();
-        source.onConsumerAt(position);
+        if (!unproven) {
+            source.onConsumerAt(position);
+        }
         if (isTrimmed()) {
             end(StreamEnd.TRIMMED);
         } else {

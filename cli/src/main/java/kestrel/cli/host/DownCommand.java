@@ -1,6 +1,9 @@
 package kestrel.cli.host;
 
+import java.util.List;
 import kestrel.cli.options.DirOption;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
 import kestrel.cluster.LocalProcesses;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,6 +15,19 @@ public final class DownCommand implements Runnable {
 
     @Override
     public void run() {
-        System.out.println("stopped " + new LocalProcesses(dir.open()).stopAll() + " processes");
+        ClusterFolder folder = dir.open();
+        LocalProcesses processes = new LocalProcesses(folder);
+        List<String> running = processes.running(folder.names());
+        System.out.println("stopped " + processes.stopAll() + " processes");
+
+        List<String> behind = running.stream()
+                .filter(name -> ShortArchive.isNoted(folder, name))
+                .toList();
+        if (!behind.isEmpty()) {
+            throw new CommandException(String.join(", ", behind)
+                    + " could not archive the end of the funds log, so a restore may lack it; keep the data folders, and once the"
+                    + " archive works run kestrel up and kestrel down again. See "
+                    + folder.outputFile(behind.getFirst()));
+        }
     }
 }

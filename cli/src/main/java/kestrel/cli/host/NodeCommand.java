@@ -52,6 +52,7 @@ public final class NodeCommand implements Runnable {
         Optional<String> warning = VolatileStorage.check(folder, List.of(folder.member(name)));
         HELD.add(folder.lock(name));
         CleanStops.started(folder, name);
+        ShortArchive.note(folder, name, false);
         // Nothing that a client waits for passes through the other roles.
         boolean awaited = role != Role.SETTLEMENT && role != Role.SPARE;
         EventLoop loop = new EventLoop(
@@ -90,10 +91,14 @@ public final class NodeCommand implements Runnable {
         WarmUp.beside(folder, name, loop, node);
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            loop.post(() -> node.leave(() -> {
-                CleanStops.stopped(folder, name);
-                left.complete(true);
-            }));
+            loop.post(() -> {
+                ShortArchive.note(folder, name, node.owesArchive());
+                node.leave(() -> {
+                    ShortArchive.note(folder, name, node.owesArchive());
+                    CleanStops.stopped(folder, name);
+                    left.complete(true);
+                });
+            });
             left.completeOnTimeout(false, LEAVING_MILLIS, TimeUnit.MILLISECONDS).join();
         }));
         try {

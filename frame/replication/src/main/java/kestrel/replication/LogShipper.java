@@ -68,6 +68,7 @@ final class LogShipper {
     private long visitAt;
     private boolean busy;
     private boolean failing;
+    private boolean finished;
 
     LogShipper(Host host, ArchiveTail archive, List<String> peers) {
         this.host = host;
@@ -163,16 +164,25 @@ final class LogShipper {
     }
 
     /** For a process that is stopping. It blocks, and gives up on an archive that fails now or is far behind. */
-    void finish(Log log, long settled) {
+    void finish(Log log, long settled, boolean logIsWhole) {
         worker.drain();
         long deadline = host.platform().nanos() + STOP_NANOS;
         while (next() < settled && host.platform().nanos() < deadline) {
             long before = next();
-            onShipped(plan(log, settled).get());
+            Shipped result = plan(log, settled).get();
+            onShipped(result);
             if (next() == before) {
+                // Another member archives what a new one has yet to fill in.
+                finished = result.mayBeTheLog() && !logIsWhole;
                 return;
             }
         }
+        finished = next() >= settled;
+    }
+
+    /** Whether a restore from the last backup may lack entries if the process ends now. */
+    boolean isUnfinished() {
+        return !backups.isEmpty() && !finished;
     }
 
     private long next() {

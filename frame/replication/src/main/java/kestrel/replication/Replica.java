@@ -208,8 +208,13 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     /** For a process that is stopping, once its log is synced. It blocks. */
     public void finishArchiving() {
         if (log != null) {
-            shipper.finish(log.log, log.commit());
+            shipper.finish(log.log, log.commit(), store.hasWholeLog());
         }
+    }
+
+    /** True once there is a backup, until {@link #finishArchiving} has archived all. */
+    public boolean owesArchive() {
+        return log != null && shipper.isUnfinished();
     }
 
     public void reportArchive(Vitals out) {

@@ -55,6 +55,10 @@ final class GuardedServices implements Agent {
         }
     }
 
+    boolean owesArchive() {
+        return services != null && services.owesArchive();
+    }
+
     ProcessStatus status() {
         return services == null ? new ProcessStatus(false, false, 0, 0, List.of(), null) : services.status();
     }

@@ -47,6 +47,7 @@ public final class Node implements Agent {
     private final Supplier<Collection<Source>> sources;
     private final BooleanSupplier mayLeave;
     private final Runnable sync;
+    private final BooleanSupplier owesArchive;
     private @Nullable Runnable onLeft;
     private long leaveByNanos;
     private boolean left;
@@ -81,6 +82,7 @@ public final class Node implements Agent {
             sources = List::of;
             mayLeave = () -> true;
             sync = () -> {};
+            owesArchive = () -> false;
             status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of(), condition.sickness());
         } else {
             DataFolder data = new DataFolder(spec, history, disk);
@@ -91,6 +93,7 @@ public final class Node implements Agent {
             sources = services::sources;
             mayLeave = services::leave;
             sync = services::sync;
+            owesArchive = services::owesArchive;
             status = services::status;
         }
         mesh.onCall(MessageType.VITALS, (_, answer) -> {
@@ -163,6 +166,11 @@ public final class Node implements Agent {
     public void leave(Runnable done) {
         onLeft = done;
         leaveByNanos = mesh.platform().nanos() + HAND_OVER_NANOS;
+    }
+
+    /** Whether the archive may lack the end of its funds log. Only {@link #leave} settles that. */
+    public boolean owesArchive() {
+        return owesArchive.getAsBoolean();
     }
 
     public Vitals vitals() {

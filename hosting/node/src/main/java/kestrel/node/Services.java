@@ -120,6 +120,10 @@ final class Services implements Agent {
         }
     }
 
+    boolean owesArchive() {
+        return replica != null && replica.owesArchive();
+    }
+
     ProcessStatus status() {
         boolean live = isLive();
         List<ServiceStatus> services = host.sources().stream()

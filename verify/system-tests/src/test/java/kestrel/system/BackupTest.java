@@ -67,6 +67,26 @@ class BackupTest {
     }
 
     @Test
+    void downFailsIfTheArchiveStaysShort() throws IOException {
+        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+            Path obstacle = Files.createFile(
+                    Files.createDirectories(cluster.folder.archiveDir()).resolve("funds-0"));
+            cluster.upAndFund();
+            cluster.succeed("backup", to("saved"));
+            cluster.trade(10);
+
+            Invocation down = cluster.run("down");
+            assertThat(down.code()).isEqualTo(1);
+            assertThat(down.err()).contains("could not archive the end of the funds log");
+            assertThat(cluster.handle.processes().isAllDown()).isTrue();
+
+            Files.delete(obstacle);
+            cluster.succeed("up");
+            cluster.succeed("down");
+        }
+    }
+
+    @Test
     void aProcessIsAddedOnceAndIsInTheBackupOfAHostThatHasNotHeardOfIt() throws IOException {
         try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
             cluster.succeed("up");

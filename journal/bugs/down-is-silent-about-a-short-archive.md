@@ -1,0 +1,13 @@
+# `down` succeeded although the archive stayed short
+
+Found by a model tester that had not written the code, beside [a stop that did not try the archive](down-leaves-the-archive-short.md).
+
+**How it showed.** With the archive away, `down` printed "stopped" and exited with 0. An operator who then gave up the disks would restore without the last trades.
+
+**Cause.** A member gave up in its own notes, and `down` only waited for it to end.
+
+**Fix.** A member that is asked to stop leaves a file in `run/` until it has archived all, so one that hangs on the archive and is killed counts too. `down` stops everything, and then fails and names those members.
+
+**Test.** `BackupTest.downFailsIfTheArchiveStaysShort`.
+
+**Cost.** A script that stops a host during an outage of the archive now sees a failure.

@@ -15,7 +15,7 @@ which then goes on from another archive, or stops there and says that there is a
 Two leads from reading the same fix were real too. A read that failed only once made an intact snapshot look like another release's, which ended the process; it is now read again.
 And searches of the ledger did not check that each block follows the one before, so a recycled file's old entries could have passed where a write was lost.
 
-**Tests.** `FolderDiskTest.aWriteToAPartOfAnUnreadablePageCuresIt`, `SnapshotsTest.aReadThatFailsOnceCostsNeitherTheSnapshotNorTheProcess` and `LogFilesTest`.
+**Tests.** `FolderDiskTest.aWriteToAPartOfAnUnreadablePageCuresIt`, `ClusterFolderTest.whatCannotBeReadInTheArchiveIsDamageForProcessesAndRestores`, `SnapshotsTest.aReadThatFailsOnceCostsNeitherTheSnapshotNorTheProcess` and `LogFilesTest`.
 That the archive is opened so was shown only by the tester's script, which needs a device.
 
 **Cost.** An archive whose reads fail while its folder can still be listed is reported as damaged, and not as away.

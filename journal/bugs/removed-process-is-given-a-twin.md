@@ -12,6 +12,6 @@ The log still does not say that a process of the first cluster file has gone. Th
 
 The first form pinned the spare's address, so that a later change in `cluster.toml` stopped it; a model tester of the fix found that. Such an enrolment, and that of an operator's move, now counts only where a file lacks the name.
 
-**Test.** `GrowthTest.aSpareThatIsPutToUseIsLoggedForLeadersWhoseFileLacksIt`. Planning beside an unknown twin, which only an earlier release's log can hold, has no test.
+**Test.** `GrowthTest.aSpareThatIsPutToUseIsLoggedForLeadersWhoseFileLacksIt`. `UnknownTwinTest` plans beside an unknown twin, which only an earlier release's log can hold.
 
 **Cost.** One more entry in the funds log for each process that is put to use.

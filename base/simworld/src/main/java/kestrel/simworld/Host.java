@@ -23,6 +23,7 @@ public final class Host {
     private @Nullable SimProcess process;
     private @Nullable Consumer<RuntimeException> crashHandler;
     private boolean powered = true;
+    private int collections;
     private double starvedShare;
     private long workNanos = USUAL_WORK_TIME.toNanos();
     private double clockRate = 1;
@@ -140,6 +141,15 @@ public final class Host {
     /** Work takes no simulated time, so this only sets what the process measures. */
     public void setWorkTime(Duration time) {
         workNanos = time.toNanos();
+    }
+
+    /** How often its processes have asked for their garbage to be collected. */
+    public int collections() {
+        return collections;
+    }
+
+    void onCollection() {
+        collections++;
     }
 
     long workNanos() {

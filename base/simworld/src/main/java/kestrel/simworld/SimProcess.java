@@ -112,6 +112,11 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
+    public void collectGarbage() {
+        host.onCollection();
+    }
+
+    @Override
     public double starvedShare() {
         return host.starvedShare();
     }

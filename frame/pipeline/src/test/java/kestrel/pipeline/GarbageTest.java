@@ -1,5 +1,7 @@
 package kestrel.pipeline;
 
+import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -20,5 +22,22 @@ class GarbageTest {
         garbage.beforeLoad(LARGE_BYTES);
         garbage.beforeLoad(LARGE_BYTES);
         assertThat(collections).isOne();
+    }
+
+    @Test
+    void aStoreAsksForOneBeforeItLoadsAStateAgain() {
+        Rig rig = new Rig(1);
+        var machine = rig.world.host("a");
+        Tape first = rig.tape("a", Tape.HEAVY);
+        first.record(LongStream.of(1));
+        rig.await(() -> first.store().newestSnapshotEnd() > 0);
+        machine.kill();
+        Tape restarted = rig.tape("a", Tape.HEAVY);
+        assertThat(machine.collections()).isZero();
+
+        AtomicBoolean loaded = new AtomicBoolean();
+        machine.post(() -> restarted.store().reloadState(_ -> loaded.set(true)));
+        rig.await(loaded::get);
+        assertThat(machine.collections()).isOne();
     }
 }

@@ -1,5 +1,7 @@
 package kestrel.pipeline;
 
+import kestrel.state.RecordTable;
+import java.util.stream.IntStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,12 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     /** A service of this name keeps its log for half a minute longer, as a shard does. */
     static final String GRACED = "graced";
+
+    /** A service of this name has a state that is worth a collection. */
+    static final String HEAVY = "heavy";
+
+    private static final int HEAVY_RECORDS = 150_000;
+    private static final int HEAVY_FIELDS = 8;
 
     static final class Stateless implements StateMachine {
         @Override
@@ -142,6 +150,9 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     @Override
     public Stateless newMachine(Memory memory) {
+        if (store.service().equals(HEAVY)) {
+            var _ = memory.newTable(HEAVY_FIELDS);
+        }
         return new Stateless();
     }
 
@@ -193,7 +204,12 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
             return null;
         }
         SnapshotHeader header = new SnapshotHeader(new Cursor(log.end(), log.endChain()), lastStamp, List.of(), 0);
-        return new Restored<>(new Stateless(), new Memory(), header);
+        Memory memory = new Memory();
+        if (store.service().equals(HEAVY)) {
+            RecordTable table = memory.newTable(HEAVY_FIELDS);
+            IntStream.rangeClosed(1, HEAVY_RECORDS).forEach(key -> table.insert(key, 0));
+        }
+        return new Restored<>(new Stateless(), memory, header);
     }
 
     @Override

@@ -1,5 +1,10 @@
 package kestrel.replication;
 
+import org.junit.jupiter.api.Test;
+import kestrel.simworld.SimDisk;
+import kestrel.protocol.Encoder;
+import kestrel.log.Folder;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -47,5 +52,37 @@ class LogShipperTest {
         Vitals vitals = new Vitals();
         shipping.shipper().report("funds-0", vitals);
         assertThat(vitals.sum(Vital.ARCHIVE_FAILING) > 0).isEqualTo(logIsWhole);
+    }
+
+    @Test
+    void anAuditIsAnsweredByANewTryAndNotByTheLast() {
+        Trio trio = new Trio();
+        SimDisk storage = trio.host("a").disk("archive");
+        storage.leaveFree(0);
+        Shipping shipping = ship(trio, storage);
+        assertThat(verify(trio, shipping)).isEqualTo("it cannot be written to");
+
+        storage.leaveFree(Long.MAX_VALUE);
+        assertThat(verify(trio, shipping)).isEmpty();
+    }
+
+    private static Shipping ship(Trio trio, SimDisk storage) {
+        Shipping shipping = trio.host("a").start(platform -> {
+            Host host = new Host(new Mesh(platform, Trio.SPEC, "a"), trio.host("a").disk());
+            Log.create(host.folder("new"), 1, new Encoder().i64(7));
+            Log log = Log.open(new Segments(host.folder("new")), Cursor.START, new LogOptions(512, 512, 0), host.writeWorker, host.readWorker);
+            LogShipper shipper = new LogShipper(host, new ArchiveTail(new Folder(storage, "funds-0", 1), "a"), List.of("b"));
+            shipper.onBackups(List.of(0L));
+            return new Shipping(shipper, log, true);
+        });
+        trio.runSeconds(3);
+        return shipping;
+    }
+
+    private static String verify(Trio trio, Shipping shipping) {
+        List<String> answers = new ArrayList<>();
+        trio.host("a").post(() -> shipping.shipper().verify(answers::add));
+        trio.await(() -> !answers.isEmpty());
+        return answers.getFirst();
     }
 }

@@ -1,5 +1,9 @@
 package kestrel.cluster;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import kestrel.platform.DiskFile;
+import kestrel.platform.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +41,27 @@ class ClusterFolderTest {
         assertThat(opened.operator().secret()).isNotEqualTo(opened.trader().secret());
         assertThat(Files.getPosixFilePermissions(path.resolve("credentials/operator.toml")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    /** Nothing is mapped at the start of a process's memory, so reading it fails as a bad sector does. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void whatCannotBeReadInTheArchiveIsDamageForProcessesAndRestores(@TempDir Path path) throws IOException {
+        ClusterFolder folder = create(path);
+        Files.createSymbolicLink(Files.createDirectories(folder.archiveDir()).resolve("bad"), Path.of("/proc/self/mem"));
+        ArchivePlace place = new ArchivePlace(folder);
+        place.noteIn(path);
+
+        for (Disk archive : List.of(
+                place.open(),
+                ArchivePlace.named(folder.archiveDir(), folder).getValue(),
+                ArchivePlace.notedIn(folder).values().iterator().next())) {
+            try (DiskFile file = archive.open("bad")) {
+                byte[] bytes = {1, 1};
+                assertThat(file.read(0, bytes, 0, bytes.length)).isEqualTo(bytes.length);
+                assertThat(bytes).containsOnly(0);
+            }
+        }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package kestrel.history;
 
+import kestrel.pipeline.ArchiveWatch;
+import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,14 +62,14 @@ public final class Historian implements Agent {
     private final Archive archive;
     private final LedgerIndex index;
     private final List<Asked> waiting = new ArrayList<>();
+    private final List<Asked> running = new ArrayList<>();
     // Each belongs to one worker.
     private final LogFiles indexed = new LogFiles();
     private final LogFiles searched = new LogFiles();
     private final ReversedTrades reversed = new ReversedTrades();
     private final StretchReader lookUp;
     private @Nullable Worker indexer;
-    private @Nullable Worker searcher;
-    private int running;
+    private ArchiveWatch.@Nullable Watched searcher;
     private long indexAt;
     private boolean failing;
 
@@ -77,7 +79,7 @@ public final class Historian implements Agent {
         index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
         lookUp = new StretchReader(indexFolder);
         host.mesh().onCall(MessageType.SEARCH, (question, answer) -> {
-            if (waiting.size() + running < MAX_SEARCHES) {
+            if (waiting.size() + running.size() < MAX_SEARCHES) {
                 waiting.add(new Asked(question, answer, host.platform().nanos() + WAIT_NANOS));
             } else {
                 answer.accept(new Encoder().code(Answer.LATER).i64(0));
@@ -102,6 +104,12 @@ public final class Historian implements Agent {
     public long step(long nowNanos) {
         if (nowNanos >= indexAt) {
             extendIndex(nowNanos);
+        }
+        if (searcher != null && searcher.isHung()) {
+            Stream.concat(running.stream(), waiting.stream())
+                    .forEach(asked -> asked.answer.accept(new Encoder().code(Answer.FAILED).text("its archive does not answer")));
+            running.clear();
+            waiting.clear();
         }
         if (waiting.isEmpty()) {
             return IDLE;
@@ -156,13 +164,14 @@ public final class Historian implements Agent {
             return false;
         }
         if (searcher == null) {
-            searcher = host.platform().newWorker("search");
+            searcher = host.archiveWatch.newWorker("search");
         }
         long start = log.start();
-        running++;
+        running.add(asked);
         searcher.submit(() -> search(asked, log.segments(), start), out -> {
-            running--;
-            asked.answer.accept(out);
+            if (running.remove(asked)) {
+                asked.answer.accept(out);
+            }
         });
         return true;
     }

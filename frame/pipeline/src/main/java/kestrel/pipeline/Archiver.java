@@ -37,6 +37,7 @@ final class Archiver {
     private final Store<?> store;
     private final Archive archive;
     private final Worker worker;
+    private final ArchiveWatch watch;
     private final ArchiveGuard guard;
     private final Block scratch = new Block(PIECE_BYTES);
 
@@ -54,6 +55,7 @@ final class Archiver {
         guard = new ArchiveGuard(
                 archive, host.archiveVisits, hadMark, store.service().equals(ServiceNames.SETTLEMENT));
         worker = host.archiveWorker();
+        watch = host.archiveWatch;
         // What was read back before may be gone, so the log keeps what it has until that has been read back again.
         scrubber = new ArchiveScrubber(host, store, archive, guard, worker, () -> archived = 0);
     }
@@ -64,7 +66,7 @@ final class Archiver {
     }
 
     void report(Log log, Vitals out) {
-        out.add(Vital.ARCHIVE_FAILING, store.service(), failing);
+        out.add(Vital.ARCHIVE_FAILING, store.service(), failing || watch.isHung());
         out.add(Vital.ARCHIVE_DAMAGED, store.service(), scrubber.hasGap());
         int waiting = log.segments()
                 .starts()
@@ -75,7 +77,7 @@ final class Archiver {
 
     /** For a log that is whole. */
     Wholeness wholeness(Log log) {
-        if (away || scrubber.isLacking()) {
+        if (away || watch.isHung() || scrubber.isLacking()) {
             return Wholeness.ARCHIVE_HOLE;
         }
         if (scrubber.verified() < log.start()) {

@@ -196,7 +196,7 @@ final class CopyServer {
             return;
         }
         Store<?> store = source.store();
-        store.verify(damage -> store.verifyArchive(
-                gap -> answer.accept(new Encoder().text(damage).text(gap))));
+        store.verify(damage -> store.verifyArchive(host.archiveWatch.unlessHung(
+                gap -> answer.accept(new Encoder().text(damage).text(gap)))));
     }
 }

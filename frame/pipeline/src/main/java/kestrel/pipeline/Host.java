@@ -36,7 +36,6 @@ public final class Host {
     private static final int LOADERS = 4;
     private static final int MOST_SCRUB_HURRY = 16;
     private static final int URGENT_SCRUB_SECONDS = 5;
-    private static final long WATCH_ARCHIVE_NANOS = 500_000_000;
 
     private final Mesh mesh;
     private final Folder data;
@@ -53,6 +52,7 @@ public final class Host {
     private final Throttle urgentScrubPace;
     final long[] denials = new long[Reason.values().length];
     public final ArchiveVisits archiveVisits;
+    public final ArchiveWatch archiveWatch;
     public final StageMarks stageMarks;
     public final Worker writeWorker;
     final Worker upkeepWorker;
@@ -62,6 +62,7 @@ public final class Host {
     final SequencedSet<SnapshotSchedule> snapshotQueue = new LinkedHashSet<>();
     private @Nullable Worker archiveWorker;
     private long watchArchiveAt;
+    private boolean lookingForMount;
     private int loads;
     private long diskBytes;
     private long snapshotStallNanos;
@@ -81,6 +82,7 @@ public final class Host {
     /** @param archived the archive's folder for the log that this process may keep there */
     public Host(Mesh mesh, Folder data, Folder archived) {
         archiveVisits = new ArchiveVisits(data, archived, mesh.self());
+        archiveWatch = new ArchiveWatch(mesh.platform());
         this.mesh = mesh;
         this.data = data;
         upstreams = new Upstreams(mesh);
@@ -261,20 +263,22 @@ public final class Host {
         archiveWorker().submit(archiveVisits::onStart, () -> {});
     }
 
-    /** Call it at least once a second. */
+    /** Call it several times a second. */
     public void watchArchive(long nowNanos) {
-        if (nowNanos >= watchArchiveAt) {
-            watchArchiveAt = Agent.IDLE;
-            archiveWorker()
-                    .submit(
-                            archiveVisits::watch,
-                            () -> watchArchiveAt = platform().nanos() + WATCH_ARCHIVE_NANOS);
+        if (nowNanos < watchArchiveAt) {
+            return;
+        }
+        watchArchiveAt = nowNanos + ArchiveWatch.TICK_NANOS;
+        archiveWatch.tick();
+        if (!lookingForMount) {
+            lookingForMount = true;
+            archiveWorker().submit(archiveVisits::watch, () -> lookingForMount = false);
         }
     }
 
     Worker archiveWorker() {
         if (archiveWorker == null) {
-            archiveWorker = platform().newWorker("archive");
+            archiveWorker = archiveWatch.newWorker("archive");
         }
         return archiveWorker;
     }

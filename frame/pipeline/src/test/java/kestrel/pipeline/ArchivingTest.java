@@ -1,5 +1,11 @@
 package kestrel.pipeline;
 
+import kestrel.protocol.Encoder;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.health.Damage;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.time.Duration;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,6 +109,26 @@ class ArchivingTest {
         assertThat(ofA.isMounted()).isTrue();
         assertThat(twins).allMatch(twin -> twin.status().start() == 0);
         assertThat(ofA.list("")).isEmpty();
+    }
+
+    @Test
+    void anArchiveThatHangsIsNotWholeAndItsAuditEnds() {
+        start(false);
+        record();
+        awaitTrimming();
+        ofA.syncTakesUpTo(Duration.ofMinutes(4));
+        record();
+        List<String> verdicts = new ArrayList<>();
+        rig.world.host("b").post(() -> twins.getLast().link("a").call(MessageType.VERIFY, new Encoder().text(ServiceNames.SETTLEMENT), answer ->
+                verdicts.addAll(List.of(Objects.requireNonNull(answer).text(), answer.text()))));
+
+        rig.runMillis(40_000);
+        assertThat(verdicts).containsExactly("", Damage.UNREACHABLE);
+        assertThat(twins.getFirst().status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
+
+        ofA.syncTakesUpTo(Duration.ofMillis(1));
+        rig.runMillis(Duration.ofMinutes(40).toMillis());
+        awaitTrimming();
     }
 
     @Test

@@ -73,7 +73,7 @@ final class LogShipper {
     LogShipper(Host host, ArchiveTail archive, List<String> peers) {
         this.host = host;
         this.archive = archive;
-        worker = host.platform().newWorker("shipper");
+        worker = host.archiveWatch.newWorker("shipper");
         scrubber = new ShippedScrubber(host, archive, worker, peers);
         paceNanos = archive.growsInPlace() ? FOLDER_PACE_NANOS : BUCKET_PACE_NANOS;
         keepsAll = host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) != 0;
@@ -86,7 +86,7 @@ final class LogShipper {
     /** An archive of the whole log has the same figures of its own. */
     void report(String service, Vitals out) {
         if (!keepsAll && !backups.isEmpty()) {
-            out.add(Vital.ARCHIVE_FAILING, service, failing);
+            out.add(Vital.ARCHIVE_FAILING, service, failing || host.archiveWatch.isHung());
             out.add(Vital.ARCHIVE_DAMAGED, service, scrubber.hasGap());
         }
     }
@@ -103,7 +103,7 @@ final class LogShipper {
         if (backups.isEmpty() || backups.getLast() >= settled) {
             return Wholeness.WHOLE;
         }
-        if (failing || scrubber.hasGap()) {
+        if (failing || host.archiveWatch.isHung() || scrubber.hasGap()) {
             return Wholeness.ARCHIVE_HOLE;
         }
         return scrubber.hasReadFrom(backups.getLast()) && !isOvertaken(log)
@@ -118,7 +118,8 @@ final class LogShipper {
 
     /** Reads all that follows the last backup in the archive, and describes where that fails; an empty text means nowhere. */
     void verify(Consumer<String> done) {
-        if (failing) {
+        // The first try may be one that hangs.
+        if (failing || (busy && shipped == null)) {
             auditors.add(done);
         } else if (backups.isEmpty() || shipped == null) {
             done.accept("");

@@ -1,5 +1,8 @@
 package kestrel.replication;
 
+import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.Upkeep;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import kestrel.simworld.SimDisk;
 import kestrel.protocol.Encoder;
@@ -22,10 +25,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogShipperTest {
-    private record Shipping(LogShipper shipper, Log log, boolean logIsWhole) implements Agent {
+    private record Shipping(Host host, LogShipper shipper, Log log, boolean logIsWhole) implements Agent {
         @Override
         public long step(long nowNanos) {
-            return shipper.step(nowNanos, log, log.end(), logIsWhole);
+            host.watchArchive(nowNanos);
+            return Math.min(Upkeep.nextTick(nowNanos), shipper.step(nowNanos, log, log.end(), logIsWhole));
         }
     }
 
@@ -45,7 +49,7 @@ class LogShipperTest {
                     host.readWorker);
             LogShipper shipper = new LogShipper(host, new ArchiveTail(host.folder("archive"), "a"), List.of("b"));
             shipper.onBackups(List.of(100L));
-            return new Shipping(shipper, log, logIsWhole);
+            return new Shipping(host, shipper, log, logIsWhole);
         });
         trio.runSeconds(3);
 
@@ -66,6 +70,20 @@ class LogShipperTest {
         assertThat(verify(trio, shipping)).isEmpty();
     }
 
+    @Test
+    void anArchiveThatHangsIsFailing() {
+        Trio trio = new Trio();
+        SimDisk storage = trio.host("a").disk("archive");
+        storage.syncTakesUpTo(Duration.ofHours(1));
+        Shipping shipping = ship(trio, storage);
+        trio.runSeconds(40);
+
+        Vitals vitals = new Vitals();
+        shipping.shipper().report("funds-0", vitals);
+        assertThat(vitals.sum(Vital.ARCHIVE_FAILING)).isPositive();
+        assertThat(shipping.shipper().wholeness(shipping.log(), shipping.log().end())).isEqualTo(Wholeness.ARCHIVE_HOLE);
+    }
+
     private static Shipping ship(Trio trio, SimDisk storage) {
         Shipping shipping = trio.host("a").start(platform -> {
             Host host = new Host(new Mesh(platform, Trio.SPEC, "a"), trio.host("a").disk());
@@ -73,7 +91,7 @@ class LogShipperTest {
             Log log = Log.open(new Segments(host.folder("new")), Cursor.START, new LogOptions(512, 512, 0), host.writeWorker, host.readWorker);
             LogShipper shipper = new LogShipper(host, new ArchiveTail(new Folder(storage, "funds-0", 1), "a"), List.of("b"));
             shipper.onBackups(List.of(0L));
-            return new Shipping(shipper, log, true);
+            return new Shipping(host, shipper, log, true);
         });
         trio.runSeconds(3);
         return shipping;

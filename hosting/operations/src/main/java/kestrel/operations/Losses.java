@@ -1,5 +1,8 @@
 package kestrel.operations;
 
+import kestrel.protocol.Removal;
+import kestrel.protocol.Action;
+import java.util.Set;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +54,8 @@ public final class Losses {
 
     public static final String HEADER =
             Arrays.stream(Column.values()).map(Words::of).collect(Collectors.joining(","));
+
+    private static final Set<Removal> BY_TIME = Set.of(Removal.EXPIRY, Removal.EXPIRY_TIMER, Removal.DISCONNECT);
 
     private final Markets markets;
     private final List<List<Object>> rows = new ArrayList<>();
@@ -135,6 +140,10 @@ public final class Losses {
     }
 
     private void addRequest(long stamp, Request request) {
+        // Sound partitions go on making these, and a restore cancels every order anyway.
+        if (request.action == Action.REMOVE && BY_TIME.contains(request.removal)) {
+            return;
+        }
         Map<Column, Object> row = new EnumMap<>(Column.class);
         row.put(Column.ACCOUNT, request.account);
         row.put(Column.CLIENT_ORDER_ID, request.clientOrderId);

@@ -1,15 +1,15 @@
 package kestrel.history;
 
-import kestrel.pipeline.ArchiveWatch;
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Segments;
+import kestrel.pipeline.ArchiveWatch;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
@@ -107,7 +107,8 @@ public final class Historian implements Agent {
         }
         if (searcher != null && searcher.isHung()) {
             Stream.concat(running.stream(), waiting.stream())
-                    .forEach(asked -> asked.answer.accept(new Encoder().code(Answer.FAILED).text("its archive does not answer")));
+                    .forEach(asked -> asked.answer.accept(
+                            new Encoder().code(Answer.FAILED).text("its archive does not answer")));
             running.clear();
             waiting.clear();
         }

@@ -32,7 +32,10 @@ final class Inputs {
         for (Wiring.Input input : wired(Math.max(firstCount, from.inputs().size()))) {
             List<String> copies = wiring.forCatchingUp(index, input.copies());
             Cursor cursor = from.input(streams.size());
-            streams.add(inDoubt ? host.upstreams().openClaimed(input.stream(), copies, cursor) : host.upstreams().open(input.stream(), copies, cursor));
+            streams.add(
+                    inDoubt
+                            ? host.upstreams().openClaimed(input.stream(), copies, cursor)
+                            : host.upstreams().open(input.stream(), copies, cursor));
         }
         merge = new Merge(streams, wiring.firstInput(index));
         if (!wiring.isSettlement(index)) {

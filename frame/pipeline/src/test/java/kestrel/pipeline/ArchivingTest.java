@@ -1,11 +1,5 @@
 package kestrel.pipeline;
 
-import kestrel.protocol.Encoder;
-import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.health.Damage;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.time.Duration;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,18 +7,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
+import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Disk;
+import kestrel.protocol.Encoder;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,8 +119,16 @@ class ArchivingTest {
         ofA.syncTakesUpTo(Duration.ofMinutes(4));
         record();
         List<String> verdicts = new ArrayList<>();
-        rig.world.host("b").post(() -> twins.getLast().link("a").call(MessageType.VERIFY, new Encoder().text(ServiceNames.SETTLEMENT), answer ->
-                verdicts.addAll(List.of(Objects.requireNonNull(answer).text(), answer.text()))));
+        rig.await(() -> twins.getLast().link("a").isOpen());
+        rig.world
+                .host("b")
+                .post(() -> twins.getLast()
+                        .link("a")
+                        .call(
+                                MessageType.VERIFY,
+                                new Encoder().text(ServiceNames.SETTLEMENT),
+                                answer -> verdicts.addAll(
+                                        List.of(Objects.requireNonNull(answer).text(), answer.text()))));
 
         rig.runMillis(40_000);
         assertThat(verdicts).containsExactly("", Damage.UNREACHABLE);

@@ -1,9 +1,9 @@
 package kestrel.pipeline;
 
-import java.util.stream.LongStream;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class GarbageTest {

@@ -1,10 +1,9 @@
 package kestrel.pipeline;
 
-import kestrel.state.RecordTable;
-import java.util.stream.IntStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
@@ -22,6 +21,7 @@ import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.Memory;
+import kestrel.state.RecordTable;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 

@@ -1,26 +1,26 @@
 package kestrel.replication;
 
-import kestrel.pipeline.health.Wholeness;
-import kestrel.pipeline.Upkeep;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import kestrel.simworld.SimDisk;
-import kestrel.protocol.Encoder;
-import kestrel.log.Folder;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.log.ArchiveTail;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Segments;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.platform.Agent;
+import kestrel.protocol.Encoder;
+import kestrel.simworld.SimDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -81,15 +81,23 @@ class LogShipperTest {
         Vitals vitals = new Vitals();
         shipping.shipper().report("funds-0", vitals);
         assertThat(vitals.sum(Vital.ARCHIVE_FAILING)).isPositive();
-        assertThat(shipping.shipper().wholeness(shipping.log(), shipping.log().end())).isEqualTo(Wholeness.ARCHIVE_HOLE);
+        assertThat(shipping.shipper().wholeness(shipping.log(), shipping.log().end()))
+                .isEqualTo(Wholeness.ARCHIVE_HOLE);
     }
 
     private static Shipping ship(Trio trio, SimDisk storage) {
         Shipping shipping = trio.host("a").start(platform -> {
-            Host host = new Host(new Mesh(platform, Trio.SPEC, "a"), trio.host("a").disk());
+            Host host =
+                    new Host(new Mesh(platform, Trio.SPEC, "a"), trio.host("a").disk());
             Log.create(host.folder("new"), 1, new Encoder().i64(7));
-            Log log = Log.open(new Segments(host.folder("new")), Cursor.START, new LogOptions(512, 512, 0), host.writeWorker, host.readWorker);
-            LogShipper shipper = new LogShipper(host, new ArchiveTail(new Folder(storage, "funds-0", 1), "a"), List.of("b"));
+            Log log = Log.open(
+                    new Segments(host.folder("new")),
+                    Cursor.START,
+                    new LogOptions(512, 512, 0),
+                    host.writeWorker,
+                    host.readWorker);
+            LogShipper shipper =
+                    new LogShipper(host, new ArchiveTail(new Folder(storage, "funds-0", 1), "a"), List.of("b"));
             shipper.onBackups(List.of(0L));
             return new Shipping(host, shipper, log, true);
         });

@@ -1,9 +1,5 @@
 package kestrel.cluster;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import kestrel.platform.DiskFile;
-import kestrel.platform.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,11 +12,15 @@ import kestrel.log.Folder;
 import kestrel.node.Defect;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.platform.Disk;
+import kestrel.platform.DiskFile;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterFolderTest {
@@ -48,7 +48,8 @@ class ClusterFolderTest {
     @EnabledOnOs(OS.LINUX)
     void whatCannotBeReadInTheArchiveIsDamageForProcessesAndRestores(@TempDir Path path) throws IOException {
         ClusterFolder folder = create(path);
-        Files.createSymbolicLink(Files.createDirectories(folder.archiveDir()).resolve("bad"), Path.of("/proc/self/mem"));
+        Files.createSymbolicLink(
+                Files.createDirectories(folder.archiveDir()).resolve("bad"), Path.of("/proc/self/mem"));
         ArchivePlace place = new ArchivePlace(folder);
         place.noteIn(path);
 

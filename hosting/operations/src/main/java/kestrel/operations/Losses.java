@@ -1,8 +1,5 @@
 package kestrel.operations;
 
-import kestrel.protocol.Removal;
-import kestrel.protocol.Action;
-import java.util.Set;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,12 +7,15 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import kestrel.client.Markets;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;

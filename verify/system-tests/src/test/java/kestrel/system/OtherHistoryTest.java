@@ -138,7 +138,8 @@ class OtherHistoryTest {
             before.trade(2000);
             TestCluster.await(() -> {
                 var log = before.logOf(twin, "shard-0");
-                return log.snapshots().stream().anyMatch(saved -> saved.header().output().position() == log.end());
+                return log.snapshots().stream()
+                        .anyMatch(saved -> saved.header().output().position() == log.end());
             });
             before.succeed("down");
         }
@@ -158,7 +159,11 @@ class OtherHistoryTest {
             restored.handle.processes().start(twin);
             restored.handle.start(others, Duration.ofMinutes(3));
             TestCluster.await(() -> restored.handle.processes().exitCause(twin).isPresent()
-                    || !restored.handle.status(List.of(twin)).getFirst().deadEnds().isEmpty());
+                    || !restored.handle
+                            .status(List.of(twin))
+                            .getFirst()
+                            .deadEnds()
+                            .isEmpty());
 
             assertThat(restored.succeed("trades")).isEqualTo(kept);
             assertThat(isLive(restored, twin)).isFalse();

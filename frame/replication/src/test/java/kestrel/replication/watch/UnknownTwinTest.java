@@ -3,14 +3,15 @@ package kestrel.replication.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Health;
-import kestrel.pipeline.health.Leaders;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.pipeline.health.Sickness;
+import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -33,7 +34,8 @@ import org.junit.jupiter.api.Test;
 /** An earlier release could place a twin on a process that the leader's cluster file lacks. */
 class UnknownTwinTest {
     private static final ClusterSpec LEADERS = spec("known", "spare");
-    private static final Placement PLACEMENT = new Placement(List.of(List.of("removed", "known")));
+    private static final Placement PLACEMENT = new Placement(Collections.nCopies(3, List.of("removed", "known")));
+    private static final List<Integer> ALL = List.of(0, 1, 2);
 
     private record Counting(Mesh mesh, Census census) implements Agent {
         @Override
@@ -54,12 +56,12 @@ class UnknownTwinTest {
     void itsLostTwinIsReplaced() {
         run();
 
-        assertThat(Objects.requireNonNull(plan()).placement().twins()).containsExactly(List.of("removed", "spare"));
+        assertThat(Objects.requireNonNull(plan()).placement().twins()).containsOnly(List.of("removed", "spare"));
     }
 
     @Test
     void itsSickTwinStays() {
-        report("known", List.of(0), Sickness.values()[0]);
+        report("known", ALL, Sickness.FULL_DISK);
         run();
 
         assertThat(plan()).isNull();
@@ -67,21 +69,26 @@ class UnknownTwinTest {
 
     @Test
     void noShardIsIsolatedBesideIt() {
-        report("known", List.of(0), null);
+        report("known", ALL, null);
         run();
 
-        Placement crowded = PLACEMENT.withTwins(List.of(List.of("removed", "known"), List.of("known", "removed")));
-        assertThat(Isolation.plan(LEADERS, venue(crowded.withIsolated(List.of(0))), leader.census())).isNull();
+        assertThat(Isolation.plan(LEADERS, venue(PLACEMENT.withIsolated(List.of(0))), leader.census()))
+                .isNull();
     }
 
     private void run() {
-        report("removed", List.of(0), null);
+        report("removed", ALL, null);
         report("spare", List.of(), null);
-        world.runFor(Duration.ofNanos(2 * (Tuning.DEFAULT.nanos(Setting.REPLACE_TWIN_MS) + Suspicion.FIRST_HOLD_NANOS)));
+        world.runFor(
+                Duration.ofNanos(2 * (Tuning.DEFAULT.nanos(Setting.REPLACE_TWIN_MS) + Suspicion.FIRST_HOLD_NANOS)));
     }
 
     private @Nullable Venue plan() {
-        return TwinReplacement.plan(LEADERS, venue(PLACEMENT), leader.census(), leader.mesh().platform().nanos());
+        return TwinReplacement.plan(
+                LEADERS,
+                venue(PLACEMENT),
+                leader.census(),
+                leader.mesh().platform().nanos());
     }
 
     private void report(String process, List<Integer> whole, @Nullable Sickness sickness) {
@@ -103,7 +110,12 @@ class UnknownTwinTest {
     }
 
     private static ClusterSpec spec(String... matching) {
-        Stream<ProcessSpec> others = Stream.of(matching).map(name -> new ProcessSpec(name, Role.MATCHING, new Address(name, 1), 0, null));
-        return new ClusterSpec(1, "secret", Stream.concat(Trio.SPEC.processes().stream(), others).toList(), Tuning.DEFAULT);
+        Stream<ProcessSpec> others =
+                Stream.of(matching).map(name -> new ProcessSpec(name, Role.MATCHING, new Address(name, 1), 0, null));
+        return new ClusterSpec(
+                1,
+                "secret",
+                Stream.concat(Trio.SPEC.processes().stream(), others).toList(),
+                Tuning.DEFAULT);
     }
 }

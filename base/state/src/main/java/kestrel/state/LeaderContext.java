@@ -56,6 +56,11 @@ public interface LeaderContext {
         return Heaps.UNKNOWN;
     }
 
+    /** For the first partition: whether another is known to have committed this version of the venue, or a later one. */
+    default boolean hasTaken(int partition, long venueVersion) {
+        return true;
+    }
+
     /** What this member may hold on its disk. */
     default long diskBudgetBytes() {
         return Long.MAX_VALUE;

@@ -163,6 +163,11 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public boolean hasTaken(int partition, long venueVersion) {
+        return round.takenVersions.getOrDefault(partition, -1L) >= venueVersion;
+    }
+
+    @Override
     public long diskBudgetBytes() {
         return diskBudgetBytes;
     }

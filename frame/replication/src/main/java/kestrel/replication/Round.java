@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.util.BitSet;
+import java.util.Map;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
@@ -46,6 +47,7 @@ final class Round {
     boolean hurried;
 
     Heaps heaps = Heaps.UNKNOWN;
+    Map<Integer, Long> takenVersions = Map.of();
 
     @Nullable
     Reason pressure;

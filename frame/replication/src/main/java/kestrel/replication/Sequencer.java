@@ -66,6 +66,7 @@ final class Sequencer {
     private final Feedback feedback;
     private final ToldResults told;
     private final Thrift thrift;
+    private final VenueEcho echo;
     private final Rations rations = new Rations();
     private final long gapNanos;
 
@@ -120,6 +121,7 @@ final class Sequencer {
         decidedVenue = Objects.requireNonNull(state.venue());
         wiring = new Wiring(group.host.mesh().spec(), decidedVenue);
         thrift = new Thrift(log.log.end(), group.host.platform().nanos());
+        echo = new VenueEcho(group.partition, leaders);
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
         demandTenures = new long[wiring.partitions()];
@@ -212,6 +214,7 @@ final class Sequencer {
         }
         replies.release(log.commit());
         sendDemand();
+        echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
     }
 
     /** The rest of a turn. */
@@ -407,6 +410,7 @@ final class Sequencer {
         round.committedStamp = log.commitStamp();
         round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
+        round.takenVersions = leaders.takenVersions();
         round.matchingStalled = census.isMatchingStalled();
         census.copyLive(round.liveShards);
         replies.findCongested(round.congestedOrigins);

@@ -1,6 +1,7 @@
 package kestrel.pipeline.mesh;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class Leaders {
     private Runnable venueListener = () -> {};
     private boolean needsEveryPartition;
     private List<Relocation> relocations = List.of();
+    private Map<Integer, Long> takenVersions = Map.of();
 
     private static final class Member {
         final int partition;
@@ -57,6 +59,11 @@ public final class Leaders {
         mesh.on(
                 MessageType.RELOCATIONS,
                 (_, message) -> message.list(Relocation::read).forEach(this::relocate));
+        mesh.on(MessageType.VENUE_TAKEN, (_, message) -> {
+            Map<Integer, Long> next = new HashMap<>(takenVersions);
+            next.merge(message.count(), message.varint(), Math::max);
+            takenVersions = Map.copyOf(next);
+        });
         mesh.on(MessageType.VENUE, (_, message) -> offer(message.i64(), Venue.read(message)));
     }
 
@@ -103,6 +110,11 @@ public final class Leaders {
     /** A stamp at or after that of the batch which logged {@link #venue}. */
     public long venueStamp() {
         return venueStamp;
+    }
+
+    /** By partition, a version of the venue that it has committed. Only a leader of the first is told. The map never changes. */
+    public Map<Integer, Long> takenVersions() {
+        return takenVersions;
     }
 
     /** For a process, which must stop rather than work without a partition that its cluster file lacks. */

@@ -96,5 +96,7 @@ public enum MessageType {
     /** Asks a gateway which logs it reaches. One that lacks funds names none. */
     ASK_REACH,
     /** Asks how far the shards' logs have ever reached in a process, or in all that a funds member has fed. */
-    ASK_RESULTS_END
+    ASK_RESULTS_END,
+    /** From a partition's leader to the first one's: its partition, and the version of the venue that it has committed. */
+    VENUE_TAKEN
 }

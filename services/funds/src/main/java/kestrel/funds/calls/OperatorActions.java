@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
@@ -27,6 +28,7 @@ import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetAside;
+import kestrel.protocol.operate.SetFrozen;
 import kestrel.state.LeaderContext;
 
 /** Decides operators' actions, even under pressure, since that is when they are needed. A "no" is logged too, so that a late copy cannot succeed. */
@@ -40,6 +42,8 @@ public final class OperatorActions {
     private final Outbox outbox;
     private final Consumer<Venue> configure;
     private final ReversalSteps reversals;
+    /** Every account that is frozen has been so since this version of the venue. */
+    private long frozenSince;
 
     public OperatorActions(
             FundsState state,
@@ -54,6 +58,8 @@ public final class OperatorActions {
         this.recorder = recorder;
         this.outbox = outbox;
         this.configure = configure;
+        Venue venue = state.venue();
+        frozenSince = venue == null ? 0 : venue.version();
     }
 
     public void operate(Caller caller, Envelope sender, Call.Operate call) {
@@ -108,9 +114,14 @@ public final class OperatorActions {
         }
     }
 
-    /** Throws {@link Declined} before it changes anything. */
+    /** Throws {@link Declined}, or leaves the action undecided, before it changes anything. */
     private long carryOut(Key key, Operation operation, Venue venue) {
         Venue next = RetiredKeys.dropOldest(venue, operation.applyTo(venue));
+        if (operation instanceof SetFrozen set
+                && next.frozen().size() < venue.frozen().size()
+                && !hasHeardOfFreeze(venue, set.account())) {
+            return Decisions.UNDECIDED;
+        }
         if (operation instanceof IssueKey(Key issued)) {
             Declined.unless(
                     !state.retiredKeys.holds(Envelope.keyTagOf(issued)),
@@ -137,10 +148,18 @@ public final class OperatorActions {
                     fromStamp > state.lanes.appliedStamp(shard), "shard " + shard + " has already got past that batch");
         }
         next = next.nextVersion();
+        frozenSince = next.frozen().size() > venue.frozen().size() ? next.version() : frozenSince;
         configure.accept(next);
         recorder.operate(new Operated(
                 key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
         return next.version();
+    }
+
+    /** A partition takes only the latest version, and would never cancel for a freeze that had been lifted by then. */
+    private boolean hasHeardOfFreeze(Venue venue, long account) {
+        return Stream.of(venue.listing(), venue.ownership())
+                .map(listing -> listing.partitionOf(account))
+                .allMatch(owner -> owner == state.partition || context.hasTaken(owner, frozenSince));
     }
 
     private static int bytes(Venue venue) {

@@ -1,0 +1,35 @@
+package kestrel.replication;
+
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
+
+/** Tells the first partition's leader which version of the venue this partition has committed, since it may skip any that it has not. */
+final class VenueEcho {
+    private final int partition;
+    private final Leaders leaders;
+    private long logged = -1;
+    private long loggedUpTo;
+    private long sent = -1;
+    private long sentInTenure;
+
+    VenueEcho(int partition, Leaders leaders) {
+        this.partition = partition;
+        this.leaders = leaders;
+    }
+
+    /** The log has that version within its present end. */
+    void step(long version, long end, long commit) {
+        if (version != logged) {
+            logged = version;
+            loggedUpTo = end;
+        }
+        Link first = partition == 0 ? null : leaders.leader(0);
+        if (first != null && commit >= loggedUpTo && (sent != logged || sentInTenure != leaders.tenure(0))) {
+            sent = logged;
+            sentInTenure = leaders.tenure(0);
+            first.begin(MessageType.VENUE_TAKEN).varint(partition).varint(sent);
+            first.send();
+        }
+    }
+}

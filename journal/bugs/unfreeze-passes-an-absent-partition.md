@@ -1,0 +1,18 @@
+# A freeze that was lifted while its partition was away cancelled nothing
+
+Found by a model tester that had not written the code, on real processes with two partitions.
+
+**How it showed.** The account's partition had no leader. A freeze and then an unfreeze waited for it, and both said `done` once it was back. The account's order was still open, and traded.
+
+**Cause.** A partition other than the first takes only the latest version of the venue, and [learns of a freeze](quick-unfreeze-keeps-orders.md) by comparing that with its last. It never saw one that began and ended between them.
+
+**Fix.** Each partition's leader tells the first which version it has committed (`VenueEcho`). An unfreeze stays undecided, and is retried, until the account's partition has one from since the last freeze.
+A new leader counts from the version that it starts with. During a split both halves must have it.
+
+By reading, nothing else that a skipped version holds leaves work behind: halts, fees and guards only judge later requests, and a revoked key stays revoked.
+
+**Not taken.** Keeping lifted freezes in the venue. Released clients and stored logs have its layout.
+
+**Cost.** An unfreeze may be undecided for as long as the account's partition is away. Its command waited for that partition before, too. One more message between leaders for each version.
+
+**Test.** `FreezeTest` in the simulator.

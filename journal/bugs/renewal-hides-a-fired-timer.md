@@ -11,7 +11,7 @@
 Answers and the mark are rows of the timers' table, with timeouts that no timer can have, so the log needed no new record.
 Asking first whether the timer runs, and changing it in a second call, was considered. It leaves a stop in doubt, and doubles a start's time.
 
-**Cost.** Two more records in the funds log for each start or stop. A key's answers beyond 8,192 timers in 2 minutes are not kept, and a client of 0.4.0 sends no token.
+**Cost.** Two more records in the funds log for each start or stop. A client of 0.4.0 sends no token.
 
 Its session and call id cannot stand in for one. They are the same in a copy after a reconnect, and in the first call of a program that has restarted from a checkpoint, which is owed the other answer.
 

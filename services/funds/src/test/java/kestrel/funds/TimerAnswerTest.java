@@ -3,6 +3,9 @@ package kestrel.funds;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import kestrel.funds.calls.DisconnectTimers;
+import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
@@ -127,6 +130,32 @@ class TimerAnswerTest extends Story {
         assertThat(client.ask(renewal)).isEqualTo(NOT_RUNNING);
         passMillis(1000);
         assertThat(openIds()).containsExactly(1L);
+    }
+
+    @Test
+    void aStartWhoseAnswerCannotBeKeptIsRefused() {
+        for (long name = 1; name <= 2 * DisconnectTimers.MAX_TIMERS_OF_KEY; name++) {
+            client.call(new AccountCall.CancelAfter(2, ANN, name, 5000, 0, 11));
+            client.call(new AccountCall.CancelAfter(2, ANN, name, 0, 0, 12));
+        }
+        venue.run();
+
+        assertThat(set(5000, 13)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
+        passMillis(121_000);
+        assertThat(List.of(set(5000, 13), set(5000, 13))).containsOnly(NOT_RUNNING);
+    }
+
+    @Test
+    void manyKeysTogetherLeaveATimerAndItsAnswerToOneThatHasNone() {
+        for (int key = 0; key < 64; key++) {
+            FakeClient greedy = new FakeClient(venue, 0, new Key("key" + key, "", Key.Access.TRADE, ANN, ANN), 1);
+            for (long name = 0; name < DisconnectTimers.MAX_TIMERS_OF_KEY; name++) {
+                greedy.call(new AccountCall.CancelAfter(2, ANN, name, 60_000, 0, 11));
+            }
+            venue.run();
+        }
+
+        assertThat(List.of(set(5000, 13), set(5000, 13))).containsOnly(NOT_RUNNING);
     }
 
     private Reply setLate(long millis, long token) {

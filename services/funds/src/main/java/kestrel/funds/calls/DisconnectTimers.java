@@ -37,6 +37,8 @@ public final class DisconnectTimers {
 
     static final int MAX_TIMERS = 1 << 18;
 
+    private static final int FEW_TIMERS = 64;
+
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** For clients to find a new leader. */
@@ -206,7 +208,8 @@ public final class DisconnectTimers {
             return Reason.UNKNOWN_ACCOUNT;
         }
         if (!running
-                && (timers.size() - answers.size() >= MAX_TIMERS || countsByKey.get(keyTag) >= MAX_TIMERS_OF_KEY)) {
+                && !(hasRoom(timers.size() - answers.size(), countsByKey.get(keyTag), MAX_TIMERS_OF_KEY)
+                        && answers.hasRoomFor(keyTag, call))) {
             return Reason.AT_CAPACITY;
         }
         return throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
@@ -257,6 +260,11 @@ public final class DisconnectTimers {
         unanswered.remove(row);
         untoldStarts.remove(row);
         recorder.stopTimer(row);
+    }
+
+    /** The last sixteenth of the rows is for keys that have few, so that several which have many cannot shut those out. */
+    static boolean hasRoom(int rows, long rowsOfKey, int mostOfKey) {
+        return rows < MAX_TIMERS && rowsOfKey < (rows < MAX_TIMERS / 16 * 15 ? mostOfKey : FEW_TIMERS);
     }
 
     static void count(Long2LongHashMap counts, long keyTag, int change) {

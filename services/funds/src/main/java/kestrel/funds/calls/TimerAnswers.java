@@ -53,6 +53,13 @@ final class TimerAnswers {
         return isCopy ? rows.timeoutMillis(row) == CancelTimers.STOPPED : isRunning;
     }
 
+    /** For a start. A stop's answer is always kept, which adds at most one for each timer that ran. */
+    boolean hasRoomFor(long keyTag, AccountCall.CancelAfter call) {
+        return call.token() == 0
+                || find(keyTag, call) != NONE
+                || DisconnectTimers.hasRoom(size, countsByKey.get(keyTag), 2 * DisconnectTimers.MAX_TIMERS_OF_KEY);
+    }
+
     void keep(long keyTag, AccountCall.CancelAfter call, boolean wasRunning) {
         int earlier = find(keyTag, call);
         if (call.token() == 0 || (earlier != NONE && !rows.isAnswer(earlier))) {
@@ -61,12 +68,10 @@ final class TimerAnswers {
         if (earlier != NONE) {
             drop(earlier);
         }
-        if (size < DisconnectTimers.MAX_TIMERS && countsByKey.get(keyTag) < 2 * DisconnectTimers.MAX_TIMERS_OF_KEY) {
-            long kind = wasRunning ? CancelTimers.STOPPED : CancelTimers.STARTED;
-            int row = recorder.startTimer(keyTag, call.name() ^ OF_ANSWER, call.account(), kind);
-            recorder.bindTimer(row, call.token());
-            track(row);
-        }
+        long kind = wasRunning ? CancelTimers.STOPPED : CancelTimers.STARTED;
+        int row = recorder.startTimer(keyTag, call.name() ^ OF_ANSWER, call.account(), kind);
+        recorder.bindTimer(row, call.token());
+        track(row);
     }
 
     void dropExpired(int most) {

@@ -22,7 +22,7 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Passes all that a venue can hold back and forth, at any price, while each stage lags. No machine may throw. */
 class ExtremeAmountsTest {
@@ -30,6 +30,8 @@ class ExtremeAmountsTest {
     private static final int STEPS = 3000;
     private static final int ASSETS = 3;
     private static final long LOT = 1L << 20;
+    /** So few orders, accounts, balances, answers, batches and waiting requests that runs meet each limit. */
+    private static final Limits TINY = new Limits(16, 3, 10, 2, 256, 8, 8, 16, Limits.DEFAULT.waitNanos());
     /** ETH is cheap, so that all of it can change hands many times. */
     private static final List<Pair> PAIRS = List.of(
             new Pair(0, "ETH-USD", ETH, USD, LOT, 1, 0, 0, 1000, 0),
@@ -72,12 +74,12 @@ class ExtremeAmountsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void everyBalanceEndsAsInTheLedger(int partitions) {
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void everyBalanceEndsAsInTheLedger(int partitions, boolean fillsTables) {
         long trades = 0;
         for (long seed = 1; seed <= SEEDS; seed++) {
             try {
-                trades += new Run(partitions, seed).run();
+                trades += new Run(partitions, fillsTables ? TINY : Limits.DEFAULT, seed).run();
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed, e);
             }
@@ -93,11 +95,11 @@ class ExtremeAmountsTest {
         private final List<Request> orders = new ArrayList<>();
         private long lastId;
 
-        Run(int partitions, long seed) {
+        Run(int partitions, Limits limits, long seed) {
             this.partitions = partitions;
             random = new SplittableRandom(seed);
             accounts = 2 + random.nextInt(2);
-            venue = new FakeVenue(partitions, Limits.DEFAULT, PAIRS);
+            venue = new FakeVenue(partitions, limits, PAIRS);
             for (int partition = 0; partition < partitions; partition++) {
                 FakeClient.attached(venue, partition, OPERATOR, 1).onReply = Run::checkRead;
             }

@@ -114,14 +114,36 @@ class ExtremeAmountsTest {
         long run() {
             for (int i = 0; i < STEPS; i++) {
                 step(random.nextInt(partitions), random.nextInt(SHARDS), 1L + random.nextInt(accounts));
+                returnIfSentBack();
             }
             venue.run();
             venue.clients.forEach(FakeClient::reattach);
+            do {
+                venue.run();
+            } while (returnIfSentBack());
             venue.assertConsistent();
             venue.clients.forEach(client -> assertThat(client.unanswered).isEmpty());
             return venue.listing.pairs().stream()
                     .mapToLong(pair -> venue.settlement.lastTradeSeq(pair.id()))
                     .sum();
+        }
+
+        /** As a client does when funds is short of room for its answers. */
+        private boolean returnIfSentBack() {
+            boolean any = false;
+            for (FakeClient client : venue.clients) {
+                if (client.replies.stream()
+                        .anyMatch(reply -> reply instanceof Reply.Attached told
+                                && told.epoch() == client.epoch
+                                && told.status() == Reply.Attached.Status.NOT_ATTACHED)) {
+                    client.answeredUpTo =
+                            (client.unanswered.isEmpty() ? client.nextNumber : client.unanswered.firstKey()) - 1;
+                    client.reattach();
+                    any = true;
+                }
+                client.replies.clear();
+            }
+            return any;
         }
 
         private void step(int partition, int shard, long account) {

@@ -6,6 +6,6 @@ import java.util.Map;
  * A process that has shards. Each keeps the memory of its largest book, so together they can fill it with few orders open.
  *
  * @param heapBytes what its shards may use
- * @param places by shard, the most orders that have rested there at once
+ * @param places by shard
  */
-public record BookHolder(long heapBytes, Map<Integer, Long> places) {}
+public record BookHolder(long heapBytes, Map<Integer, BookPlaces> places) {}

@@ -19,6 +19,11 @@ public final class Deadlines {
         heap = memory.newArray();
     }
 
+    /** The most that it has held. */
+    public int places() {
+        return records.slotLimit() - 1;
+    }
+
     public boolean isDue(long now) {
         return records.size() > 0 && dueAt(1) <= now;
     }

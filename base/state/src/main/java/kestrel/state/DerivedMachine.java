@@ -32,9 +32,8 @@ public interface DerivedMachine extends StateMachine {
         return null;
     }
 
-    /** The most orders that have rested on a shard at once, whose memory it keeps. */
-    default int orderPlaces() {
-        return 0;
+    default BookPlaces orderPlaces() {
+        return BookPlaces.NONE;
     }
 
     /** Gives a shard every stamp from which it has been set aside, before it is given the input with that stamp. */

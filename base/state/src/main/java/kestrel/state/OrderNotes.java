@@ -33,6 +33,11 @@ public final class OrderNotes {
         return notes.size();
     }
 
+    /** The most that it has held. */
+    public int places() {
+        return notes.slotLimit() - 1;
+    }
+
     public int find(long account, long clientOrderId) {
         return notes.find(account, clientOrderId);
     }

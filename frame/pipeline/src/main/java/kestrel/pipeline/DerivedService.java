@@ -26,6 +26,7 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
+import kestrel.state.BookPlaces;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
@@ -169,8 +170,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     /** See {@link DerivedMachine#orderPlaces}. */
-    public int orderPlaces() {
-        return run == null ? 0 : run.orderPlaces();
+    public BookPlaces orderPlaces() {
+        return run == null ? BookPlaces.NONE : run.orderPlaces();
     }
 
     /** A running total of the input taken, which starts again with each snapshot loaded. */
@@ -313,7 +314,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long appliedBytes;
         long takenWatermark;
         long knownStateBytes;
-        private int knownPlaces;
+        private BookPlaces knownPlaces = BookPlaces.NONE;
         boolean live;
         boolean awaited = true;
         long tickAt;
@@ -408,7 +409,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
         }
 
-        int orderPlaces() {
+        BookPlaces orderPlaces() {
             knownPlaces = piece.isLent() ? knownPlaces : machine.orderPlaces();
             return knownPlaces;
         }

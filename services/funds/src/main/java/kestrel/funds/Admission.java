@@ -273,7 +273,7 @@ final class Admission {
         return state.shares.allowsOrder(
                         key.keyTag, state.orders.size(), capacity.limits().openOrders())
                 && (!order.tif.canRest()
-                        || capacity.books().allowsOrder(state.pair(order.pair).shard(), state))
+                        || capacity.books().allowsOrder(state.pair(order.pair).shard(), isNoted(order), state))
                 && (state.balances.size() < capacity.limits().balances()
                         || state.balances.find(
                                         order.account, state.pair(order.pair).receivedAsset(order.side))

@@ -3,6 +3,7 @@ package kestrel.funds;
 import java.util.Arrays;
 import java.util.List;
 import kestrel.state.BookHolder;
+import kestrel.state.BookPlaces;
 import kestrel.state.Heaps;
 
 /** Lets a shard use again the places for orders that it has, and make more only while each process that holds it has room. */
@@ -12,54 +13,66 @@ final class BookRoom {
 
     /** One partition's part of a process. */
     @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
-    private record Part(long mostPlaces, int[] shards, long[] places) {
+    private record Part(long mostBytes, int[] shards, BookPlaces[] places) {
         static Part of(BookHolder holder, int partitions) {
-            long most = Limits.restingOrders(holder.heapBytes()) / partitions;
+            long most = (long) Limits.room(holder.heapBytes()) / partitions;
             int[] shards = holder.places().keySet().stream()
                     .mapToInt(Integer::intValue)
                     .toArray();
-            long[] places = new long[shards.length];
+            BookPlaces[] places = new BookPlaces[shards.length];
             for (int i = 0; i < shards.length; i++) {
-                places[i] = Math.max(
-                        holder.places().getOrDefault(shards[i], 0L) / partitions, most / KEPT_PART / shards.length);
+                BookPlaces made = holder.places().getOrDefault(shards[i], BookPlaces.NONE);
+                long kept = most / KEPT_PART / shards.length / bytes(1, 1);
+                places[i] = new BookPlaces(made.orders() / partitions, made.notes() / partitions)
+                        .max(new BookPlaces(kept, kept));
             }
             return new Part(most, shards, places);
         }
 
-        long unmade() {
-            return mostPlaces - Arrays.stream(places).sum();
+        long unusedBytes() {
+            return mostBytes
+                    - Arrays.stream(places)
+                            .mapToLong(made -> bytes(made.orders(), made.notes()))
+                            .sum();
         }
 
-        boolean allows(int shard, FundsState state) {
+        boolean allows(int shard, boolean noted, FundsState state) {
             long needed = 0;
             boolean grows = false;
             for (int i = 0; i < shards.length; i++) {
-                int open = state.ordersOn(shards[i]);
-                grows |= shards[i] == shard && open >= places[i];
-                needed += Math.max(places[i], open);
+                boolean own = shards[i] == shard;
+                long orders = state.ordersOn(shards[i]) + (own ? 1L : 0);
+                long notes = state.notesOn(shards[i]) + (own && noted ? 1L : 0);
+                grows |= own && (orders > places[i].orders() || (noted && notes > places[i].notes()));
+                needed += bytes(Math.max(places[i].orders(), orders), Math.max(places[i].notes(), notes));
             }
-            return !grows || needed < mostPlaces;
+            return !grows || needed <= mostBytes;
         }
     }
 
     private final List<Part> parts;
-    private final long leastUnmade;
+    private final long leastUnusedBytes;
 
     BookRoom(Heaps heaps) {
         parts = heaps.bookHolders().stream()
                 .map(holder -> Part.of(holder, heaps.partitions()))
                 .toList();
-        leastUnmade = parts.stream().mapToLong(Part::unmade).min().orElse(Long.MAX_VALUE);
+        leastUnusedBytes = parts.stream().mapToLong(Part::unusedBytes).min().orElse(Long.MAX_VALUE);
     }
 
-    boolean allowsOrder(int shard, FundsState state) {
-        if (state.orders.size() >= leastUnmade) {
+    /** A {@code noted} order is tracked or expires. */
+    boolean allowsOrder(int shard, boolean noted, FundsState state) {
+        if (bytes(state.orders.size() + 1L, state.notes.size() + 1L) > leastUnusedBytes) {
             for (Part part : parts) {
-                if (!part.allows(shard, state)) {
+                if (!part.allows(shard, noted, state)) {
                     return false;
                 }
             }
         }
         return true;
+    }
+
+    private static long bytes(long orders, long notes) {
+        return orders * Limits.RESTING_ORDER_BYTES + notes * Limits.NOTE_BYTES;
     }
 }

@@ -92,6 +92,8 @@ public final class FundsState {
     /** By shard. It is no part of the replicated state. */
     private int[] orderCounts = {};
 
+    private int[] noteCounts = {};
+
     /** Until its fork, a new partition repeats the log of the one that it is split from, and so acts for that one. */
     private int actsFor;
 
@@ -205,6 +207,11 @@ public final class FundsState {
         return orderCounts[shard];
     }
 
+    /** Of those, the ones that are tracked or expire. */
+    int notesOn(int shard) {
+        return noteCounts[shard];
+    }
+
     Pair pairOf(int order) {
         return pairs[orders.pair(order)];
     }
@@ -232,9 +239,11 @@ public final class FundsState {
                 .toArray();
         if (orderCounts.length == 0) {
             orderCounts = new int[listing.shards()];
+            noteCounts = new int[listing.shards()];
             for (int order = 1; order < orders.slotLimit(); order++) {
                 if (orders.inUse(order)) {
                     orderCounts[pairOf(order).shard()]++;
+                    noteCounts[pairOf(order).shard()] += orders.hasNote(order) ? 1 : 0;
                 }
             }
         }
@@ -380,6 +389,7 @@ public final class FundsState {
         shares.onEnded(order, noted);
         if (noted) {
             notes.remove(noteOf(order));
+            noteCounts[pairOf(order).shard()]--;
             dropExpiry(order);
         }
         if (orders.hasHadReplace(order)) {
@@ -533,6 +543,7 @@ public final class FundsState {
         }
         if (order != NONE && orders.hasNote(order)) {
             notes.add(request);
+            noteCounts[pairOf(order).shard()]++;
             if (orders.expires(order)) {
                 expiries.set(request.account, request.clientOrderId, request.options.expiresAt());
             }

@@ -43,7 +43,10 @@ public record Limits(
     private static final long LEAST_SPARE_BYTES = 512 << 20;
 
     /** In a shard, with a price level of its own. */
-    private static final int RESTING_ORDER_BYTES = 144;
+    static final int RESTING_ORDER_BYTES = 144;
+
+    /** What an order that is tracked or expires may take beyond a plain one, in funds and again in a shard. */
+    static final int NOTE_BYTES = OrderNotes.BYTES + Deadlines.BYTES;
 
     private static final int SETTLED_BALANCE_BYTES = 56;
 
@@ -87,7 +90,7 @@ public record Limits(
         double settled = room(heaps.settlement()) / heaps.partitions() / SETTLED_BALANCE_BYTES;
         // Each order may yet open a balance by trading.
         double scale = Math.min(1, settled / ((double) own.balances + own.openOrders));
-        long resting = restingOrders(heaps.matching()) / heaps.partitions();
+        long resting = (long) (room(heaps.matching()) / RESTING_ORDER_BYTES) / heaps.partitions();
         return new Limits(
                 (int) Math.min(own.openOrders * scale, (double) resting),
                 own.accounts,
@@ -100,12 +103,8 @@ public record Limits(
                 waitNanos);
     }
 
-    /** How many the shards of a process can hold. */
-    static long restingOrders(long heapBytes) {
-        return (long) (room(heapBytes) / RESTING_ORDER_BYTES);
-    }
-
-    private static double room(long heapBytes) {
+    /** What a process's tables may take. */
+    static double room(long heapBytes) {
         return heapBytes - Math.clamp(LEAST_SPARE_BYTES, heapBytes / SPARE_PART, heapBytes / 2);
     }
 
@@ -131,7 +130,7 @@ public record Limits(
                 + (long) balances * Balances.BALANCE_BYTES
                 + rememberedAnswers * Sessions.ANSWER_BYTES
                 + receiptBytes()
-                + (long) notedOrders() * (OrderNotes.BYTES + Deadlines.BYTES)
+                + (long) notedOrders() * NOTE_BYTES
                 + (long) transferRecords * TransferBatches.BYTES;
     }
 }

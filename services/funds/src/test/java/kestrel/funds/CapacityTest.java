@@ -12,6 +12,7 @@ import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
@@ -19,6 +20,7 @@ import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
 import kestrel.state.BookHolder;
+import kestrel.state.BookPlaces;
 import kestrel.state.Heaps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,7 +146,8 @@ class CapacityTest extends Story {
     /** With room for six resting orders, of which shard 1 has once had four. */
     @Test
     void aShardUsesItsPlacesAgainButMakesNoMoreThanItsProcessHolds() {
-        group.heaps = new Heaps(GIB, 2000, GIB, 1, List.of(new BookHolder(2000, Map.of(0, 0L, 1, 4L))));
+        group.heaps = new Heaps(
+                GIB, 2000, GIB, 1, List.of(new BookHolder(2000, Map.of(0, BookPlaces.NONE, 1, new BookPlaces(4, 0)))));
         venue.run();
         assertThat(answers(buy(1, BTC_USD, 1, 1), buy(2, BTC_USD, 1, 1))).containsOnly("locked 1");
         failOver();
@@ -155,6 +158,25 @@ class CapacityTest extends Story {
         assertThat(answers(buy(5, ETH_USD, 1, 1), buy(6, ETH_USD, 1, 1))).containsOnly("locked 1");
         answers(cancel(7, BTC_USD, 1));
         assertThat(answers(buy(8, BTC_USD, 1, 1))).containsExactly("locked 1");
+    }
+
+    /** With room for 1,000 bytes, of which shard 1 keeps 328 from one order that had a label. */
+    @Test
+    void ordersThatAreTrackedOrExpireTakeMoreOfTheirProcess() {
+        Map<Integer, BookPlaces> places = Map.of(0, BookPlaces.NONE, 1, new BookPlaces(1, 1));
+        group.heaps = new Heaps(GIB, GIB, GIB, 1, List.of(new BookHolder(2000, places)));
+        venue.run();
+        RequestOptions label = RequestOptions.NONE.withLabel("q");
+        RequestOptions expiry = RequestOptions.NONE.withExpiry(1_000_000_000);
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1).with(label), buy(2, BTC_USD, 1, 1).with(expiry)))
+                .containsOnly("locked 1");
+        failOver();
+
+        assertThat(answers(buy(3, BTC_USD, 1, 1))).containsExactly("at_capacity");
+        assertThat(answers(buy(4, ETH_USD, 1, 1).with(label))).containsExactly("locked 1");
+        answers(cancel(5, BTC_USD, 1));
+        assertThat(answers(buy(6, BTC_USD, 1, 1).with(expiry))).containsExactly("locked 1");
     }
 
     private static Status resume(FakeClient of) {

@@ -27,6 +27,10 @@ final class Extras {
         return notes.lookahead();
     }
 
+    int places() {
+        return Math.max(notes.places(), expiries.places());
+    }
+
     void add(Request order, int traits) {
         if (Traits.has(traits, Traits.TRACKED)) {
             notes.add(order);

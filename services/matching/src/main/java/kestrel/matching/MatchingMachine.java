@@ -14,6 +14,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TradeExtract;
+import kestrel.state.BookPlaces;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
@@ -38,6 +39,7 @@ public final class MatchingMachine implements DerivedMachine {
     private final Rules rules;
     private final PairRegistry pairs;
     private final Books books;
+    private final Extras extras;
     private final WorkBudget budget;
     private final Matcher matcher;
     private final Expiries expiries;
@@ -59,7 +61,7 @@ public final class MatchingMachine implements DerivedMachine {
         pairs = new PairRegistry(memory);
         books = new Books(memory);
         budget = new WorkBudget(rules, tradesPerEntry);
-        Extras extras = new Extras(memory);
+        extras = new Extras(memory);
         matcher = new Matcher(pairs, books, extras, new PriceLimits(memory, rules), rules, budget, results);
         expiries = new Expiries(pairs, books, extras, matcher, budget);
         prefetch = new Prefetch(books, extras);
@@ -239,8 +241,8 @@ public final class MatchingMachine implements DerivedMachine {
     }
 
     @Override
-    public int orderPlaces() {
-        return books.places();
+    public BookPlaces orderPlaces() {
+        return new BookPlaces(books.places(), extras.places());
     }
 
     Books books() {

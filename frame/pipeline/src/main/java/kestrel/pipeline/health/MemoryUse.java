@@ -6,6 +6,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.state.BookPlaces;
 
 /**
  * What a process tells the funds members of its memory.
@@ -14,14 +15,21 @@ import kestrel.protocol.Encoder;
  */
 public record MemoryUse(long heapBytes, List<Twin> twins) {
     /** The size of the state at a placement index, and for a shard its {@link kestrel.state.DerivedMachine#orderPlaces}. */
-    public record Twin(int service, long bytes, long places) {
+    public record Twin(int service, long bytes, BookPlaces places) {
         private static final int PRECISE_BITS = 4;
 
         /** So that a growing state makes few reports, bytes are rounded up by at most an eighth, and places down by less. */
-        public static Twin about(int service, long bytes, long places) {
+        public static Twin about(int service, long bytes, BookPlaces places) {
             long step = Math.max(1 << 20, Long.highestOneBit(bytes) >> (PRECISE_BITS - 1));
-            long placesStep = Math.max(1024, Long.highestOneBit(places) >> (PRECISE_BITS + 1));
-            return new Twin(service, Math.ceilDiv(bytes, step) * step, places / placesStep * placesStep);
+            return new Twin(
+                    service,
+                    Math.ceilDiv(bytes, step) * step,
+                    new BookPlaces(roundDown(places.orders()), roundDown(places.notes())));
+        }
+
+        private static long roundDown(long places) {
+            long step = Math.max(1024, Long.highestOneBit(places) >> (PRECISE_BITS + 1));
+            return places / step * step;
         }
     }
 
@@ -34,11 +42,15 @@ public record MemoryUse(long heapBytes, List<Twin> twins) {
         out.i64(heapBytes)
                 .list(
                         twins,
-                        (twin, item) ->
-                                item.varint(twin.service).varint(twin.bytes).varint(twin.places));
+                        (twin, item) -> item.varint(twin.service)
+                                .varint(twin.bytes)
+                                .varint(twin.places.orders())
+                                .varint(twin.places.notes()));
     }
 
     public static MemoryUse read(Decoder in) {
-        return new MemoryUse(in.i64(), in.list(item -> new Twin(item.count(), item.varint(), item.varint())));
+        return new MemoryUse(
+                in.i64(),
+                in.list(item -> new Twin(item.count(), item.varint(), new BookPlaces(item.varint(), item.varint()))));
     }
 }

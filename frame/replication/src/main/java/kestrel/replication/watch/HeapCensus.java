@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.state.BookHolder;
+import kestrel.state.BookPlaces;
 import kestrel.state.Heaps;
 
 /**
@@ -30,12 +31,12 @@ public final class HeapCensus {
     /** Tables keep their largest size, and a twin that is replaying has yet to reach it. */
     private final Map<Integer, Long> stateBytes = new HashMap<>();
 
-    private final Map<Integer, Long> places = new HashMap<>();
+    private final Map<Integer, BookPlaces> places = new HashMap<>();
 
     synchronized void onReport(String process, MemoryUse use) {
         heapBytes.put(process, use.heapBytes());
         use.twins().forEach(twin -> stateBytes.merge(twin.service(), twin.bytes(), Math::max));
-        use.twins().forEach(twin -> places.merge(twin.service(), twin.places(), Math::max));
+        use.twins().forEach(twin -> places.merge(twin.service(), twin.places(), BookPlaces::max));
     }
 
     Heaps smallest(List<String> members, List<List<String>> twins, int partitions) {
@@ -83,10 +84,10 @@ public final class HeapCensus {
     }
 
     private BookHolder bookHolder(String process, List<List<String>> twins) {
-        Map<Integer, Long> held = new TreeMap<>();
+        Map<Integer, BookPlaces> held = new TreeMap<>();
         for (int shard = 0; shard < twins.size() - 2; shard++) {
             if (twins.get(shard).contains(process)) {
-                held.put(shard, places.getOrDefault(shard, 0L));
+                held.put(shard, places.getOrDefault(shard, BookPlaces.NONE));
             }
         }
         return new BookHolder(smallest(List.of(process), twins.getLast()), held);

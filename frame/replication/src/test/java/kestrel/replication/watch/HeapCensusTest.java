@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.state.BookHolder;
+import kestrel.state.BookPlaces;
 import org.junit.jupiter.api.Test;
 
 class HeapCensusTest {
@@ -59,8 +60,8 @@ class HeapCensusTest {
         assertThat(census.shortfall(apart, DEEP_SHARD, "matching-2")).isPresent();
         assertThat(census.smallest(List.of(), apart, 1).bookHolders())
                 .contains(
-                        new BookHolder(3000 * MIB, Map.of(DEEP_SHARD, 2048L * 8192)),
-                        new BookHolder(3000 * MIB, Map.of(QUIET_SHARD, 1024L * 8192)));
+                        new BookHolder(3000 * MIB, Map.of(DEEP_SHARD, places(2048))),
+                        new BookHolder(3000 * MIB, Map.of(QUIET_SHARD, places(1024))));
     }
 
     private void report(String process, long heapMib, MemoryUse.Twin... twins) {
@@ -68,6 +69,10 @@ class HeapCensusTest {
     }
 
     private static MemoryUse.Twin twin(int service, long mib) {
-        return MemoryUse.Twin.about(service, mib * MIB, mib * 8192);
+        return MemoryUse.Twin.about(service, mib * MIB, places(mib));
+    }
+
+    private static BookPlaces places(long mib) {
+        return new BookPlaces(mib * 8192, mib * 1024);
     }
 }

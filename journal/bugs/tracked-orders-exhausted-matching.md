@@ -1,0 +1,15 @@
+# Orders with a label and an expiry time ran matching out of memory
+
+**Found by** a model tester that had not written the code, on real processes, with one key and no fault.
+
+**How it showed.** 3.6 million such orders were rested and cancelled on one shard after another. On the seventh, both matching processes ended with `OutOfMemoryError`.
+With a heap of 512 MiB, 1.4 million on one pair were enough. Nothing was lost.
+
+**Cause.** The [room for books](books-in-turn-exhausted-matching.md) counted 144 bytes for an order. One that is tracked, as all through FIX, HTTP and WebSocket are, or that expires
+also has rows in two more tables, which keep their largest size too.
+
+**Fix.** A twin reports the most such orders that it has held, beside the most orders. Funds counts its open ones by shard, and `BookRoom` adds both up in bytes. These are all of a shard's tables that grow with its orders.
+
+**Cost.** A process holds fewer such orders: 17 million in the default heap, where it was promised 39. Each counts for both tables, also if it uses one. The report of memory between processes has one more field.
+
+**Test.** `CapacityTest.ordersThatAreTrackedOrExpireTakeMoreOfTheirProcess`.

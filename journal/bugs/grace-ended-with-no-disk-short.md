@@ -6,8 +6,9 @@
 
 **Cause.** All of the grace was dropped once a process held a quarter of its budget. It also held up to twice the grace, and so got there sooner.
 
-**Fix.** The log is kept for the grace and a sixteenth. At 70% of the budget the oldest part goes first, so that the grace itself never makes the venue refuse orders.
+**Fix.** The log is kept for the grace and a sixteenth. At three quarters of the budget the oldest part goes first. What only the grace holds is left out when orders are refused for the disk, so it never brings that about.
+A first fix gave way at 70% for that, which was less than the manual promised.
 
-**Test.** `RetentionTest.theGraceLastsUntilTheDiskIsNearlyShort`.
+**Test.** `RetentionTest.theGraceLastsUntilTheDiskIsNearlyShort` and `theGraceGivesWayOnlyAtThreeQuartersAndHasNoOrderRefused`.
 
-**Cost.** The grace can fill up to 70% of the budget, where it was dropped at a quarter.
+**Cost.** The grace can fill three quarters of the budget, where it was dropped at a quarter.

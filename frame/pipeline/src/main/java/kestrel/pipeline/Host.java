@@ -178,7 +178,11 @@ public final class Host {
                 .mapToLong(source -> source.store().newestSnapshotBytes())
                 .max()
                 .orElse(0);
-        DiskUse use = new DiskUse(measureDisk(), nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
+        long graceBytes = sources.values().stream()
+                .mapToLong(source -> source.store().retention.graceBytes())
+                .sum();
+        DiskUse use = new DiskUse(
+                measureDisk(), graceBytes, nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
         roomForRefusals = use.roomForRefusals();
         return use;
     }

@@ -2,15 +2,14 @@ package kestrel.pipeline;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import kestrel.log.Log;
-import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.health.DiskUse;
 
 /** How much of a log others still need: its consumers by their pins, and resuming clients for a while. */
 final class Retention {
     private static final long ASK_PEERS_NANOS = 1_000_000_000;
     private static final int ENDS_PER_GRACE = 16;
-    /** Just short of the share at which orders are refused, which the grace must not bring about. */
-    private static final double MOST_OF_BUDGET = 0.7;
 
     private record End(long nanos, long position) {}
 
@@ -24,6 +23,7 @@ final class Retention {
     private long graceFrom;
 
     private long lastPinned;
+    private long graceBytes;
     private long askPeersAt;
 
     Retention(Host host, String service, Store.Owner<?> owner, long graceNanos) {
@@ -46,6 +46,19 @@ final class Retention {
             askPeersAt = nowNanos + ASK_PEERS_NANOS;
         }
         lastPinned = pinned;
+        long unneeded = Math.min(recoverable, Math.min(pinned, owner.neededFrom()));
+        graceBytes = graceNanos == 0 || host.isHeld()
+                ? 0
+                : Math.max(0, segmentAt(log, unneeded) - Math.max(log.start(), log.heldFrom(unneeded)));
+    }
+
+    /** What could be trimmed at once but for the grace. */
+    long graceBytes() {
+        return graceBytes;
+    }
+
+    private static long segmentAt(Log log, long position) {
+        return Objects.requireNonNullElse(log.segments().starts().floor(Math.min(position, log.durable() - 1)), 0L);
     }
 
     /** The lowest pin of any consumer. */
@@ -68,12 +81,12 @@ final class Retention {
         return graceNanos == 0 || host.isShortOfDisk() ? floor : Math.min(floor, graceFrom);
     }
 
-    /** A disk that is nearly short gives up the oldest part of the grace first. */
+    /** A disk that has used its share gives up the oldest part of the grace first. */
     private void moveGrace(long nowNanos, long end) {
         if (ends.isEmpty() || nowNanos - ends.getLast().nanos() >= graceNanos / ENDS_PER_GRACE) {
             ends.add(new End(nowNanos, end));
         }
-        if (host.diskBytes() > MOST_OF_BUDGET * host.tuning().get(Setting.DISK_BUDGET_BYTES)) {
+        if (DiskUse.isPastItsShare(host.diskBytes(), host.tuning())) {
             graceFrom = ends.removeFirst().position();
         }
         while (!ends.isEmpty() && nowNanos - ends.getFirst().nanos() >= graceNanos) {

@@ -23,7 +23,7 @@ class DiskUseTest {
         "5000, 0, 2500, false, , unless something else has filled it"
     })
     void roomRunsOutBeforeTheDiskDoes(long held, long snapshot, long free, boolean isShort, Long room, String story) {
-        DiskUse use = new DiskUse(held, snapshot, free, 22_000, TUNING);
+        DiskUse use = new DiskUse(held, 0, snapshot, free, 22_000, TUNING);
         assertThat(use.isShort()).as(story).isEqualTo(isShort);
         assertThat(use.roomForRefusals()).isEqualTo(room == null ? DiskUse.AMPLE : room);
     }

@@ -33,6 +33,25 @@ class RetentionTest {
     }
 
     @Test
+    void theGraceGivesWayOnlyAtThreeQuartersAndHasNoOrderRefused() {
+        Tape tape = rig.tape("a", Tape.GRACED);
+        Upstream stream = follow(Tape.GRACED);
+        long most = 0;
+        for (int entry = 1; entry <= 400; entry++) {
+            tape.record(rangeClosed(entry, entry));
+            stream.pin(Tape.CONSUMER, tape.visible());
+            for (int millis = 0; millis < 10; millis++) {
+                rig.runMillis(1);
+                most = Math.max(most, tape.status().diskBytes());
+                assertThat(tape.status().start() == 0 || most > BUDGET_BYTES * 3 / 4)
+                        .isTrue();
+                assertThat(tape.isShortOfDisk(rig.world.host("a").disk())).isFalse();
+            }
+        }
+        assertThat(tape.status().start()).isPositive();
+    }
+
+    @Test
     void whatAnOwnerLearnsWithItsConsumersHoldsFromTheFirstTrim() {
         Tape tape = rig.tape("a", "tape");
         Upstream stream = follow("tape");

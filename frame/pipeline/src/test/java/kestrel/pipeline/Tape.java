@@ -106,6 +106,10 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
         return mesh.link(process);
     }
 
+    boolean isShortOfDisk(Disk disk) {
+        return host.assessDisk(disk).isShort();
+    }
+
     public ServiceStatus status() {
         return store.status(this);
     }

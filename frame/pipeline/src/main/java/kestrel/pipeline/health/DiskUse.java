@@ -6,10 +6,16 @@ import kestrel.pipeline.spec.Tuning;
 /**
  * How a process stands against its disk budget and its device.
  *
+ * @param graceBytes the part of what it holds that gives way once it has used its share, and so stops no order
  * @param nextSnapshotBytes what it holds more while it writes its largest snapshot
  */
-public record DiskUse(long heldBytes, long nextSnapshotBytes, long freeBytes, long capacityBytes, Tuning tuning) {
+public record DiskUse(
+        long heldBytes, long graceBytes, long nextSnapshotBytes, long freeBytes, long capacityBytes, Tuning tuning) {
     public static final long AMPLE = Long.MAX_VALUE;
+
+    public static boolean isPastItsShare(long bytes, Tuning tuning) {
+        return bytes > tuning.get(Setting.DISK_BUDGET_BYTES) / 16 * 12;
+    }
 
     public boolean isDeviceLow() {
         return freeBytes < tuning.get(Setting.DISK_RESERVE_BYTES);
@@ -17,7 +23,9 @@ public record DiskUse(long heldBytes, long nextSnapshotBytes, long freeBytes, lo
 
     /** Whether no more orders may be added to its logs. */
     public boolean isShort() {
-        return heldBytes > sixteenths(12) || heldBytes + nextSnapshotBytes > sixteenths(16) || fillsDevice();
+        return isPastItsShare(heldBytes - graceBytes, tuning)
+                || heldBytes + nextSnapshotBytes > sixteenths(16)
+                || fillsDevice();
     }
 
     /** {@link #AMPLE} until refusals have gone on for a while, and then what they may still take. The rest is for cancels. */

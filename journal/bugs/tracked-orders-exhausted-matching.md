@@ -10,6 +10,9 @@ also has rows in two more tables, which keep their largest size too.
 
 **Fix.** A twin reports the most such orders that it has held, beside the most orders. Funds counts its open ones by shard, and `BookRoom` adds both up in bytes. These are all of a shard's tables that grow with its orders.
 
-**Cost.** A process holds fewer such orders: 17 million in the default heap, where it was promised 39. Each counts for both tables, also if it uses one. The report of memory between processes has one more field.
+The tester's arithmetic also showed that two partitions could make 125% of the room: each could use its half of a shard's places while the other was using them all. So a twin also reports
+how many are taken, and a shard that has none free counts as growing for every partition. What is admitted before a report arrives comes out of the heap's spare part.
 
-**Test.** `CapacityTest.ordersThatAreTrackedOrExpireTakeMoreOfTheirProcess`.
+**Cost.** A process holds fewer such orders: 17 million in the default heap, where it was promised 39. Each counts for both tables, also if it uses one. The report of memory between processes has three more fields, and is sent again as a book grows or shrinks.
+
+**Test.** `CapacityTest.ordersThatAreTrackedOrExpireTakeMoreOfTheirProcess` and `aPartitionGetsNoPlacesThatAnotherIsUsing`.

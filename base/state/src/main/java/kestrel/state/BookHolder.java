@@ -8,4 +8,4 @@ import java.util.Map;
  * @param heapBytes what its shards may use
  * @param places by shard
  */
-public record BookHolder(long heapBytes, Map<Integer, BookPlaces> places) {}
+public record BookHolder(long heapBytes, Map<Integer, BookUse> places) {}

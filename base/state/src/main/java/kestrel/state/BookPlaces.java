@@ -1,13 +1,17 @@
 package kestrel.state;
 
 /**
- * What a shard has had at once at most, and so keeps the memory of.
+ * Rows of the tables of a shard.
  *
  * @param orders resting orders
  * @param notes orders that are tracked or expire
  */
 public record BookPlaces(long orders, long notes) {
     public static final BookPlaces NONE = new BookPlaces(0, 0);
+
+    public BookPlaces dividedBy(int parts) {
+        return new BookPlaces(orders / parts, notes / parts);
+    }
 
     public BookPlaces max(BookPlaces other) {
         return new BookPlaces(Math.max(orders, other.orders), Math.max(notes, other.notes));

@@ -19,6 +19,10 @@ public final class Deadlines {
         heap = memory.newArray();
     }
 
+    public int size() {
+        return records.size();
+    }
+
     /** The most that it has held. */
     public int places() {
         return records.slotLimit() - 1;

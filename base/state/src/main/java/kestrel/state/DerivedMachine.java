@@ -32,8 +32,8 @@ public interface DerivedMachine extends StateMachine {
         return null;
     }
 
-    default BookPlaces orderPlaces() {
-        return BookPlaces.NONE;
+    default BookUse orderPlaces() {
+        return BookUse.NONE;
     }
 
     /** Gives a shard every stamp from which it has been set aside, before it is given the input with that stamp. */

@@ -26,7 +26,7 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
-import kestrel.state.BookPlaces;
+import kestrel.state.BookUse;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
@@ -170,8 +170,8 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     /** See {@link DerivedMachine#orderPlaces}. */
-    public BookPlaces orderPlaces() {
-        return run == null ? BookPlaces.NONE : run.orderPlaces();
+    public BookUse orderPlaces() {
+        return run == null ? BookUse.NONE : run.orderPlaces();
     }
 
     /** A running total of the input taken, which starts again with each snapshot loaded. */
@@ -314,7 +314,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         long appliedBytes;
         long takenWatermark;
         long knownStateBytes;
-        private BookPlaces knownPlaces = BookPlaces.NONE;
+        private BookUse knownPlaces = BookUse.NONE;
         boolean live;
         boolean awaited = true;
         long tickAt;
@@ -409,7 +409,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
         }
 
-        BookPlaces orderPlaces() {
+        BookUse orderPlaces() {
             knownPlaces = piece.isLent() ? knownPlaces : machine.orderPlaces();
             return knownPlaces;
         }

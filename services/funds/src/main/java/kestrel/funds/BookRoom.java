@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
+import kestrel.state.BookUse;
 import kestrel.state.Heaps;
 
 /** Lets a shard use again the places for orders that it has, and make more only while each process that holds it has room. */
@@ -11,22 +12,23 @@ final class BookRoom {
     /** Of each process, this part is kept for its shards equally, so that a quiet one can always trade. */
     private static final int KEPT_PART = 16;
 
-    /** One partition's part of a process. */
+    /** One partition's part of a process. {@code taken} is its part of what all have there, since another partition may be using more than its own. */
     @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
-    private record Part(long mostBytes, int[] shards, BookPlaces[] places) {
+    private record Part(long mostBytes, int[] shards, BookPlaces[] places, BookPlaces[] taken) {
         static Part of(BookHolder holder, int partitions) {
             long most = (long) Limits.room(holder.heapBytes()) / partitions;
             int[] shards = holder.places().keySet().stream()
                     .mapToInt(Integer::intValue)
                     .toArray();
             BookPlaces[] places = new BookPlaces[shards.length];
+            BookPlaces[] taken = new BookPlaces[shards.length];
             for (int i = 0; i < shards.length; i++) {
-                BookPlaces made = holder.places().getOrDefault(shards[i], BookPlaces.NONE);
+                BookUse use = holder.places().getOrDefault(shards[i], BookUse.NONE);
                 long kept = most / KEPT_PART / shards.length / bytes(1, 1);
-                places[i] = new BookPlaces(made.orders() / partitions, made.notes() / partitions)
-                        .max(new BookPlaces(kept, kept));
+                places[i] = use.made().dividedBy(partitions).max(new BookPlaces(kept, kept));
+                taken[i] = partitions == 1 ? BookPlaces.NONE : use.taken().dividedBy(partitions);
             }
-            return new Part(most, shards, places);
+            return new Part(most, shards, places, taken);
         }
 
         long unusedBytes() {
@@ -41,8 +43,8 @@ final class BookRoom {
             boolean grows = false;
             for (int i = 0; i < shards.length; i++) {
                 boolean own = shards[i] == shard;
-                long orders = state.ordersOn(shards[i]) + (own ? 1L : 0);
-                long notes = state.notesOn(shards[i]) + (own && noted ? 1L : 0);
+                long orders = Math.max(state.ordersOn(shards[i]), taken[i].orders()) + (own ? 1L : 0);
+                long notes = Math.max(state.notesOn(shards[i]), taken[i].notes()) + (own && noted ? 1L : 0);
                 grows |= own && (orders > places[i].orders() || (noted && notes > places[i].notes()));
                 needed += bytes(Math.max(places[i].orders(), orders), Math.max(places[i].notes(), notes));
             }

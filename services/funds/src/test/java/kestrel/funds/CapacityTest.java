@@ -21,6 +21,7 @@ import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
+import kestrel.state.BookUse;
 import kestrel.state.Heaps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,8 +147,8 @@ class CapacityTest extends Story {
     /** With room for six resting orders, of which shard 1 has once had four. */
     @Test
     void aShardUsesItsPlacesAgainButMakesNoMoreThanItsProcessHolds() {
-        group.heaps = new Heaps(
-                GIB, 2000, GIB, 1, List.of(new BookHolder(2000, Map.of(0, BookPlaces.NONE, 1, new BookPlaces(4, 0)))));
+        group.heaps =
+                new Heaps(GIB, 2000, GIB, 1, List.of(new BookHolder(2000, Map.of(0, BookUse.NONE, 1, emptied(4, 0)))));
         venue.run();
         assertThat(answers(buy(1, BTC_USD, 1, 1), buy(2, BTC_USD, 1, 1))).containsOnly("locked 1");
         failOver();
@@ -163,7 +164,7 @@ class CapacityTest extends Story {
     /** With room for 1,000 bytes, of which shard 1 keeps 328 from one order that had a label. */
     @Test
     void ordersThatAreTrackedOrExpireTakeMoreOfTheirProcess() {
-        Map<Integer, BookPlaces> places = Map.of(0, BookPlaces.NONE, 1, new BookPlaces(1, 1));
+        Map<Integer, BookUse> places = Map.of(0, BookUse.NONE, 1, emptied(1, 1));
         group.heaps = new Heaps(GIB, GIB, GIB, 1, List.of(new BookHolder(2000, places)));
         venue.run();
         RequestOptions label = RequestOptions.NONE.withLabel("q");
@@ -177,6 +178,25 @@ class CapacityTest extends Story {
         assertThat(answers(buy(4, ETH_USD, 1, 1).with(label))).containsExactly("locked 1");
         answers(cancel(5, BTC_USD, 1));
         assertThat(answers(buy(6, BTC_USD, 1, 1).with(expiry))).containsExactly("locked 1");
+    }
+
+    /** With room for twelve resting orders, all of which have been made. The other partition fills those of shard 0. */
+    @Test
+    void aPartitionGetsNoPlacesThatAnotherIsUsing() {
+        BookPlaces eight = new BookPlaces(8, 0);
+        Map<Integer, BookUse> places = Map.of(0, new BookUse(eight, eight), 1, emptied(4, 0));
+        group.heaps = new Heaps(GIB, GIB, GIB, 2, List.of(new BookHolder(3500, places)));
+        venue.run();
+        assertThat(answers(buy(1, BTC_USD, 1, 1), buy(2, ETH_USD, 1, 1))).containsExactly("at_capacity", "locked 1");
+
+        places = Map.of(0, emptied(8, 0), 1, emptied(4, 0));
+        group.heaps = new Heaps(GIB, GIB, GIB, 2, List.of(new BookHolder(3500, places)));
+        venue.run();
+        assertThat(answers(buy(3, BTC_USD, 1, 1))).containsExactly("locked 1");
+    }
+
+    private static BookUse emptied(long orders, long notes) {
+        return new BookUse(new BookPlaces(orders, notes), BookPlaces.NONE);
     }
 
     private static Status resume(FakeClient of) {

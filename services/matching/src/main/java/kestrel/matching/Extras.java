@@ -27,6 +27,10 @@ final class Extras {
         return notes.lookahead();
     }
 
+    int size() {
+        return Math.max(notes.size(), expiries.size());
+    }
+
     int places() {
         return Math.max(notes.places(), expiries.places());
     }

@@ -15,6 +15,7 @@ import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TradeExtract;
 import kestrel.state.BookPlaces;
+import kestrel.state.BookUse;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
@@ -241,8 +242,9 @@ public final class MatchingMachine implements DerivedMachine {
     }
 
     @Override
-    public BookPlaces orderPlaces() {
-        return new BookPlaces(books.places(), extras.places());
+    public BookUse orderPlaces() {
+        return new BookUse(
+                new BookPlaces(books.places(), extras.places()), new BookPlaces(books.size(), extras.size()));
     }
 
     Books books() {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
+import kestrel.state.BookUse;
 import kestrel.state.Heaps;
 
 /**
@@ -32,11 +33,13 @@ public final class HeapCensus {
     private final Map<Integer, Long> stateBytes = new HashMap<>();
 
     private final Map<Integer, BookPlaces> places = new HashMap<>();
+    private final Map<String, List<MemoryUse.Twin>> latest = new HashMap<>();
 
     synchronized void onReport(String process, MemoryUse use) {
         heapBytes.put(process, use.heapBytes());
         use.twins().forEach(twin -> stateBytes.merge(twin.service(), twin.bytes(), Math::max));
-        use.twins().forEach(twin -> places.merge(twin.service(), twin.places(), BookPlaces::max));
+        use.twins().forEach(twin -> places.merge(twin.service(), twin.places().made(), BookPlaces::max));
+        latest.put(process, use.twins());
     }
 
     Heaps smallest(List<String> members, List<List<String>> twins, int partitions) {
@@ -84,13 +87,21 @@ public final class HeapCensus {
     }
 
     private BookHolder bookHolder(String process, List<List<String>> twins) {
-        Map<Integer, BookPlaces> held = new TreeMap<>();
+        Map<Integer, BookUse> held = new TreeMap<>();
         for (int shard = 0; shard < twins.size() - 2; shard++) {
             if (twins.get(shard).contains(process)) {
-                held.put(shard, places.getOrDefault(shard, BookPlaces.NONE));
+                held.put(shard, new BookUse(places.getOrDefault(shard, BookPlaces.NONE), taken(process, shard)));
             }
         }
         return new BookHolder(smallest(List.of(process), twins.getLast()), held);
+    }
+
+    private BookPlaces taken(String process, int shard) {
+        return latest.getOrDefault(process, List.of()).stream()
+                .filter(twin -> twin.service() == shard)
+                .map(twin -> twin.places().taken())
+                .findAny()
+                .orElse(BookPlaces.NONE);
     }
 
     private long roomFor(int fromService, int toService) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
+import kestrel.state.BookUse;
 import org.junit.jupiter.api.Test;
 
 class HeapCensusTest {
@@ -72,7 +73,7 @@ class HeapCensusTest {
         return MemoryUse.Twin.about(service, mib * MIB, places(mib));
     }
 
-    private static BookPlaces places(long mib) {
-        return new BookPlaces(mib * 8192, mib * 1024);
+    private static BookUse places(long mib) {
+        return new BookUse(new BookPlaces(mib * 8192, mib * 1024), new BookPlaces(mib * 1024, 0));
     }
 }

@@ -67,7 +67,7 @@ final class Starts implements Agent {
     /** Returns false, having done nothing, if it needs funds' places and has none. */
     private boolean place(Subscription subscription, Reply.@Nullable Places ofFunds) {
         ReportCursor cursor = subscription.cursor;
-        if (ofFunds == null && !unset(cursor).allMatch(shard -> shards[shard].hasPlace())) {
+        if (ofFunds == null && !canPlaceAlone(subscription)) {
             return false;
         }
         unset(cursor).filter(shard -> shards[shard].hasPlace()).forEach(shard -> shards[shard].place(cursor));
@@ -83,6 +83,17 @@ final class Starts implements Agent {
             subscription.sink.onStarted();
         }
         return true;
+    }
+
+    /** The lane can start at a shard's stamp, but a cursor that came with a list of orders has none. */
+    private boolean canPlaceAlone(Subscription subscription) {
+        ReportCursor cursor = subscription.cursor;
+        int lane = cursor.transferLane();
+        boolean findsLane = !subscription.takesNotices
+                || cursor.position(lane) != ReportCursor.UNSET
+                || shards[lane].hasPlace()
+                || unset(cursor).findAny().isPresent();
+        return findsLane && unset(cursor).allMatch(shard -> shards[shard].hasPlace());
     }
 
     private static IntStream unset(ReportCursor cursor) {

@@ -46,6 +46,18 @@ class OldViewTest {
     }
 
     @Test
+    void aStreamFromAListOfOrdersGetsAPlaceInATransferLaneThatIsAway() {
+        ReportCursor whole = rig.connect(ownerAt(0)).client.cursor();
+        ReportCursor listed = new ReportCursor(whole.shards());
+        IntStream.range(0, whole.shards())
+                .forEach(shard -> listed.advance(shard, whole.position(shard), whole.chain(shard)));
+        restartGateway().lostShards.add(whole.transferLane());
+        ReportCursor told = rig.connect(ownerAt(0).from(listed)).client.cursor();
+
+        assertThat(told.stamp(told.transferLane())).isPositive();
+    }
+
+    @Test
     void aCursorOfAnEarlierReleaseThatLacksAShardIsOfferedAGapThere() {
         ReportCursor whole = rig.connect(ownerAt(0)).client.cursor();
         ReportCursor lacking = new ReportCursor(whole.shards());

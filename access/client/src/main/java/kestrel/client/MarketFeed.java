@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import kestrel.platform.Address;
+import kestrel.protocol.History;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Update;
@@ -41,6 +42,7 @@ public final class MarketFeed implements AutoCloseable {
     /** Those whose depth has come from the present gateway. */
     private final Set<Integer> started = new HashSet<>();
 
+    private long history = History.UNKNOWN;
     private int gateway;
     private int failuresInARow;
     private long silenceNanos = LEAST_SILENCE_NANOS;
@@ -87,7 +89,7 @@ public final class MarketFeed implements AutoCloseable {
     /**
      * The next item, or null if none came in time or the feed is closed. The feed looks after its connection only in here.
      *
-     * @throws ClientException if the feed cannot go on, as with {@code bad_key} or {@code unknown_pair}
+     * @throws ClientException if the feed cannot go on, as with {@code bad_key}, {@code unknown_pair} or {@code history_ended}
      */
     public @Nullable Item poll(Duration timeout) throws InterruptedException {
         Item item = first;
@@ -107,6 +109,11 @@ public final class MarketFeed implements AutoCloseable {
     /** False from when a poll loses the gateway until polls have brought every pair's depth from the next. Some books are stale meanwhile. */
     public boolean isConnected() {
         return started.size() == pairCount && !closed;
+    }
+
+    /** The one in which all its numbers count, or {@link History#UNKNOWN} from a gateway of 0.4.0. A restore ends the feed. */
+    public long history() {
+        return history;
     }
 
     /** The one that the feed uses, or tries. */
@@ -134,7 +141,8 @@ public final class MarketFeed implements AutoCloseable {
             return null;
         }
         switch (current.next(waitNanos)) {
-            case MarketSocket.Arrived(Item item) -> {
+            case MarketSocket.Arrived(Item item, long named) -> {
+                history = history == History.UNKNOWN ? named : history;
                 if (item instanceof Depth depth) {
                     started.add(depth.pair());
                 }
@@ -168,7 +176,7 @@ public final class MarketFeed implements AutoCloseable {
                 http.newWebSocketBuilder()
                         .header("Authorization", authorization)
                         .connectTimeout(Duration.ofNanos(MOST_SILENCE_NANOS)),
-                streams.get(gateway));
+                URI.create(streams.get(gateway) + (history == History.UNKNOWN ? "" : "&history=" + history)));
         expect(true);
         if (closed) {
             next.close();

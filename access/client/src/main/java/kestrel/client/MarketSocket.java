@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class MarketSocket implements WebSocket.Listener {
     sealed interface Signal {}
 
-    record Arrived(Item item) implements Signal {}
+    record Arrived(Item item, long history) implements Signal {}
 
     /** The gateway has answered the handshake or a ping. */
     record Alive() implements Signal {}
@@ -44,7 +44,7 @@ final class MarketSocket implements WebSocket.Listener {
     private volatile boolean closed;
 
     void open(WebSocket.Builder builder, URI uri) {
-        var _ = builder.subprotocols(ItemCodec.SUBPROTOCOL)
+        var _ = builder.subprotocols(ItemCodec.WITH_HISTORY, ItemCodec.SUBPROTOCOL)
                 .buildAsync(uri, this)
                 .exceptionally(failure -> {
                     fail(failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure);
@@ -84,7 +84,7 @@ final class MarketSocket implements WebSocket.Listener {
         socket = opened;
         if (closed) {
             opened.abort();
-        } else if (opened.getSubprotocol().equals(ItemCodec.SUBPROTOCOL)) {
+        } else if (!opened.getSubprotocol().isEmpty()) {
             signals.add(new Alive());
             opened.request(READ_AHEAD_MESSAGES);
         } else {
@@ -98,7 +98,9 @@ final class MarketSocket implements WebSocket.Listener {
         int at = message.reserve(length);
         part.get(message.array(), at, length);
         if (last) {
-            signals.add(new Arrived(ItemCodec.read(new Decoder().wrap(message))));
+            Decoder in = new Decoder().wrap(message);
+            Item item = ItemCodec.read(in);
+            signals.add(new Arrived(item, ItemCodec.readHistory(item, in)));
             message.clear();
             return null;
         }

@@ -11,6 +11,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.ItemCodec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The market data WebSocket. It takes from its feeds only while the socket has room, so a slow subscriber costs a
@@ -25,19 +26,23 @@ final class MarketStream implements WebSocket.Stream {
     /** With nothing queued. */
     private static final int FEED_BYTES = 512;
 
+    private static final List<String> FORMATS = List.of(ItemCodec.WITH_HISTORY, ItemCodec.SUBPROTOCOL);
+
     private final WebSocket socket;
     private final int[] pairs;
-    private final boolean binary;
+    /** Null for JSON. */
+    private final @Nullable String format;
+
     private final List<Feed> feeds = new ArrayList<>();
     /** The indexes of feeds that have an item, served in rotation. A feed wakes once until it has run dry. */
     private final ArrayDeque<Integer> awake = new ArrayDeque<>();
 
     private boolean drainPending;
 
-    private MarketStream(WebSocket socket, int[] pairs, boolean binary) {
+    private MarketStream(WebSocket socket, int[] pairs, @Nullable String format) {
         this.socket = socket;
         this.pairs = pairs;
-        this.binary = binary;
+        this.format = format;
         for (int pair : pairs) {
             int index = feeds.size();
             feeds.add(socket.shift
@@ -68,14 +73,13 @@ final class MarketStream implements WebSocket.Stream {
             throw HttpError.malformed("a stream takes at most " + Limits.MARKET_PAIRS + " pairs");
         }
         exchange.connection.shift.requireMarketData(pairs);
-        boolean binary = exchange.request
-                .headers()
-                .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ItemCodec.SUBPROTOCOL, false);
+        String format = FORMATS.stream()
+                .filter(name ->
+                        exchange.request.headers().containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, name, false))
+                .findFirst()
+                .orElse(null);
         WebSocket.open(
-                exchange,
-                (long) FEED_BYTES * pairs.length,
-                binary ? ItemCodec.SUBPROTOCOL : null,
-                socket -> new MarketStream(socket, pairs, binary));
+                exchange, (long) FEED_BYTES * pairs.length, format, socket -> new MarketStream(socket, pairs, format));
     }
 
     @Override
@@ -123,8 +127,10 @@ final class MarketStream implements WebSocket.Stream {
     }
 
     private void send(Item item) {
-        if (binary) {
-            socket.send(ItemCodec.write(item, new Encoder()));
+        if (format != null) {
+            Encoder out = ItemCodec.write(item, new Encoder());
+            long history = socket.shift.markets().listing().history();
+            socket.send(format.equals(ItemCodec.WITH_HISTORY) ? ItemCodec.writeHistory(item, history, out) : out);
         } else {
             socket.send(Prices.message(item, socket.shift.markets(), socket.shift.json()));
         }

@@ -2,6 +2,7 @@ package kestrel.protocol.market;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.LaneEvent;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class ItemCodec {
     /** The WebSocket subprotocol that asks for this format, with its version. */
     public static final String SUBPROTOCOL = "kestrel.market.1";
+
+    /** The same, but each depth is followed by its history. */
+    public static final String WITH_HISTORY = "kestrel.market.2";
 
     private static final int DEPTH = 0;
     private static final int UPDATE = 1;
@@ -40,6 +44,15 @@ public final class ItemCodec {
             case PairNews news -> news.notice().write(out.u8(PAIR_NEWS).varint(news.seq()));
         }
         return out;
+    }
+
+    /** See {@link #WITH_HISTORY}. */
+    public static Encoder writeHistory(Item item, long history, Encoder out) {
+        return item instanceof Depth ? out.varint(history) : out;
+    }
+
+    public static long readHistory(Item item, Decoder in) {
+        return item instanceof Depth && in.hasRemaining() ? in.varint() : History.UNKNOWN;
     }
 
     public static Item read(Decoder in) {

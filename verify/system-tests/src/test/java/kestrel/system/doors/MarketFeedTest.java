@@ -80,6 +80,7 @@ class MarketFeedTest {
                 readUntil(feed, book, () -> book.seq() > seqBefore);
             }
             assertThat(feed.isConnected()).isTrue();
+            assertThat(feed.history()).isEqualTo(client.markets().listing().history());
         } finally {
             venue.cluster().up(PATIENCE);
         }

@@ -15,6 +15,8 @@ tests:
         values: 1x5 stale
       - series: 'kestrel_service_live{job="kestrel", cluster="c", process="settlement-0", role="settlement", service="settlement"}'
         values: 1x9 stale
+      - series: 'kestrel_service_live{job="kestrel", cluster="c", process="matching-0", role="matching", service="transfers"}'
+        values: 1x20
     promql_expr_test:
       - expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
@@ -34,6 +36,22 @@ tests:
           - {labels: '{alertname="KestrelProcessDown"}', value: 1}
           - {labels: '{alertname="KestrelNoGateway"}', value: 1}
           - {labels: '{alertname="KestrelNoSettlement"}', value: 1}
+
+  - name: both twins of the transfer lane go down
+    interval: 1m
+    input_series:
+      - series: 'kestrel_service_live{job="kestrel", cluster="c", process="settlement-0", role="settlement", service="settlement"}'
+        values: 1x20
+      - series: 'kestrel_service_live{job="kestrel", cluster="c", process="matching-0", role="matching", service="transfers"}'
+        values: 1x3 stale
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="KestrelNoTransferLane"}', value: 1}
 
   - name: one restart is quiet, and a loop of them is not
     interval: 1m

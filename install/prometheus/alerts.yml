@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: No settlement twin is live. Trading goes on, but proceeds cannot be withdrawn and disks are filling
           action: Start the settlement processes. They catch up by themselves.
+      - alert: KestrelNoTransferLane
+        expr: max by (cluster) (kestrel_service_live{service="settlement"}) == 1 unless max by (cluster) (kestrel_service_live{service="transfers"}) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No twin of the transfer lane is live, so nothing is settled. Trading goes on, but proceeds cannot be withdrawn and disks are filling
+          action: Start the matching processes that are down. They catch up by themselves.
       - alert: KestrelServiceLagging
         expr: kestrel:service_lag:seconds > 60
         for: 2m

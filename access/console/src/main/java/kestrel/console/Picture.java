@@ -72,6 +72,12 @@ final class Picture {
         out.endArray().name("settlement").object();
         writeService(ServiceNames.SETTLEMENT, venue.placement().settlement(), out)
                 .endObject();
+        out.name("transfers").object();
+        writeService(
+                        ServiceNames.TRANSFERS,
+                        venue.placement().twins().get(venue.listing().transferLane()),
+                        out)
+                .endObject();
         // The totals are of all accounts, and include the fee account's balances.
         boolean seesAssets = key.covers(0, Long.MAX_VALUE);
         out.flag("sees_assets", seesAssets);

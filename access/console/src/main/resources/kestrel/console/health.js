@@ -31,7 +31,7 @@ function outage(state) {
 /** What trading goes on in spite of. */
 function weakness(state) {
   const those = test => state.processes.filter(test);
-  if (!isServed(state.settlement)) return 'Trading goes on, but nothing is being settled';
+  if (![state.settlement, state.transfers].every(isServed)) return 'Trading goes on, but nothing is being settled';
   const away = those(process => process.state !== 'live');
   if (away.length) return `Trading goes on without ${names(away)}`;
   const sick = those(process => process.sick);

@@ -267,9 +267,21 @@ class ConsoleTest {
                 const [live, down] = ['live', 'down'].map(state => ({twins: [{state}]}));
                 return verdict({
                   processes: [{name: 'spare-0', state: 'down'}, {name: 'matching-0', state: 'live', uptime_ms: 1}],
-                  shards: [live, down], settlement: live, pairs: [{shard: 0, state: 'open'}, {shard: 0, state: 'halted'}],
+                  shards: [live, down], settlement: live, transfers: live, pairs: [{shard: 0, state: 'open'}, {shard: 0, state: 'halted'}],
                 })[1];
                 """)).isEqualTo("Only 1 of 2 pairs can trade. Trading goes on without spare-0");
+    }
+
+    @Test
+    void theVerdictSaysThatNothingIsSettledWithoutTheTransferLane() {
+        assertThat(browser.run("""
+                const {verdict} = await import('/console/health.js');
+                const [live, down] = ['live', 'down'].map(state => ({twins: [{state}]}));
+                return verdict({
+                  processes: [{name: 'matching-1', state: 'down'}, {name: 'matching-0', state: 'live', uptime_ms: 1}],
+                  shards: [live], settlement: live, transfers: down, pairs: [{shard: 0, state: 'open'}],
+                })[1];
+                """)).isEqualTo("Trading goes on, but nothing is being settled");
     }
 
     @Test

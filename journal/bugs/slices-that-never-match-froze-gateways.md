@@ -12,6 +12,4 @@ the moduli, which every lookup visits; the ways in which one subscription can ma
 
 **Tests.** `SubscriptionIndexTest.aLookupMeetsNoSliceThatLacksTheAccountAndNoneTwice`, and the two tests of shares in `ContainmentTest`.
 
-**Cost.** A key's subscriptions on one gateway may have 16 different moduli, 256 beyond the first of each, and 65,536 slices. Any number was taken before.
-
-**Left.** A lookup still passes over each connection that does follow the account but is set aside or catching up, and that is not charged.
+**Cost.** A key's subscriptions on one gateway may have 16 different moduli, 256 beyond the first of each, and 65,536 slices. Any number was taken before. Connections that follow the account but wait were [mended later](a-keys-crowd-slows-its-gateway.md).

@@ -45,6 +45,8 @@ final class Calls {
         final List<OpenOrder> ordersSoFar = new ArrayList<>(0);
         int partition;
         int nextPart;
+        IntPredicate hasRoom = _ -> true;
+        int admittedRows;
         int copiesSent;
         boolean inFlight;
         long sentNanos;
@@ -151,6 +153,17 @@ final class Calls {
         return made.reply.thenApply(replyType::cast);
     }
 
+    CompletableFuture<AccountReply.OrdersPart> readOrders(
+            IntSupplier partition, LongFunction<Call> call, IntPredicate hasRoom) {
+        long id = lastId + 1;
+        CompletableFuture<AccountReply.OrdersPart> reply = make(partition, call, AccountReply.OrdersPart.class);
+        Open made = open.get(id);
+        if (made != null) {
+            made.hasRoom = hasRoom;
+        }
+        return reply;
+    }
+
     /** For the later steps of something that has taken effect already. */
     static <T> CompletableFuture<T> afterEffect(CompletableFuture<T> rest) {
         return rest.exceptionallyCompose(
@@ -193,6 +206,15 @@ final class Calls {
         if (part.index() == 0) {
             call.ordersSoFar.clear();
         }
+        int newRows = call.ordersSoFar.size() + part.rows().size() - call.admittedRows;
+        if (newRows > 0 && !call.hasRoom.test(newRows)) {
+            remove(call)
+                    .completeExceptionally(new ClientException(
+                            Reason.OVERLOADED,
+                            "the gateway has no memory for so many orders now; try again, or read one pair at a time"));
+            return;
+        }
+        call.admittedRows += Math.max(0, newRows);
         call.ordersSoFar.addAll(part.rows());
         call.nextPart = part.index() + 1;
         if (call.nextPart == part.parts()) {

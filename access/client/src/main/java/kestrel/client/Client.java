@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ public final class Client implements Agent {
     private final Accounts accounts;
     private final int window;
     private final boolean inOrder;
+    private final int copyCost;
     private final boolean shared;
     private final Runnable wake;
     private final Dialer gateway;
@@ -103,6 +105,7 @@ public final class Client implements Agent {
         accounts = options.accounts;
         window = options.window;
         inOrder = options.inOrder;
+        copyCost = options.copyCost;
         shared = options.shared;
         rank = options.rank;
         needed = options.needed;
@@ -149,7 +152,8 @@ public final class Client implements Agent {
     /** As {@link #markets}, once it lists every pair that funds has now. A gateway that was paused may lag until then. */
     public CompletableFuture<Markets> latestMarkets() {
         // Funds sends a gateway each listing ahead of later answers, which may overtake it there by one turn.
-        return query(queries -> queries.roundTrip().thenCompose(_ -> queries.roundTrip()))
+        return query(queries -> queries.roundTrip(gateway.lacksPartition())
+                        .thenCompose(_ -> queries.roundTrip(gateway.lacksPartition())))
                 .thenApply(_ -> markets());
     }
 
@@ -227,7 +231,13 @@ public final class Client implements Agent {
 
     /** One account's resting orders, in one pair or {@link Request#ALL_PAIRS}, and the cursor at which they are true. */
     public CompletableFuture<AccountOrders> openOrders(long account, int pair) {
-        return query(queries -> queries.openOrders(account, pair));
+        return openOrders(account, pair, _ -> true)
+                .thenApply(all -> new AccountOrders(all.cursor(), List.copyOf(all.rows())));
+    }
+
+    /** For the venue's own doors: it fails as {@code overloaded} unless {@code hasRoom} admits the rows before they are kept. The caller may clear them. */
+    public CompletableFuture<AccountOrders> openOrders(long account, int pair, IntPredicate hasRoom) {
+        return query(queries -> queries.openOrders(account, pair, hasRoom));
     }
 
     /** The account's latest fills from the ledger, newest first. There are fewer than the limit only if it has had no more. */
@@ -331,6 +341,11 @@ public final class Client implements Agent {
                 .thenCompose(progress ->
                         syncs.await(Stream.concat(progress.appliedStamps().stream(), Stream.of(progress.laneStamp()))
                                 .toList()));
+    }
+
+    /** Completes once the listener has had each shard's events up to its stamp, such as another client's cursor has. Zero waits for none. */
+    public CompletableFuture<Void> syncTo(List<Long> stamps) {
+        return failure == null ? syncs.await(stamps) : CompletableFuture.failedFuture(failure);
     }
 
     /**
@@ -647,7 +662,7 @@ public final class Client implements Agent {
         @Override
         public void onConnected() {
             valve.onConnected();
-            gateway.send(new ClientMessage.Subscribe(accounts, cursor));
+            gateway.send(new ClientMessage.Subscribe(accounts, cursor, true, copyCost));
             attachments.forEach(Attachment::attachAgain);
             syncs.sendFirst();
         }

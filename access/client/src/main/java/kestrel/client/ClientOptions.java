@@ -31,6 +31,7 @@ public final class ClientOptions {
     boolean promptAnswers;
     boolean pacesTimers;
     boolean refusesStuckReads;
+    int copyCost = 1;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
     long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
@@ -184,6 +185,12 @@ public final class ClientOptions {
     /** For the venue's own doors: a read that funds puts off while a partition is away fails then, and is not sent again. */
     public ClientOptions refusesStuckReads() {
         refusesStuckReads = true;
+        return this;
+    }
+
+    /** For the venue's own doors: see {@link kestrel.protocol.client.ClientMessage.Subscribe}. */
+    public ClientOptions copyCost(int times) {
+        copyCost = times;
         return this;
     }
 

@@ -230,6 +230,7 @@ final class Dialer {
 
         private long logonNanos;
         private boolean heard;
+        private boolean isMidFrame;
         private long heardNanos;
         private long pingNanos;
         private long impatientNanos = -HOPELESS_NANOS;
@@ -256,7 +257,8 @@ final class Dialer {
                 heard = false;
                 heardNanos = nowNanos;
                 pingUnanswered = false;
-                if (nowNanos - Math.max(startNanos, silenceSeenNanos) > STABLE_NANOS) {
+                // A frame that is given up starts again, so the patience that it needs must last until it is whole.
+                if (!isMidFrame && nowNanos - Math.max(startNanos, silenceSeenNanos) > STABLE_NANOS) {
                     patienceNanos = silenceNanos;
                     failures = impairment == 0 ? 0 : failures;
                 }
@@ -322,10 +324,20 @@ final class Dialer {
         }
 
         @Override
-        public void onFrame(byte[] bytes, int offset, int length) {
+        public void onPartOfFrame() {
+            hear(true);
+        }
+
+        private void hear(boolean partOfFrame) {
             heard = true;
             silent = false;
+            isMidFrame = partOfFrame;
             owner.wake();
+        }
+
+        @Override
+        public void onFrame(byte[] bytes, int offset, int length) {
+            hear(false);
             try {
                 int type = in.wrap(bytes, offset, length).u8();
                 if (type > Frames.REPORTS) {

@@ -4,10 +4,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
@@ -57,16 +59,13 @@ final class Queries {
                 .thenApply(AccountReply.FateOf::fate);
     }
 
-    CompletableFuture<AccountOrders> openOrders(long account, int pair) {
-        return calls.make(
-                        ownerOf(account),
-                        id -> new AccountCall.ReadOrders(id, account, pair),
-                        AccountReply.OrdersPart.class)
-                .thenApply(all -> new AccountOrders(
-                        all.cursor().inHistory(listing.get().history()),
-                        all.rows().stream()
-                                .sorted(Comparator.comparingLong(OpenOrder::clientOrderId))
-                                .toList()));
+    CompletableFuture<AccountOrders> openOrders(long account, int pair, IntPredicate hasRoom) {
+        return calls.readOrders(ownerOf(account), id -> new AccountCall.ReadOrders(id, account, pair), hasRoom)
+                .thenApply(all -> {
+                    all.rows().sort(Comparator.comparingLong(OpenOrder::clientOrderId));
+                    return new AccountOrders(
+                            all.cursor().inHistory(listing.get().history()), all.rows());
+                });
     }
 
     CompletableFuture<AccountReply.Fills> fills(long account, int limit, FillsMark from) {
@@ -167,9 +166,21 @@ final class Queries {
                 .thenApply(Reply.Configured::venue);
     }
 
-    /** To the first partition's leader, by a question that waits for nothing. Being told no is an answer too. */
-    CompletableFuture<Void> roundTrip() {
-        return calls.make(0, id -> new AccountCall.ReadFate(id, Listing.FEE_ACCOUNT, 0), AccountReply.FateOf.class)
+    /** To the first partition's leader, or to any. An operator's change is done only once all have it. */
+    CompletableFuture<Void> roundTrip(boolean toAny) {
+        return CompletableFuture.anyOf(IntStream.range(0, toAny ? partitions() : 1)
+                        .mapToObj(this::roundTripTo)
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenAccept(_ -> {});
+    }
+
+    /** By a question that waits for nothing. Being told no is an answer too. */
+    private CompletableFuture<Void> roundTripTo(int partition) {
+        long account = LongStream.iterate(Listing.FEE_ACCOUNT, each -> each + 1)
+                .filter(each -> listing.get().partitionOf(each) == partition)
+                .findFirst()
+                .orElseThrow();
+        return calls.make(partition, id -> new AccountCall.ReadFate(id, account, 0), AccountReply.FateOf.class)
                 .handle((_, failure) -> {
                     if (failure != null
                             && failure.getCause() instanceof ClientException cause

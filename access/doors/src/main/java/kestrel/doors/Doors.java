@@ -38,6 +38,9 @@ public final class Doors implements AutoCloseable {
     /** Threads for a door whose connections are independent of each other. */
     public static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
 
+    /** To pass a report on takes about 24 times as long as to copy it in the gateway's loop, and the threads share that. */
+    private static final int COPY_COST = Math.ceilDiv(24, THREADS);
+
     private static final AttributeKey<Long> WAITING_SINCE = AttributeKey.valueOf("waiting since");
 
     record Running(LoopThread thread, DoorLoop loop) {}
@@ -197,7 +200,9 @@ public final class Doors implements AutoCloseable {
     }
 
     public ClientOptions clientOptions(Login login) {
-        return site.clientOptions(login.key().id(), login.secret()).refusesStuckReads();
+        return site.clientOptions(login.key().id(), login.secret())
+                .refusesStuckReads()
+                .copyCost(COPY_COST);
     }
 
     /** Closes a connection at once. Left to itself, TLS would wait for a slow peer to take its farewell. */

@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import kestrel.platform.Connection;
@@ -37,6 +38,10 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private final BinaryDoor door;
     private final ReportWriter reports = new ReportWriter();
     private final NoticeQueue notices = new NoticeQueue();
+    /** Frames of reports that wait for their key's turn. */
+    private List<byte[]> held = List.of();
+
+    private long heldBytes;
     private @Nullable Connection connection;
     private MemoryBudget.@Nullable Holder holder;
     private MemoryBudget.@Nullable Meter meter;
@@ -48,6 +53,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private boolean turningAway;
 
+    private int copyCost = 1;
     private int toldImpairment;
     private long heardSweep;
     private Accounts followed = Accounts.none();
@@ -136,6 +142,27 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     @Override
+    public void holdEntry() {
+        requireListed(reports.highestPair());
+        byte[] bytes = Objects.requireNonNull(frame).toArray();
+        dropEntry();
+        if (admit(bytes.length)) {
+            held = held.isEmpty() ? new ArrayList<>() : held;
+            held.add(bytes);
+            heldBytes += bytes.length;
+        }
+    }
+
+    @Override
+    public void sendHeld() {
+        for (int i = 0; i < held.size() && connection != null; i++) {
+            connection.send(held.get(i), 0, held.get(i).length);
+        }
+        held = List.of();
+        heldBytes = 0;
+    }
+
+    @Override
     public void dropEntry() {
         Encoder full = Objects.requireNonNull(frame);
         frame = null;
@@ -145,8 +172,13 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     @Override
+    public int copyCost() {
+        return copyCost;
+    }
+
+    @Override
     public boolean isCongested() {
-        return connection != null && connection.unsentBytes() > CONGESTED_BYTES;
+        return unsentBytes() > CONGESTED_BYTES;
     }
 
     @Override
@@ -336,9 +368,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private void onMessage(LoggedOn user, ClientMessage message) {
         switch (message) {
             case ClientMessage.Ping _ -> sendStatus();
-            case ClientMessage.Subscribe(Accounts accounts, ReportCursor cursor, boolean withNotices)
-            when subscription == null ->
+            case ClientMessage.Subscribe(Accounts accounts, ReportCursor cursor, boolean withNotices, int cost)
+            when subscription == null -> {
+                copyCost = cost;
                 subscribe(user, accounts.within(user.key.firstAccount(), user.key.lastAccount()), cursor, withNotices);
+            }
             case ClientMessage.Sync(long id, List<Long> stamps)
             when subscription != null -> user.services.reports.sync(subscription, id, stamps);
             default -> throw new MalformedException("log on once, then subscribe once, and only then sync");
@@ -369,18 +403,25 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     private void send(Encoder bytes) {
-        long backlog = unsentBytes();
-        if (backlog > door.limits.backlogBytes()) {
-            close(Closure.TOO_SLOW, "the client has not read " + backlog + " bytes");
-        } else if (!count(backlog + bytes.size())) {
-            closeForMemory();
-        } else if (connection != null) {
-            connection.send(bytes.array(), 0, bytes.size());
+        if (admit(bytes.size())) {
+            sendHeld();
+            Objects.requireNonNull(connection).send(bytes.array(), 0, bytes.size());
         }
     }
 
+    /** Closes the connection if it has no room for so much more. Returns whether it is open. */
+    private boolean admit(int bytes) {
+        long backlog = unsentBytes();
+        if (backlog > door.limits.backlogBytes()) {
+            close(Closure.TOO_SLOW, "the client has not read " + backlog + " bytes");
+        } else if (!count(backlog + bytes)) {
+            closeForMemory();
+        }
+        return connection != null;
+    }
+
     private long unsentBytes() {
-        return connection == null ? 0 : connection.unsentBytes();
+        return connection == null ? 0 : connection.unsentBytes() + heldBytes;
     }
 
     /** Returns false if the budget has evicted this connection. Buffers are about twice what they hold. */

@@ -20,7 +20,7 @@ final class EntryRouter implements Router {
     private final SubscriptionIndex.Matches makers = new SubscriptionIndex.Matches();
     private final List<Subscription> served = new ArrayList<>();
 
-    /** The keys that have subscriptions set aside. */
+    /** The keys that have subscriptions set aside, or holding reports. */
     final Set<FanOut> crowded = new LinkedHashSet<>();
 
     long nowNanos;
@@ -55,9 +55,14 @@ final class EntryRouter implements Router {
             each.inEntry = null;
             if (each.setAsideIn.get(feed.shard)) {
                 each.sink.dropEntry();
+            } else if (each.hasSurplus && !(each.fanOut.holding.isEmpty() && each.fanOut.affordsSending(nowNanos))) {
+                each.fanOut.holding.add(each);
+                crowded.add(each.fanOut);
+                each.sink.holdEntry();
             } else {
                 each.sink.endEntry();
             }
+            each.hasSurplus = false;
         }
         return served;
     }
@@ -106,7 +111,8 @@ final class EntryRouter implements Router {
             if (each.feeds[feed.shard] != feed) {
                 continue;
             }
-            if (each.fanOut.affords(crowdedEvents, each.inEntry == null, nowNanos)) {
+            if (each.fanOut.affords(crowdedEvents, each.inEntry == null, each.sink.copyCost(), nowNanos)) {
+                each.hasSurplus |= !each.fanOut.wasFree();
                 matches.found[kept++] = each;
             } else {
                 feed.leaveBeforeEntry(each);

@@ -7,6 +7,9 @@ import java.util.SequencedSet;
  * One key's share of the work of writing an event many times over, for connections that follow the same account. The
  * first few copies of each are free. When a key runs out, its further subscriptions are set aside, and catch up in
  * turn. Their connections stay, since those carry requests and the renewals of timers.
+ *
+ * <p>To wake a connection costs far more than to write a copy, above all in a door. So further copies wait in their connections,
+ * which are sent all that they hold in turn.
  */
 final class FanOut {
     static final int FREE_COPIES = 16;
@@ -21,18 +24,25 @@ final class FanOut {
 
     private static final long GAP_HALF_LIFE_NANOS = 5_000_000_000L;
 
-    /** In the order of their turns. */
+    /** A sending takes about 30 µs, in the threads of the sockets and of a door. */
+    private static final long NANOS_PER_SENDING = 125_000;
+
+    private static final long SENDINGS_AT_ONCE = 32;
+
+    // Both in the order of their turns.
     final SequencedSet<Subscription> setAside = new LinkedHashSet<>();
+    final SequencedSet<Subscription> holding = new LinkedHashSet<>();
 
     private long credit = MOST_CREDIT;
     private long earnedNanos = Long.MIN_VALUE / 2;
     private long spentNanos = Long.MIN_VALUE / 2;
     private long nextTurnNanos = Long.MIN_VALUE;
+    private long sentUntilNanos = Long.MIN_VALUE / 2;
     private long event;
     private int copies;
 
     /** Whether the key may have one more copy of the event. Events are numbered. */
-    boolean affords(long eventNumber, boolean startsFrame, long nowNanos) {
+    boolean affords(long eventNumber, boolean startsFrame, int cost, long nowNanos) {
         copies = eventNumber == event ? copies + 1 : 1;
         event = eventNumber;
         if (copies <= FREE_COPIES) {
@@ -47,7 +57,20 @@ final class FanOut {
             nextTurnNanos = nowNanos + TURN_GAP_NANOS;
             return false;
         }
-        credit -= startsFrame ? FRAME_COST : 1;
+        credit -= startsFrame ? FRAME_COST : cost;
+        return true;
+    }
+
+    /** Of the copy that it has just afforded. */
+    boolean wasFree() {
+        return copies <= FREE_COPIES;
+    }
+
+    boolean affordsSending(long nowNanos) {
+        if (sentUntilNanos > nowNanos) {
+            return false;
+        }
+        sentUntilNanos = Math.max(sentUntilNanos, nowNanos - SENDINGS_AT_ONCE * NANOS_PER_SENDING) + NANOS_PER_SENDING;
         return true;
     }
 

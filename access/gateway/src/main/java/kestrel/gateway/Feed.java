@@ -21,6 +21,13 @@ final class Feed {
     @Nullable
     Subscription blocker;
 
+    /** Of its members alone, while the whole index has a crowd of others for the same accounts. It is dropped when one joins. */
+    @Nullable
+    SubscriptionIndex ownIndex;
+
+    /** How many of others' slices lookups have passed over, since the index that they use last changed. */
+    long passedSlices;
+
     /** The position is repeated here, so that ordering a crowd of joiners reads nothing else. */
     private record Joiner(long position, Subscription subscription) implements Comparable<Joiner> {
         @Override
@@ -44,6 +51,11 @@ final class Feed {
 
     int users() {
         return members + joiners.size();
+    }
+
+    void useIndex(@Nullable SubscriptionIndex ofMembers) {
+        ownIndex = ofMembers;
+        passedSlices = 0;
     }
 
     void advance(ReportCursor cursor) {
@@ -73,6 +85,7 @@ final class Feed {
             if (joiner.cursor.position(shard) == stream.position() && joiner.cursor.chain(shard) == stream.chain()) {
                 joiner.feeds[shard] = this;
                 members++;
+                useIndex(null);
             } else {
                 joiner.sink.onExpired(shard);
             }
@@ -98,6 +111,9 @@ final class Feed {
 
     void removeClosed() {
         joiners.removeIf(joiner -> joiner.subscription.closed);
+        if (ownIndex != null) {
+            ownIndex.removeClosed();
+        }
     }
 
     /** Closes the stream, and moves its users to {@code homeless}. */

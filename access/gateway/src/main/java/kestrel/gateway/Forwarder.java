@@ -62,7 +62,7 @@ final class Forwarder implements Backend.Listener {
             int requests = check.checkMessage(view.wrap(message.array(), message.offset(), message.remaining()));
             stopwatch.onForwarded(requests, check.request);
             long unsent = backend.unsentBytes(partition);
-            if (unsent > LIMIT_BYTES) {
+            if (unsent > limitBytes) {
                 return false;
             }
             if (requests == 0) {
@@ -76,7 +76,7 @@ final class Forwarder implements Backend.Listener {
             }
             backend.send(
                     partition, out.clear().raw(envelope, 0, envelope.length).raw(message));
-            if (unsent > PAUSE_BYTES && !isPaused) {
+            if (unsent > pauseBytes && !isPaused) {
                 isPaused = true;
                 paused.add(this);
                 caller.onBackPressure(true);
@@ -109,7 +109,12 @@ final class Forwarder implements Backend.Listener {
     final FillSearches fills;
 
     private final Backend backend;
+    private final long linksBytes;
     private int partitions;
+    // For each partition's link. A small heap lowers them.
+    private long limitBytes;
+    private long pauseBytes;
+
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final Set<Route> paused = new LinkedHashSet<>();
@@ -122,11 +127,12 @@ final class Forwarder implements Backend.Listener {
     private final Encoder out = new Encoder();
     private long lastId;
 
-    Forwarder(Backend backend, int partitions, Stopwatch stopwatch) {
+    Forwarder(Backend backend, int partitions, Stopwatch stopwatch, long linksBytes) {
+        this.linksBytes = linksBytes;
         this.stopwatch = stopwatch;
         this.backend = backend;
         fills = new FillSearches(backend);
-        this.partitions = partitions;
+        setPartitions(partitions);
     }
 
     Route open(Key key, Caller caller) {
@@ -137,6 +143,8 @@ final class Forwarder implements Backend.Listener {
 
     void setPartitions(int count) {
         partitions = count;
+        limitBytes = Math.min(LIMIT_BYTES, linksBytes / count);
+        pauseBytes = Math.min(PAUSE_BYTES, limitBytes / 4);
     }
 
     int unreachablePartitions() {
@@ -176,7 +184,7 @@ final class Forwarder implements Backend.Listener {
             return false;
         }
         for (int partition = 0; partition < partitions; partition++) {
-            if (backend.unsentBytes(partition) > PAUSE_BYTES / 2) {
+            if (backend.unsentBytes(partition) > pauseBytes / 2) {
                 return true;
             }
         }

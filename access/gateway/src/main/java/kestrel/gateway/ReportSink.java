@@ -12,8 +12,16 @@ interface ReportSink {
 
     void endEntry();
 
+    /** In place of {@link #endEntry}: the entry is sent with {@link #sendHeld}, or ahead of anything else. */
+    void holdEntry();
+
+    void sendHeld();
+
     /** In place of {@link #endEntry}: the entry will come again, whole. */
     void dropEntry();
+
+    /** See {@link kestrel.protocol.client.ClientMessage.Subscribe}. */
+    int copyCost();
 
     /** Whether old reports should wait. Live ones never do. */
     boolean isCongested();

@@ -47,7 +47,7 @@ final class Reports implements Agent {
     private boolean untidy;
     private long tidyNanos;
 
-    Reports(Backend backend, int shardCount, Stopwatch stopwatch, Probe probe) {
+    Reports(Backend backend, int shardCount, Stopwatch stopwatch, Probe probe, long catchUpBytes) {
         interest = new Interest(backend);
         router = new EntryRouter(index, stopwatch);
         this.shardCount = shardCount;
@@ -57,7 +57,12 @@ final class Reports implements Agent {
         Arrays.setAll(
                 shards,
                 shard -> new ShardFeeds(
-                        shard, backend, shard < shardCount ? router : new NoticeRouter(index, all), all, gaps));
+                        shard,
+                        backend,
+                        shard < shardCount ? router : new NoticeRouter(index, all),
+                        all,
+                        gaps,
+                        catchUpBytes / shards.length));
         starts = new Starts(shards, probe, this::follow);
     }
 
@@ -115,6 +120,7 @@ final class Reports implements Agent {
         }
         all.remove(subscription);
         subscription.fanOut.setAside.remove(subscription);
+        subscription.fanOut.holding.remove(subscription);
         syncs.remove(subscription);
         untidy = true;
     }
@@ -154,14 +160,17 @@ final class Reports implements Agent {
         return untidy ? Math.min(due, tidyNanos) : due;
     }
 
-    /** Returns whether any of the key's subscriptions are still set aside. */
+    /** Returns whether any of the key's subscriptions still wait for one. */
     private boolean giveTurns(FanOut key, long nowNanos) {
+        while (!key.holding.isEmpty() && key.affordsSending(nowNanos)) {
+            key.holding.removeFirst().sink.sendHeld();
+        }
         if (!key.setAside.isEmpty() && key.givesTurn(nowNanos)) {
             Subscription next = key.setAside.removeFirst();
             next.setAsideIn.stream().forEach(shard -> shards[shard].add(next));
             next.setAsideIn.clear();
         }
-        return !key.setAside.isEmpty();
+        return !key.setAside.isEmpty() || !key.holding.isEmpty();
     }
 
     /** One with no place in the lane starts where its reports do, so that it misses the reversal of none of their fills. */

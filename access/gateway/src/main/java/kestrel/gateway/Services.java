@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import kestrel.platform.Agent;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.GatewayMessage;
@@ -29,13 +30,17 @@ final class Services implements Agent {
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
 
-    Services(Backend backend, Venue venue, Lease lease) {
+    Services(Backend backend, Venue venue, Lease lease, MemoryBudget memory) {
         this.backend = backend;
         this.lease = lease;
         this.venue = venue;
-        forwarder = new Forwarder(backend, venue.listing().partitions(), stopwatch);
+        forwarder = new Forwarder(backend, venue.listing().partitions(), stopwatch, memory.linksBytes());
         reports = new Reports(
-                backend, venue.listing().shards(), stopwatch, new Probe(backend, forwarder, this::anyPartition));
+                backend,
+                venue.listing().shards(),
+                stopwatch,
+                new Probe(backend, forwarder, this::anyPartition),
+                memory.catchUpBytes());
         freshness = new Freshness(backend, forwarder);
         reach = new Reach(backend, ledger() + 1, this::reachedLogs);
         backend.answerOtherGateways(

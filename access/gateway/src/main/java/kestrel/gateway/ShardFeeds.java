@@ -12,6 +12,9 @@ import kestrel.protocol.client.ReportCursor;
 final class ShardFeeds {
     static final int MAX_CATCH_UP_FEEDS = 4;
 
+    /** The buffer of a stream whose window is full. */
+    private static final long FEED_BYTES = 1 << 20;
+
     /** A subscription shares a feed that is at most this far behind it, unless it has no other way. */
     static final long SHARING_BYTES = 4 << 20;
 
@@ -28,6 +31,7 @@ final class ShardFeeds {
     private static final long PLACING_NANOS = 2_000_000;
 
     private final int shard;
+    private final int mostCatchUps;
     private final Backend backend;
     private final Router router;
     private final Set<Subscription> all;
@@ -39,7 +43,8 @@ final class ShardFeeds {
     private long placeNanos;
     private long openedNanos;
 
-    ShardFeeds(int shard, Backend backend, Router router, Set<Subscription> all, Gaps gaps) {
+    ShardFeeds(int shard, Backend backend, Router router, Set<Subscription> all, Gaps gaps, long catchUpBytes) {
+        mostCatchUps = Math.clamp(catchUpBytes / FEED_BYTES, 1, MAX_CATCH_UP_FEEDS);
         this.shard = shard;
         this.backend = backend;
         this.router = router;
@@ -147,7 +152,7 @@ final class ShardFeeds {
     }
 
     private boolean isFinished(Feed feed) {
-        boolean inTheWay = feed.blocker != null && !waiting.isEmpty() && catchUps.size() == MAX_CATCH_UP_FEEDS;
+        boolean inTheWay = feed.blocker != null && !waiting.isEmpty() && catchUps.size() == mostCatchUps;
         return feed.users() == 0 || feed.stream.isExpired() || hasCaughtUp(feed) || inTheWay;
     }
 
@@ -243,7 +248,7 @@ final class ShardFeeds {
         }
         if (nearest == null || position - nearest.stream.position() > SHARING_BYTES) {
             int running = catchUps.size();
-            if (running == MAX_CATCH_UP_FEEDS || nowNanos - openedNanos < OPENING_GAP_NANOS * running * running) {
+            if (running == mostCatchUps || nowNanos - openedNanos < OPENING_GAP_NANOS * running * running) {
                 return false;
             }
             openedNanos = nowNanos;

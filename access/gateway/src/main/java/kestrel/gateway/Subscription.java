@@ -32,6 +32,9 @@ final class Subscription {
     @Nullable
     ReportWriter inEntry;
 
+    /** Whether that part has a copy beyond its key's free ones. */
+    boolean hasSurplus;
+
     /** The shards in which it waits for its turn, with no feed. See {@link FanOut}. */
     final BitSet setAsideIn = new BitSet(0);
 

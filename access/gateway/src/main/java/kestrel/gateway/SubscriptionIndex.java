@@ -19,6 +19,9 @@ final class SubscriptionIndex {
     /** So few slices are quicker to compare all at once, without the branches of a search. */
     private static final int FEW_SLICES = 16;
 
+    /** To index a slice takes about as long as to pass over it so many times. */
+    private static final int PASSES_PER_SORT = 8;
+
     private static final Comparator<Accounts.Slice> BY_GROUP_THEN_FIRST = Comparator.comparingInt(
                     Accounts.Slice::modulus)
             .thenComparingInt(Accounts.Slice::residue)
@@ -44,10 +47,22 @@ final class SubscriptionIndex {
     }
 
     private final List<Modulus> moduli = new ArrayList<>();
+    /** Counts lookups. A feed's own index counts on the whole one's, since they mark the same subscriptions. */
+    private final SubscriptionIndex whole;
+
     private long lookups;
+    private int slices;
 
     /** The one group, while all slices are plain ranges. */
     private @Nullable Group onlyGroup;
+
+    SubscriptionIndex() {
+        whole = this;
+    }
+
+    private SubscriptionIndex(SubscriptionIndex whole) {
+        this.whole = whole;
+    }
 
     boolean isEmpty() {
         return moduli.isEmpty();
@@ -55,12 +70,17 @@ final class SubscriptionIndex {
 
     void add(Subscription subscription) {
         for (Accounts.Slice slice : joined(subscription.accounts)) {
-            Modulus modulus = modulusFor(slice.modulus());
-            Group group = modulus.residues.computeIfAbsent(slice.residue(), _ -> new Group());
-            group.items.add(new Item(slice, subscription));
-            group.built = false;
+            add(new Item(slice, subscription));
         }
         noteOnlyGroup();
+    }
+
+    private void add(Item item) {
+        Modulus modulus = modulusFor(item.slice.modulus());
+        Group group = modulus.residues.computeIfAbsent(item.slice.residue(), _ -> new Group());
+        group.items.add(item);
+        group.built = false;
+        slices++;
     }
 
     /** Lookups already skip closed subscriptions, which have no feeds, so this can wait for a batch of them. */
@@ -68,8 +88,10 @@ final class SubscriptionIndex {
         for (Modulus modulus : moduli) {
             for (Iterator<Group> groups = modulus.residues.values().iterator(); groups.hasNext(); ) {
                 Group group = groups.next();
+                int before = group.items.size();
                 if (group.items.removeIf(item -> item.subscription.closed)) {
                     group.built = false;
+                    slices -= before - group.items.size();
                 }
                 if (group.items.isEmpty()) {
                     groups.remove();
@@ -80,11 +102,38 @@ final class SubscriptionIndex {
         noteOnlyGroup();
     }
 
-    /** Each subscription once, and only those that the feed serves. */
+    /**
+     * Each subscription once, and only those that the feed serves. Once passing over the others has cost as much as it takes to
+     * index the feed's members apart, that is done.
+     */
     void find(long account, Feed feed, Matches matches) {
         matches.count = 0;
         matches.considered = 0;
         lookups++;
+        (feed.ownIndex == null ? this : feed.ownIndex).search(account, feed, matches);
+        int passed = matches.considered - matches.count;
+        if (passed > FEW_SLICES) {
+            feed.passedSlices += passed;
+            if (feed.passedSlices > (long) PASSES_PER_SORT * slices) {
+                feed.useIndex(ofMembers(feed));
+            }
+        }
+    }
+
+    private SubscriptionIndex ofMembers(Feed feed) {
+        SubscriptionIndex own = new SubscriptionIndex(this);
+        for (Modulus modulus : moduli) {
+            for (Group group : modulus.residues.values()) {
+                group.items.stream()
+                        .filter(item -> item.subscription.feeds[feed.shard] == feed)
+                        .forEach(own::add);
+            }
+        }
+        own.noteOnlyGroup();
+        return own;
+    }
+
+    private void search(long account, Feed feed, Matches matches) {
         if (onlyGroup != null) {
             onlyGroup.find(account, feed, matches);
             return;
@@ -194,8 +243,8 @@ final class SubscriptionIndex {
             matches.considered++;
             if (item.slice.contains(account)
                     && subscription.feeds[feed.shard] == feed
-                    && subscription.lastLookup != lookups) {
-                subscription.lastLookup = lookups;
+                    && subscription.lastLookup != whole.lookups) {
+                subscription.lastLookup = whole.lookups;
                 matches.add(subscription);
             }
         }

@@ -25,6 +25,15 @@ class AbsentPartitionTest {
     }
 
     @Test
+    void theLatestListingComesFromAnyPartitionThatIsThere() {
+        rig.backends[0].absentPartition = 0;
+        rig.run(100);
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+
+        assertThat(user.get(user.client.latestMarkets()).listing()).isEqualTo(rig.venue.venue.listing());
+    }
+
+    @Test
     void itServesTheOtherAccountsAndLaterAll() {
         Rig.User user = rig.connect(named(0).needsOnly(Accounts.range(2, 2)));
         user.send(buy(3, 1, 0), buy(2, 2, 0));

@@ -17,6 +17,7 @@ import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
 import org.junit.jupiter.api.Test;
 
 /** What one client does costs only that client. */
@@ -43,6 +44,44 @@ class ContainmentTest {
             user.finish();
             assertThat(user.of(Event.RESTING)).hasSize(count);
         }
+    }
+
+    @Test
+    void theLinksToFundsHoldNoMoreThanTheirPartOfTheHeap() {
+        long heapBytes = 384 << 20;
+        Rig rig = new Rig(1, Limits.DEFAULT, heapBytes);
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].unsentBytes = heapBytes / 8 / FakeVenue.PARTITIONS + 1;
+        user.send(buy(1, 1, 0));
+        rig.run(100);
+        assertThat(rig.venue.accepted).isEmpty();
+
+        rig.backends[0].unsentBytes = 0;
+        user.finish();
+        assertThat(rig.venue.accepted).hasSize(1);
+    }
+
+    @Test
+    void aSmallHeapHasFewerFeedsForCatchingUpAndAllAreServed() {
+        Rig rig = new Rig(1, Limits.DEFAULT, 12 << 20);
+        ClientOptions watcher = new ClientOptions(List.of(Rig.ADDRESSES.getLast()), "operator", "secret");
+        List<ReportCursor> newestFirst = new ArrayList<>();
+        for (int id = 1; id <= 3; id++) {
+            newestFirst.addFirst(rig.connect(watcher).client.cursor());
+            rig.venue.match(buy(1, id, 0));
+            rig.run(20);
+        }
+        rig.backends[0].reportsHeld = true;
+        List<Rig.User> late = new ArrayList<>();
+        for (ReportCursor cursor : newestFirst) {
+            late.add(rig.connect(Rig.optionsFor(0).from(cursor)));
+            rig.run(200);
+        }
+        assertThat(rig.backends[0].catchUpStreams).isOne();
+
+        rig.backends[0].reportsHeld = false;
+        late.forEach(Rig.User::finish);
+        assertThat(late).extracting(user -> user.of(Event.RESTING).size()).containsExactly(1, 2, 3);
     }
 
     @Test

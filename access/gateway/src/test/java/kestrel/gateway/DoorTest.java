@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
+import kestrel.client.Event;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.protocol.Decoder;
@@ -256,6 +257,38 @@ class DoorTest {
 
         assertThat(other.client.reconnects()).isZero();
         assertThat(onlookers).allMatch(user -> user.client.reconnects() == 0);
+    }
+
+    @Test
+    void aKeysSurplusConnectionsAreWokenInTurnsAndAnotherKeysAtOnce() {
+        Rig roomy = new Rig();
+        List<Rig.User> onlookers = Stream.generate(() -> roomy.connect(Rig.optionsFor(0)))
+                .limit(400)
+                .toList();
+        Rig.User other = roomy.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));
+
+        roomy.venue.match(buy(1, 1, 0));
+        roomy.venue.match(buy(1, 2, 0));
+        roomy.await(() -> other.of(Event.RESTING).size() == 2);
+        roomy.run(5);
+        assertThat(onlookers).filteredOn(user -> !user.reports.isEmpty()).hasSizeBetween(FanOut.FREE_COPIES, 200);
+
+        roomy.run(100);
+        assertThat(onlookers).allSatisfy(user -> assertThat(user.story()).isEqualTo(other.story()));
+    }
+
+    @Test
+    void aDoorsCopiesCostTheirKeyMore() {
+        Rig roomy = new Rig();
+        List<Rig.User> onlookers = Stream.generate(
+                        () -> roomy.connect(Rig.optionsFor(0).copyCost(24)))
+                .limit(40)
+                .toList();
+
+        LongStream.rangeClosed(1, 2000).forEach(id -> roomy.venue.match(buy(1, id, 0)));
+        roomy.run(90);
+        assertThat(onlookers).anyMatch(user -> user.reports.size() < 2 * 2000);
+        roomy.await(() -> onlookers.stream().allMatch(user -> user.reports.size() == 2 * 2000));
     }
 
     /** A connection to the first gateway that sends whatever it is told to. */

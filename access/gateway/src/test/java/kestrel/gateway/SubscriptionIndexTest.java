@@ -90,6 +90,28 @@ class SubscriptionIndexTest {
         assertThat(matches.considered).isOne();
     }
 
+    @Test
+    void lookupsSoonStopPassingOverACrowdThatIsElsewhereAndFindOneThatReturns() {
+        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        SubscriptionIndex index = new SubscriptionIndex();
+        List<Subscription> crowd = Stream.generate(
+                        () -> new Subscription(Accounts.all(), new ReportCursor(1), true, UNUSED, new FanOut()))
+                .limit(1000)
+                .toList();
+        crowd.forEach(index::add);
+        crowd.forEach(each -> feed.advance(each.cursor));
+        feed.join(crowd.getFirst());
+
+        SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
+        LongStream.range(0, 20).forEach(account -> index.find(account, feed, matches));
+        assertThat(matches.considered).isOne();
+        assertThat(matches.count).isOne();
+
+        feed.join(crowd.getLast());
+        index.find(7, feed, matches);
+        assertThat(matches.count).isEqualTo(2);
+    }
+
     private static Accounts slice(Random random) {
         int first = random.nextInt(250);
         int modulus = random.nextBoolean() ? 1 : 1 + random.nextInt(20);

@@ -41,6 +41,7 @@ public final class Feed implements AutoCloseable {
     private long unreadSinceRound;
     private State state = State.AWAITING_DEPTH;
     private boolean asleep = true;
+    private @Nullable MarketDataException failure;
     private @Nullable Rest rest;
     /** Once this has been read, the next piece is asked for. */
     private @Nullable Item lastPiece;
@@ -52,11 +53,14 @@ public final class Feed implements AutoCloseable {
         this.source = source;
     }
 
-    /** The next item. After null, the subscriber is woken when there is another. */
+    /** The next item. After null, the subscriber is woken when there is another. Throws once the feed has failed. */
     @SuppressWarnings("ReferenceEquality") // That very item, and comparing a piece would take long.
     public @Nullable Item poll() {
         Item item;
         synchronized (this) {
+            if (failure != null) {
+                throw failure;
+            }
             item = take();
             unreadSinceRound = queues.round();
             asleep = item == null;
@@ -81,6 +85,19 @@ public final class Feed implements AutoCloseable {
             clear();
         }
         source.stop(this);
+    }
+
+    /** The market-data thread has let go of it. */
+    void fail(MarketDataException cause) {
+        synchronized (this) {
+            if (state == State.CLOSED) {
+                return;
+            }
+            failure = cause;
+            state = State.CLOSED;
+            clear();
+        }
+        wake.run();
     }
 
     synchronized boolean isClosed() {

@@ -58,6 +58,11 @@ final class LaneFollower implements Agent {
         ledgerTwins = ofLedger;
     }
 
+    /** Whether it will bring all that the lane gets from now on. */
+    boolean hasPlace() {
+        return lane.hasCursor();
+    }
+
     boolean hasStarted() {
         return startStamp != 0;
     }

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.platform.MemoryBudget;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Print;
 import kestrel.runtime.EventLoop;
@@ -21,6 +23,7 @@ public final class MarketData implements AutoCloseable {
     private final Supplier<ClusterSpec> spec;
     private final String gateway;
     private final Consumer<Throwable> onFailure;
+    private final LongUnaryOperator booksBytes;
     private final Feed.Source source = new Feed.Source() {
         @Override
         public void start(Feed feed) {
@@ -46,6 +49,13 @@ public final class MarketData implements AutoCloseable {
 
     /** {@code spec} is asked whenever the thread starts. */
     public MarketData(Supplier<ClusterSpec> spec, String gateway, Consumer<Throwable> onFailure) {
+        this(spec, gateway, onFailure, MemoryBudget::booksBytes);
+    }
+
+    /** {@code booksBytes} is given the size of the heap. */
+    MarketData(
+            Supplier<ClusterSpec> spec, String gateway, Consumer<Throwable> onFailure, LongUnaryOperator booksBytes) {
+        this.booksBytes = booksBytes;
         this.spec = spec;
         this.gateway = gateway;
         this.onFailure = onFailure;
@@ -107,7 +117,7 @@ public final class MarketData implements AutoCloseable {
 
         Run() {
             thread = LoopThread.start("market-data", EventLoop.Options.defaults(), loop -> {
-                publisher = new Publisher(loop, spec.get(), gateway, queues, () -> stopIfIdle(loop));
+                publisher = new Publisher(loop, spec.get(), gateway, queues, booksBytes, () -> stopIfIdle(loop));
                 return publisher;
             });
             var _ = thread.ended().exceptionally(failure -> {

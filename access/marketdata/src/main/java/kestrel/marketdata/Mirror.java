@@ -30,6 +30,9 @@ final class Mirror {
 
     private static final int OPEN = 2;
 
+    private static final int ORDERS_PER_MEASURE = 1024;
+
+    private final Memory memory = new Memory();
     private final RecordTable orders;
     private final PriceLevels levels;
     private final Int2ObjectHashMap<Market> markets = new Int2ObjectHashMap<>();
@@ -37,9 +40,10 @@ final class Mirror {
     private final ResultReader result = new ResultReader();
     private boolean whole;
     private long timeMicros;
+    private long bytes;
+    private int ordersUntilMeasure;
 
     Mirror(long salt) {
-        Memory memory = new Memory();
         orders = memory.newTable(OPEN + 1);
         levels = new PriceLevels(memory);
         memory.salt(salt);
@@ -47,6 +51,15 @@ final class Mirror {
 
     boolean isWhole() {
         return whole;
+    }
+
+    /** Of its tables, which never shrink, as of a few orders ago. */
+    long bytes() {
+        if (ordersUntilMeasure <= 0) {
+            ordersUntilMeasure = ORDERS_PER_MEASURE;
+            bytes = memory.bytes();
+        }
+        return bytes;
     }
 
     long timeMicros() {
@@ -121,6 +134,7 @@ final class Mirror {
 
     private void rest(long account, long id, int pair, Side side, long price, long open) {
         remove(orders.find(account, id));
+        ordersUntilMeasure--;
         int order = orders.insert(account, id);
         orders.set(order, PAIR, pair);
         orders.set(order, RANK, side == Side.BUY ? -price : price);

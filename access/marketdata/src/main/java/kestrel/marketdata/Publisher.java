@@ -3,6 +3,8 @@ package kestrel.marketdata;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -39,6 +42,9 @@ final class Publisher implements Agent {
     private static final long LINGER_NANOS = 30_000_000_000L;
     /** After this, recent trades are given without those that the ledger would have to vouch for. */
     private static final long LEDGER_PATIENCE_NANOS = 1_000_000_000;
+
+    /** After this, feeds start although the transfer lane is away. */
+    private static final long LANE_PATIENCE_NANOS = 2_000_000_000;
 
     private static final int MAX_QUESTIONS = 65_536;
 
@@ -78,6 +84,10 @@ final class Publisher implements Agent {
             this.index = index;
             follower = new ShardFollower(mesh, upstreams, index, twins.get(index));
         }
+
+        boolean isInUse() {
+            return !feeds.isEmpty() || !questions.isEmpty();
+        }
     }
 
     private final Mesh mesh;
@@ -86,21 +96,35 @@ final class Publisher implements Agent {
     private final int turn;
     private final Queues queues;
     private final long maxQueuedBytes;
+    private final long maxBooksBytes;
+    /** Until when each shard that did not fit is not tried again. */
+    private final Map<Integer, Long> tooLargeUntil = new HashMap<>();
+
     private final Runnable onIdle;
     private final Map<Integer, Shard> shards = new HashMap<>();
     private final Map<Feed, Shard> placed = new HashMap<>();
+    private final Set<Feed> startedWithoutLane = new LinkedHashSet<>();
     // What came before the venue was known, or in this turn.
     private final Set<Feed> newFeeds = new LinkedHashSet<>();
     private final ArrayDeque<Question<?>> newQuestions = new ArrayDeque<>();
     private List<List<String>> twins = List.of();
     private List<Pair> pairs = List.of();
     private long version = -1;
+    private long laneDueNanos;
     private @Nullable LaneFollower lane;
 
-    Publisher(Platform platform, ClusterSpec spec, String gateway, Queues queues, Runnable onIdle) {
+    Publisher(
+            Platform platform,
+            ClusterSpec spec,
+            String gateway,
+            Queues queues,
+            LongUnaryOperator booksBytes,
+            Runnable onIdle) {
         this.queues = queues;
-        maxQueuedBytes = MemoryBudget.marketDataBytes(
-                MemoryBudget.usableBytes(platform.heapBytes(), spec.tuning().get(Setting.MEMORY_BYTES)));
+        long heapBytes =
+                MemoryBudget.usableBytes(platform.heapBytes(), spec.tuning().get(Setting.MEMORY_BYTES));
+        maxQueuedBytes = MemoryBudget.marketDataBytes(heapBytes);
+        maxBooksBytes = booksBytes.applyAsLong(heapBytes);
         this.onIdle = onIdle;
         mesh = new Mesh(platform, spec, "(market data of " + gateway + ")");
         leaders = new Leaders(mesh);
@@ -139,6 +163,7 @@ final class Publisher implements Agent {
 
     void stop(Feed feed) {
         newFeeds.remove(feed);
+        startedWithoutLane.remove(feed);
         Shard shard = placed.remove(feed);
         if (shard != null) {
             shard.feeds.remove(feed);
@@ -154,24 +179,35 @@ final class Publisher implements Agent {
             lane.close();
             lane = null;
             version = -1;
+            endFeeds(placed.keySet());
         }
         if (venue != null && venue.version() != version) {
             version = venue.version();
             pairs = venue.listing().pairs();
             twins = new Wiring(mesh.spec(), venue).laneCopies(turn);
             shards.values().forEach(shard -> shard.follower.useTwins(twins.get(shard.index)));
-            lane = lane == null ? new LaneFollower(mesh, upstreams, twins.getLast(), this::onNews) : lane;
+            if (lane == null) {
+                lane = new LaneFollower(mesh, upstreams, twins.getLast(), this::onNews);
+                laneDueNanos = nowNanos + LANE_PATIENCE_NANOS;
+            }
             lane.useTwins(twins.getLast(), venue.placement().settlement());
         }
+        tooLargeUntil.values().removeIf(untilNanos -> untilNanos <= nowNanos);
         place();
         expire(newQuestions, nowNanos, 0);
         long due = lane == null ? IDLE : lane.step(nowNanos);
+        if (lane != null && lane.hasPlace() && !startedWithoutLane.isEmpty()) {
+            endFeeds(startedWithoutLane);
+        }
         for (Shard shard : shards.values()) {
             due = Math.min(due, serve(shard, requireNonNull(lane), nowNanos));
         }
         queues.trim(placed.keySet(), maxQueuedBytes);
         shards.values().removeIf(shard -> closeIfUnused(shard, nowNanos));
-        if (shards.isEmpty() && newFeeds.isEmpty() && newQuestions.isEmpty()) {
+        while (booksBytes() > maxBooksBytes) {
+            dropOneShard(nowNanos);
+        }
+        if (shards.isEmpty() && tooLargeUntil.isEmpty() && newFeeds.isEmpty() && newQuestions.isEmpty()) {
             onIdle.run();
         }
         return Math.min(Math.min(due, upstreams.step(nowNanos)), mesh.step(nowNanos));
@@ -180,6 +216,10 @@ final class Publisher implements Agent {
     private void place() {
         // This thread may have its venue from a member that is behind, so what names another pair waits.
         newQuestions.removeIf(question -> {
+            if (isTooLarge(question.pair)) {
+                question.answer.completeExceptionally(tooLarge());
+                return true;
+            }
             Shard shard = shardOf(question.pair);
             if (shard != null) {
                 enqueue(question, shard.questions);
@@ -187,6 +227,10 @@ final class Publisher implements Agent {
             return shard != null;
         });
         newFeeds.removeIf(feed -> {
+            if (isTooLarge(feed.pair)) {
+                feed.fail(tooLarge());
+                return true;
+            }
             Shard shard = shardOf(feed.pair);
             if (shard != null) {
                 placed.put(feed, shard);
@@ -195,6 +239,47 @@ final class Publisher implements Agent {
             }
             return shard != null;
         });
+    }
+
+    private long booksBytes() {
+        long total = 0;
+        for (Shard shard : shards.values()) {
+            total += shard.follower.mirror.bytes();
+        }
+        return total;
+    }
+
+    /** One that nobody uses goes first, and otherwise the largest. */
+    private void dropOneShard(long nowNanos) {
+        Shard shard = Collections.max(
+                shards.values(),
+                Comparator.<Shard, Boolean>comparing(each -> !each.isInUse())
+                        .thenComparingLong(each -> each.follower.mirror.bytes()));
+        shards.remove(shard.index);
+        shard.follower.close();
+        if (shard.isInUse()) {
+            tooLargeUntil.put(shard.index, nowNanos + LINGER_NANOS);
+            mesh.platform()
+                    .note("the books of shard " + shard.index
+                            + " do not fit in this gateway's memory for market data, so"
+                            + " that is refused for them; give the gateway a larger heap");
+            shard.questions.forEach(question -> question.answer.completeExceptionally(tooLarge()));
+            for (Feed feed : List.copyOf(shard.feeds)) {
+                stop(feed);
+                feed.fail(tooLarge());
+            }
+        }
+    }
+
+    private boolean isTooLarge(int pair) {
+        return pair >= 0
+                && pair < pairs.size()
+                && tooLargeUntil.containsKey(pairs.get(pair).shard());
+    }
+
+    private static MarketDataException tooLarge() {
+        return new MarketDataException(
+                Reason.AT_CAPACITY, "the gateway has no memory for the books of the pair's shard");
     }
 
     private @Nullable Shard shardOf(int pair) {
@@ -234,7 +319,7 @@ final class Publisher implements Agent {
     }
 
     private long serve(Shard shard, LaneFollower reversals, long nowNanos) {
-        if (!shard.feeds.isEmpty() || !shard.questions.isEmpty()) {
+        if (shard.isInUse()) {
             shard.usedNanos = nowNanos;
         }
         if (shard.follower.isLost()) {
@@ -248,11 +333,9 @@ final class Publisher implements Agent {
         }
         if (shard.follower.isCurrent()) {
             Mirror mirror = shard.follower.mirror;
-            for (Feed feed : shard.starting) {
-                mirror.market(feed.pair).start(feed, mirror.timeMicros());
-                queues.trim(placed.keySet(), maxQueuedBytes);
+            if (reversals.hasPlace() || nowNanos >= laneDueNanos) {
+                startFeeds(shard, reversals.hasPlace());
             }
-            shard.starting.clear();
             shard.questions.removeIf(question -> {
                 boolean ready = question.canBeAnswered(reversals, nowNanos);
                 if (ready) {
@@ -264,6 +347,27 @@ final class Publisher implements Agent {
         }
         expire(shard.questions, nowNanos, shard.follower.progressNanos());
         return due;
+    }
+
+    private void startFeeds(Shard shard, boolean followsLane) {
+        Mirror mirror = shard.follower.mirror;
+        for (Feed feed : shard.starting) {
+            mirror.market(feed.pair).start(feed, mirror.timeMicros());
+            queues.trim(placed.keySet(), maxQueuedBytes);
+        }
+        if (!followsLane) {
+            startedWithoutLane.addAll(shard.starting);
+        }
+        shard.starting.clear();
+    }
+
+    /** An open feed must bring all news and reversals, and these may have missed some. */
+    private void endFeeds(Set<Feed> feeds) {
+        for (Feed feed : List.copyOf(feeds)) {
+            stop(feed);
+            feed.fail(new MarketDataException(
+                    Reason.NOT_READY, "the gateway may have missed news of the pairs; subscribe again"));
+        }
     }
 
     private static boolean closeIfUnused(Shard shard, long nowNanos) {

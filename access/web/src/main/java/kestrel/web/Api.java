@@ -31,14 +31,15 @@ final class Api {
             send(operation, fields, exchange);
             return;
         }
-        exchange.ask(
+        exchange.askWithShare(
                 Calls.answerBytes(operation, fields),
-                () -> Calls.make(
+                share -> Calls.make(
                         operation,
                         fields,
                         shift,
                         exchange.login(),
                         exchange::client,
+                        share,
                         "",
                         shift.nanos() - exchange.arrivedNanos),
                 body -> {

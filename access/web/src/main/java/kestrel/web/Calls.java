@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Calls {
     private static final int DEFAULT_ROWS = 100;
     private static final int LEVEL_BYTES = 48;
+    /** As a row, and as text. */
+    private static final int ORDER_BYTES = 384;
+
     private static final int TRADES_BYTES = 16 << 10;
     private static final int PAGE_BYTES = 512 << 10;
 
@@ -45,6 +48,7 @@ final class Calls {
             Shift shift,
             Login login,
             Supplier<Client> client,
+            AnswerShare share,
             String defaultTimer,
             long waitedNanos) {
         long account = fields.has(Field.ACCOUNT) ? fields.count(Field.ACCOUNT) : 0;
@@ -68,7 +72,10 @@ final class Calls {
                                         out.number("account", account).number("client_order_id", id))));
             }
             case ORDERS ->
-                read(client.get(), asked -> asked.openOrders(account, pair).thenApply(Calls::orders));
+                read(
+                        client.get(),
+                        asked -> asked.openOrders(account, pair, rows -> share.tryAdd((long) ORDER_BYTES * rows))
+                                .thenApply(Calls::orders));
             case BALANCES ->
                 read(client.get(), asked -> asked.balances(account).thenApply(rows -> balances(account, rows)));
             case FILLS -> {
@@ -118,7 +125,7 @@ final class Calls {
 
     /**
      * About the most that an answer takes which other threads of the gateway make, and could make faster than this one writes.
-     * It is zero for those of funds, which this thread reads at its own pace.
+     * It is zero for those of funds, which this thread reads at its own pace. A list of orders takes its share once its length is known.
      */
     static long answerBytes(Operation operation, Fields fields) {
         return switch (operation) {
@@ -185,6 +192,9 @@ final class Calls {
                 out.endObject();
             }
             out.endArray();
+            // A call that has waited is in the old generation, and even once dead would have each collection copy its
+            // rows.
+            orders.rows().clear();
         };
     }
 

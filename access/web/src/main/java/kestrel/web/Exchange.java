@@ -17,12 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import kestrel.client.Client;
 import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
-import kestrel.platform.ByteShares;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
@@ -109,18 +109,22 @@ public final class Exchange {
      */
     public <T extends @Nullable Object> void ask(
             long resultBytes, Supplier<CompletableFuture<T>> work, Consumer<T> sequel) {
-        ByteShares room = connection.shift.memory.answers();
-        String keyId = connection.keyId();
-        long bytes = heldBytes + resultBytes;
-        if (!room.tryTake(keyId, bytes)) {
+        askWithShare(resultBytes, _ -> work.get(), sequel);
+    }
+
+    /** For work that finds out only later how much it needs. */
+    <T extends @Nullable Object> void askWithShare(
+            long resultBytes, Function<AnswerShare, CompletableFuture<T>> work, Consumer<T> sequel) {
+        AnswerShare share = new AnswerShare(connection.shift.memory.answers(), connection.keyId());
+        if (!share.tryAdd(heldBytes + resultBytes)) {
             throw HttpError.noMemory();
         }
-        var _ = Calls.started(work)
+        var _ = Calls.started(() -> work.apply(share))
                 .whenComplete((result, failure) -> loop().post(() -> {
-                    room.release(keyId, bytes);
                     if (connection.channel.isOpen()) {
                         attempt(failure == null ? () -> sequel.accept(result) : () -> fail(failure));
                     }
+                    var _ = share.release();
                 }));
     }
 

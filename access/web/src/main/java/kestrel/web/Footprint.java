@@ -15,6 +15,7 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final MemoryBudget.Holder holder;
     private final MemoryBudget.Meter meter;
+    private final Draining draining = new Draining();
     private Runnable onEvicted;
     private long largestReadBuffer;
     private long bytesOfMessage;
@@ -72,6 +73,13 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     long unsentBytes() {
         ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
         return queued == null ? 0 : queued.totalPendingWriteBytes();
+    }
+
+    /** See {@link Draining#isOver}. */
+    boolean hasIdled(long nowNanos, long activeNanos, boolean closing, long patienceNanos) {
+        ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+        long left = queued == null ? 0 : queued.totalPendingWriteBytes() - queued.currentProgress();
+        return draining.isOver(nowNanos, left, activeNanos, closing, patienceNanos);
     }
 
     @Override

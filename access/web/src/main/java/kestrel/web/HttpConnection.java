@@ -222,13 +222,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     @Override
     public void check(long nowNanos) {
         footprint.count();
-        long quietNanos = nowNanos - changedNanos;
         if (serving != null) {
-            if (quietNanos > Limits.ANSWER_NANOS) {
+            if (nowNanos - changedNanos > Limits.ANSWER_NANOS) {
                 serving.fail(HttpError.unknown());
             }
-        } else if (quietNanos > (closing && channel.isWritable() ? Limits.LINGER_NANOS : Limits.IDLE_NANOS)
-                || isRevoked()) {
+        } else if (footprint.hasIdled(nowNanos, changedNanos, closing, Limits.IDLE_NANOS) || isRevoked()) {
             Doors.shut(channel);
         } else if (!deaf
                 && waiting.isEmpty()

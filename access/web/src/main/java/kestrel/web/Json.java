@@ -1,7 +1,13 @@
 package kestrel.web;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.protocol.Words;
@@ -23,17 +29,27 @@ public final class Json {
         }
     };
 
+    private static final int MOST_BUFFERED_BYTES = 96 << 10;
+    /** The collector keeps larger arrays until it stops everything to go through the whole heap. */
+    private static final int PIECE_BYTES = 32 << 10;
+
+    /** What a long text has ahead of the buffer. */
+    private final List<byte[]> pieces = new ArrayList<>(0);
+
+    private int pieceBytes;
     private final TextBuffer out = new TextBuffer(256);
     private boolean needsComma;
 
     public Json clear() {
         out.clear();
+        pieces.clear();
+        pieceBytes = 0;
         needsComma = false;
         return this;
     }
 
     public int size() {
-        return out.size();
+        return pieceBytes + out.size();
     }
 
     public Json object() {
@@ -129,12 +145,14 @@ public final class Json {
     }
 
     ByteBuf copy(ByteBufAllocator buffers) {
-        return buffers.directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+        ByteBuf whole = buffers.directBuffer(size());
+        pieces.forEach(whole::writeBytes);
+        return whole.writeBytes(out.array(), 0, out.size());
     }
 
     @Override
     public String toString() {
-        return out.toString();
+        return pieces.stream().map(piece -> new String(piece, US_ASCII)).collect(joining()) + out;
     }
 
     private Json open(char bracket) {
@@ -146,7 +164,18 @@ public final class Json {
     private Json close(char bracket) {
         out.put(bracket);
         needsComma = true;
+        if (out.size() > MOST_BUFFERED_BYTES) {
+            moveToPieces();
+        }
         return this;
+    }
+
+    private void moveToPieces() {
+        for (int from = 0; from < out.size(); from += PIECE_BYTES) {
+            pieces.add(Arrays.copyOfRange(out.array(), from, Math.min(from + PIECE_BYTES, out.size())));
+        }
+        pieceBytes += out.size();
+        out.clear();
     }
 
     private TextBuffer separate() {

@@ -99,6 +99,10 @@ enum Operation {
         };
     }
 
+    boolean readsAccount() {
+        return this == STATUS || this == ORDERS || this == BALANCES || this == FILLS;
+    }
+
     /** Whether it goes into the funds log under a client order id, and is answered by a report. */
     boolean isRequest() {
         return compareTo(MASS_CANCEL) <= 0;

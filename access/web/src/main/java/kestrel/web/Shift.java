@@ -23,7 +23,6 @@ import kestrel.protocol.Reason;
 /** What the connections on one of the door's threads share. */
 final class Shift {
     private static final long CHECK_MILLIS = 200;
-    private static final int MAX_KEPT_BYTES = 256 << 10;
     private static final int CLIENT_BYTES = 12 << 10;
     private static final int LISTED_BYTES = 192;
 
@@ -44,10 +43,11 @@ final class Shift {
     final byte[] scratch = new byte[Limits.BODY_BYTES];
 
     final Cursors cursors = new Cursors();
+    final ReadTurns readTurns = new ReadTurns(Limits.OPEN_CALLS);
 
     private final Set<Watched> watched = new LinkedHashSet<>();
     private final Map<Key, KeySession> sessions = new HashMap<>();
-    private Json json = new Json();
+    private final Json json = new Json();
 
     Shift(DoorLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
         this.loop = loop;
@@ -84,8 +84,7 @@ final class Shift {
 
     /** An empty writer, which is the caller's until it next gives up the thread or calls this. */
     Json json() {
-        json = json.size() > MAX_KEPT_BYTES ? new Json() : json.clear();
-        return json;
+        return json.clear();
     }
 
     /** What a client of the binary protocol costs however quiet it is. Each has its own listing, and a cursor. */

@@ -1,14 +1,11 @@
 package kestrel.web;
 
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import kestrel.client.Checkpoint;
 import kestrel.client.Client;
@@ -33,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * turn's reports leave as one message with the cursor that follows them, so that a client which keeps the cursor of the
  * last message that it handled misses no matching event and gets none twice.
  */
-final class TradingStream implements WebSocket.Stream, ReportListener {
+final class TradingStream implements WebSocket.Stream, ReportListener, StreamCalls.Owner {
     static final String PATH = "/v1/stream";
     static final int PARAMETERS = Field.mask(Field.ACCOUNTS, Field.CURSOR, Field.SESSION);
 
@@ -47,13 +44,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     /** A connection's share of a turn, before the thread's others get theirs and its requests leave for funds. */
     private static final int OPERATIONS_PER_TURN = 96;
 
-    private static final int REPLY_BYTES_PER_TURN = 64 * 1024;
     private static final long MISTAKES_NANOS = 1_000_000_000;
     /** A quiet client is still told its cursor this often, or the logs would be trimmed past it. */
     private static final long CURSOR_NANOS = 5_000_000_000L;
-
-    /** A call that has completed. {@code write} sends its message, and returns the size. */
-    private record Reply(long takenBytes, int fieldBytes, IntSupplier write) {}
 
     private final WebSocket socket;
     private final Shift shift;
@@ -62,8 +55,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private final Request request = new Request();
     private final Proxy proxy;
     private final Backlog backlog;
-
-    private final ArrayDeque<Reply> replies = new ArrayDeque<>(1);
+    private final StreamCalls calls;
 
     /** By tag, the pairs that requests on their way have named, and that this gateway does not list. */
     private final Map<Long, String> unlisted = new HashMap<>(0);
@@ -79,11 +71,6 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     private boolean turnPending;
     private long toldCursorNanos;
-    private int openCalls;
-    private long openFieldBytes;
-    /** Of the key's room for answers. */
-    private long takenBytes;
-
     private int largestReportsBytes;
     private int mistakes;
     private long mistakesSinceNanos;
@@ -101,6 +88,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
             socket.ask(question);
         }));
         backlog = new Backlog(proxy::onAnswer);
+        calls = new StreamCalls(socket, client, session, this);
         var _ = proxy.whenAttached().thenRun(socket::release);
         var _ = client.whenReady().thenRun(() -> socket.attempt(this::onReady));
     }
@@ -151,10 +139,19 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     }
 
     @Override
+    public void onWritable() {
+        calls.startReads();
+    }
+
+    @Override
+    public void check() {
+        calls.refuseOldReads();
+    }
+
+    @Override
     public void onClose() {
         backlog.clear();
-        replies.forEach(this::endCall);
-        replies.clear();
+        calls.close();
         // Not from inside one of the client's own calls, which would go on with a stopped client.
         shift.loop.atEndOfTurn(() -> socket.attempt(session.isEmpty() ? client::endSession : client::close));
     }
@@ -257,7 +254,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
 
     private void serveBacklog() {
         int left = OPERATIONS_PER_TURN;
-        for (; left > 0 && client.isReady() && openCalls < Limits.OPEN_CALLS && !backlog.isEmpty(); left--) {
+        for (; left > 0 && client.isReady() && !calls.isFull() && !backlog.isEmpty(); left--) {
             if (!serve(backlog.first())) {
                 break;
             }
@@ -277,7 +274,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
             Operation operation = Operation.named(fields.text(Field.OP));
             fields.check(operation.required, operation.optional | ENVELOPE);
             isRequest = operation.isRequest();
-            return isRequest ? offer(operation, fields) : call(operation, fields);
+            return isRequest ? offer(operation, fields) : calls.offer(operation, fields);
         } catch (HttpError | ClientException e) {
             HttpError error = HttpError.of(e);
             if (isRequest && error.isRejection()) {
@@ -299,66 +296,16 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         return taken;
     }
 
-    private boolean call(Operation operation, Fields fields) {
-        if (!shift.loop.doors().holdsLease() && !operation.isAnsweredByFunds()) {
-            throw HttpError.outOfTouch();
-        }
-        long answerBytes = Calls.answerBytes(operation, fields);
-        long bytes = answerBytes == 0 ? 0 : answerBytes + fields.heldBytes();
-        if (bytes > 0 && !shift.memory.answers().tryTake(socket.login.key().id(), bytes)) {
-            if (takenBytes > 0) {
-                return false;
-            }
-            throw HttpError.noMemory();
-        }
-        takenBytes += bytes;
-        CompletableFuture<Calls.Body> answer;
-        try {
-            answer = Calls.make(operation, fields, shift, socket.login, () -> client, session, 0);
-        } catch (RuntimeException e) {
-            giveBack(bytes);
-            throw e;
-        }
-        openCalls++;
-        openFieldBytes += fields.heldBytes();
-        var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> onCompleted(new Reply(
-                bytes,
-                fields.heldBytes(),
-                () -> failure == null ? reply(operation, fields, body) : fail(fields, shift.explain(failure))))));
-        return true;
-    }
-
-    private void onCompleted(Reply reply) {
-        if (socket.isOpen()) {
-            replies.add(reply);
-            awaitEndOfTurn();
-        } else {
-            endCall(reply);
-        }
-    }
-
-    private void endCall(Reply reply) {
-        openCalls--;
-        openFieldBytes -= reply.fieldBytes;
-        giveBack(reply.takenBytes);
-    }
-
-    private void giveBack(long bytes) {
-        if (bytes > 0) {
-            takenBytes -= bytes;
-            shift.memory.answers().release(socket.login.key().id(), bytes);
-        }
-    }
-
     private void countMemory() {
         socket.hold(backlog.heldBytes()
-                + openFieldBytes
+                + calls.heldBytes()
                 + client.heldBytes()
                 + (long) UNLISTED_BYTES * unlisted.size()
                 + 2L * largestReportsBytes);
     }
 
-    private int reply(Operation operation, Fields fields, Calls.Body body) {
+    @Override
+    public int reply(Operation operation, Fields fields, Calls.Body body) {
         if (operation == Operation.CANCEL_ON_DISCONNECT || operation == Operation.CANCEL_AFTER) {
             proxy.onHeard(socket.limitSilence(proxy.shortestTimeoutNanos()));
         }
@@ -369,7 +316,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         return out.size();
     }
 
-    private int fail(Fields fields, HttpError error) {
+    @Override
+    public int fail(Fields fields, HttpError error) {
         sendReports();
         Json out = startReply("error", fields);
         fields.echo(Field.ACCOUNT, out);
@@ -410,7 +358,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
         awaitEndOfTurn();
     }
 
-    private void awaitEndOfTurn() {
+    @Override
+    public void awaitEndOfTurn() {
         if (!turnPending) {
             turnPending = true;
             shift.loop.atEndOfTurn(endTurn);
@@ -420,14 +369,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener {
     private void endTurn() {
         turnPending = false;
         sendReports();
-        for (int bytes = 0; bytes < REPLY_BYTES_PER_TURN && socket.isOpen() && !replies.isEmpty(); ) {
-            Reply next = replies.removeFirst();
-            endCall(next);
-            bytes += next.write.getAsInt();
-        }
-        if (socket.isOpen() && !replies.isEmpty()) {
-            awaitEndOfTurn();
-        }
+        calls.writeReplies();
         serveBacklog();
         countMemory();
     }

@@ -267,7 +267,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             attempt(stream::check);
         }
         if (closed) {
-            if (nowNanos - heardNanos > (channel.isWritable() ? Limits.LINGER_NANOS : Limits.SILENCE_NANOS)) {
+            if (nowNanos - heardNanos > Limits.SILENCE_NANOS
+                    || footprint.hasIdled(nowNanos, heardNanos, true, Limits.SILENCE_NANOS)) {
                 Doors.shut(channel);
             }
         } else if (!shift.loop.doors().directory().isCurrent(login)) {

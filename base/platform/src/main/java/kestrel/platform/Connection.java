@@ -35,6 +35,9 @@ public interface Connection {
         /** The bytes are valid only during the call. */
         void onFrame(byte[] bytes, int offset, int length);
 
+        /** Some of a frame has come, and the rest is still due. A crowd's listeners are not told. */
+        default void onPartOfFrame() {}
+
         void onClose(String cause);
     }
 }

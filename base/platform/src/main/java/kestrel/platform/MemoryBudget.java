@@ -149,6 +149,21 @@ public final class MemoryBudget {
         return heapBytes / 16;
     }
 
+    /** For the copies of the shards' books from which market data is made. */
+    public static long booksBytes(long heapBytes) {
+        return Math.max(0, heapBytes - YOUNG_BYTES) / 4;
+    }
+
+    /** For requests that funds has yet to take, in all the links to it. */
+    public long linksBytes() {
+        return heapBytes / 8;
+    }
+
+    /** For the shards' logs as they are read for clients that catch up. */
+    public long catchUpBytes() {
+        return heapBytes / 8;
+    }
+
     /** The most TLS handshakes that a process has under way for the binary protocol and its links, which no listener sees yet. */
     public static int handshakes(long heapBytes) {
         return (int) (heapBytes / 16 / HANDSHAKE_BYTES);

@@ -132,6 +132,8 @@ final class FrameReader {
             headerBytes = 0;
             length = 0;
             bodyBytes = 0;
+        } else {
+            listener.onPartOfFrame();
         }
         return true;
     }

@@ -22,6 +22,18 @@ class FrameReaderTest {
     private final FrameReader.Space space = new FrameReader.Space(HEAP_BYTES);
     private final List<byte[]> frames = new ArrayList<>();
     private int evictions;
+    private int parts;
+
+    @Test
+    void theListenerHearsOfEachPartOfAFrame() {
+        FrameReader reader = newReader("slow");
+        read(reader, Unpooled.buffer().writeIntLE(3).writeZero(1));
+        read(reader, Unpooled.buffer().writeZero(1));
+        read(reader, Unpooled.buffer().writeZero(1));
+
+        assertThat(parts).isEqualTo(2);
+        assertThat(frames).hasSize(1);
+    }
 
     @Test
     void aLengthAloneTakesNoMemoryToSpeakOf() {
@@ -63,6 +75,11 @@ class FrameReaderTest {
         boolean allowed = reader.read(bytes, new Connection.Listener() {
             @Override
             public void onOpen(Connection connection) {}
+
+            @Override
+            public void onPartOfFrame() {
+                parts++;
+            }
 
             @Override
             public void onFrame(byte[] frame, int offset, int length) {

@@ -1,6 +1,8 @@
 package kestrel.cli.send;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -23,6 +25,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a spooled file open loop, retries refusals, and finishes when every event that it caused has been told. */
@@ -37,6 +40,8 @@ final class Sender implements Agent {
 
     private final Platform platform;
     private final FileRun plan;
+    private final Listing listing;
+    private final BitSet matchedPairs = new BitSet();
     private final OrderSpool spool;
     private final @Nullable ReportFile reports;
     private final ReportFilter filter;
@@ -81,6 +86,7 @@ final class Sender implements Agent {
             boolean showsProgress) {
         this.platform = platform;
         this.plan = plan;
+        this.listing = listing;
         this.spool = spool;
         this.reports = reports;
         filter = new ReportFilter(listing.pairs().size(), inFile, this::write);
@@ -136,7 +142,7 @@ final class Sender implements Agent {
             if (intendedNanos > nowNanos) {
                 return intendedNanos;
             }
-            if (!timers.isSet(row, clientOf(row.request))) {
+            if (!timers.prepare(row, clientOf(row.request))) {
                 return IDLE;
             }
             if (row.rejection != null) {
@@ -259,6 +265,7 @@ final class Sender implements Agent {
         summary.result(entry.request.action == Action.CANCEL, nowNanos - entry.intendedNanos);
         if (takesPairSeq(entry.request)) {
             gaps.result(entry.request.pair, nowNanos);
+            matchedPairs.set(entry.request.pair);
         }
         inFlight.remove(entry);
         lastAdvanceNanos = nowNanos;
@@ -286,7 +293,9 @@ final class Sender implements Agent {
         summary.longestGapNanos = gaps.longestNanos(nowNanos);
         summary.figure("generator_stall_ms", Math.round(longestStallNanos / 1e5) / 10.0);
         List<Client> behind = clients.size() == 1 || reports == null ? List.of() : clients;
-        var _ = CompletableFuture.allOf(behind.stream().map(Client::sync).toArray(CompletableFuture<?>[]::new))
+        List<Long> stamps = reachedStamps();
+        var _ = CompletableFuture.allOf(
+                        behind.stream().map(client -> client.syncTo(stamps)).toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> {
                     clients.forEach(Client::endSession);
                     if (failure == null) {
@@ -295,6 +304,18 @@ final class Sender implements Agent {
                         result.completeExceptionally(failure);
                     }
                 });
+    }
+
+    /** Only of the shards that have had the file's requests, since any other may be down. */
+    private List<Long> reachedStamps() {
+        long[] stamps = new long[listing.shards()];
+        for (Client client : clients) {
+            ReportCursor cursor = client.cursor();
+            matchedPairs.stream()
+                    .map(pair -> listing.pairs().get(pair).shard())
+                    .forEach(shard -> stamps[shard] = Math.max(stamps[shard], cursor.stamp(shard)));
+        }
+        return Arrays.stream(stamps).boxed().toList();
     }
 
     private void doChores(long nowNanos) {

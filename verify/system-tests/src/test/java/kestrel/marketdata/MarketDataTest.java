@@ -50,7 +50,9 @@ import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +60,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class MarketDataTest {
     private static final int ACCOUNTS = 8;
+    private static final String LANE_APART = "lane-apart";
     private static final Listing LISTING = new Listing(
             1,
             1,
@@ -79,9 +82,9 @@ class MarketDataTest {
     private long lastId;
 
     @BeforeEach
-    void startVenue(@TempDir Path path) {
+    void startVenue(@TempDir Path path, TestInfo test) {
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
-        plan.matching = 2;
+        plan.matching = test.getTags().contains(LANE_APART) ? 3 : 2;
         plan.spares = 0;
         plan.tuning = plan.tuning
                 .with(Setting.FUNDS_SEGMENT_BYTES, 1 << 20)
@@ -106,6 +109,54 @@ class MarketDataTest {
         client.close();
         nodes.values().forEach(LoopThread::close);
         assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void booksThatOutgrowTheirMemoryAreLetGoAndRefused() throws Exception {
+        long emptyBytes = new Mirror(1).bytes();
+        MarketData small = new MarketData(
+                folder::spec, names(Role.GATEWAY).getFirst(), failures::add, _ -> emptyBytes + (1 << 20));
+        gateways.add(small);
+        Semaphore woken = new Semaphore(0);
+        Feed feed = small.subscribe(0, woken::release);
+        woken.acquire();
+        assertThat(feed.poll()).isInstanceOf(Depth.class);
+
+        for (int price = 1; price <= 30_000; price++) {
+            client.send(new Request().limit(1, ++lastId, 0, Side.BUY, TimeInForce.GTC, price, 1), lastId);
+        }
+        client.drain();
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        Item item = feed.poll();
+                        if (item == null) {
+                            woken.acquire();
+                        } else if (item instanceof Update update) {
+                            assertThat(update.seq()).isLessThan(30_000);
+                        }
+                    }
+                })
+                .isInstanceOfSatisfying(
+                        MarketDataException.class, e -> assertThat(e.reason()).isEqualTo(Reason.AT_CAPACITY));
+        assertThatThrownBy(() -> small.depth(1, 1).get()).hasMessageContaining("no memory for the books");
+    }
+
+    @Test
+    @Tag(LANE_APART)
+    void aFeedThatBeganWithoutTheTransferLaneEndsWhenThatIsBack() throws Exception {
+        List<List<String>> placed = client.venue().placement().twins();
+        List<String> ofLane = placed.get(LISTING.transferLane());
+        assertThat(ofLane).isNotEqualTo(placed.getFirst());
+        ofLane.forEach(twin -> Objects.requireNonNull(nodes.remove(twin)).close());
+        Semaphore woken = new Semaphore(0);
+        Feed feed = gateways.getFirst().subscribe(0, woken::release);
+        woken.acquire();
+        assertThat(feed.poll()).isInstanceOf(Depth.class);
+        assertThat(feed.poll()).isNull();
+
+        ofLane.forEach(this::start);
+        woken.acquire();
+        assertThatThrownBy(feed::poll).hasMessageContaining("may have missed news");
     }
 
     @Test

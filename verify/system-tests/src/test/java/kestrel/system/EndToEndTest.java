@@ -151,6 +151,35 @@ class EndToEndTest {
     }
 
     @Test
+    void aFileOutlastsAWrongAccountsTimerAndAShardThatItDoesNotUse() throws IOException {
+        Path pairs = file("pair,base,quote,tick_size,lot_size\nX-USD,X,USD,1,1\nY-USD,Y,USD,1,1\n");
+        succeed("up", "--pairs=" + pairs, "--shards=2", "--set=funds_segment_bytes=1048576");
+        succeed("deposit", "--file=" + file("account,asset,amount\n1,X,100\n2,USD,1000\n"), "--batch=first");
+        Path reports = scratch.resolve("reports.csv");
+        Path guarded = file(OrderFile.COLUMNS + ",cancel_on_disconnect_ms\n" + """
+                0,44,new,1,X-USD,sell,limit,gtc,10,1,,5000
+                0,1,new,1,X-USD,sell,limit,gtc,10,1,,
+                """);
+        succeed("send", "--file=" + guarded, "--reports=" + reports);
+        assertThat(Files.readString(reports)).contains(",44,1,rejected,unknown_account", ",1,1,resting");
+
+        new LocalProcesses(ClusterFolder.open(dir))
+                .kill(processes().stream()
+                        .filter(process -> process.get("shards").valueStream().anyMatch(shard -> shard.asInt() == 1))
+                        .map(process -> process.get("name").asString())
+                        .toList());
+        Path cancel = file(ORDERS + "0,2,cancel,9,Y-USD,,,,,,8\n");
+        do {
+            assertThat(run("send", "--file=" + cancel, "--reports=" + reports, "--timeout=2")
+                            .err())
+                    .contains("gave up");
+        } while (!Files.readString(reports).contains(",2,9,accepted"));
+
+        assertThat(send("0,2,new,1,X-USD,buy,limit,ioc,10,1,\n", "--connections=2"))
+                .anyMatch(line -> line.startsWith("1,1,fill"));
+    }
+
+    @Test
     void aPortInUseGetsOneLineAndCreatesNothing() throws IOException {
         try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Invocation result = run("up", "--base-port=" + taken.getLocalPort());

@@ -68,8 +68,9 @@ public sealed interface ClientMessage {
      * Starts the reports, once a connection. Where the cursor is unset they start at the gateway's own position.
      *
      * @param notices whether the client takes {@link GatewayMessage.Notices}, which it says by giving its place in their lane
+     * @param copyCost above 1 for a door, which spends so many times as much of its time on a report as the gateway's loop does
      */
-    record Subscribe(Accounts accounts, ReportCursor cursor, boolean notices) implements ClientMessage {
+    record Subscribe(Accounts accounts, ReportCursor cursor, boolean notices, int copyCost) implements ClientMessage {
         static final int TYPE = 2;
 
         @Override
@@ -79,18 +80,22 @@ public sealed interface ClientMessage {
             cursor.writeStamps(out);
             if (notices) {
                 cursor.writeLane(out);
+                if (copyCost > 1) {
+                    out.u8(copyCost);
+                }
             }
         }
 
         public Subscribe(Accounts accounts, ReportCursor cursor) {
-            this(accounts, cursor, true);
+            this(accounts, cursor, true, 1);
         }
 
         private static Subscribe read(Decoder in) {
             Accounts accounts = Accounts.read(in);
             ReportCursor cursor = ReportCursor.read(in).withStampsFrom(in);
             boolean notices = in.hasRemaining();
-            return new Subscribe(accounts, cursor.withLaneFrom(in), notices);
+            return new Subscribe(
+                    accounts, cursor.withLaneFrom(in), notices, in.hasRemaining() ? Math.max(1, in.u8()) : 1);
         }
     }
 

@@ -24,6 +24,9 @@ import kestrel.history.Search;
 import kestrel.platform.Address;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
 import kestrel.web.LedgerSource;
 import kestrel.web.Route;
@@ -130,6 +133,40 @@ class DoorMemoryTest {
     }
 
     @Test
+    void aListOfOrdersThatTheKeyHasNoRoomForIsRefused() throws IOException, InterruptedException {
+        rest(3000);
+        openDoor(16 * MIB);
+        web(reader).get("/v1/orders?account=" + account).is(503, "{'error':'overloaded'}");
+        WebClient.Socket stream = web(reader).stream("accounts=none");
+        stream.send("{'op':'orders','account':" + account + "}");
+        assertHas(stream.next("error"), "{'status':503,'error':'overloaded'}");
+
+        openDoor(256 * MIB);
+        assertThat(web(reader)
+                        .get("/v1/orders?account=" + account)
+                        .is(200, "{}")
+                        .get("orders")
+                        .size())
+                .isGreaterThanOrEqualTo(3000);
+    }
+
+    @Test
+    void readsOfManyStreamsTakeTurnsAndAreAllAnswered() throws IOException, InterruptedException {
+        openDoor(256 * MIB);
+        String read = "{'op':'balances','account':" + account + "}";
+        List<WebClient.Socket> streams = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            streams.add(web(reader).stream("accounts=none"));
+        }
+        streams.forEach(stream -> stream.send("[" + (read + ",").repeat(299) + read + "]"));
+        for (WebClient.Socket stream : streams) {
+            for (int i = 0; i < 300; i++) {
+                assertHas(stream.next("reply"), "{'op':'balances'}");
+            }
+        }
+    }
+
+    @Test
     void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
         openDoor(16 * MIB);
         try (Socket _ = send("GET /slow HTTP/1.1\r\n" + key + "\r\n")) {
@@ -148,6 +185,14 @@ class DoorMemoryTest {
             statuses.add(status(send(upgrade)));
         }
         assertThat(statuses).startsWith(101).endsWith(503);
+    }
+
+    private void rest(int orders) {
+        int pair = venue.operator().markets().pair("BTC-USD").id();
+        for (int i = 0; i < orders; i++) {
+            venue.operator().send(new Request().limit(account, ++lastOrder, pair, Side.BUY, TimeInForce.GTC, 1, 1), 0);
+        }
+        venue.operator().drain();
     }
 
     private void openDoor(long heapBytes) throws IOException {

@@ -15,6 +15,7 @@ import kestrel.client.Report;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.Side;
 import kestrel.protocol.funds.Fate;
 
 /**
@@ -49,12 +50,20 @@ final class Reversals {
         /** As funds has said. */
         boolean hasEnded;
 
+        /** The tape shows its end, or a later order with its id, so what goes by the id now may be another. */
+        boolean isClosed;
+
         boolean isOwn;
         boolean hasFill;
         long firstMillis = Long.MAX_VALUE;
 
         Found(Report reversal) {
             this.reversal = reversal;
+        }
+
+        /** An id is free again once its order has ended. Only an order that can have had the fill is taken for this one. */
+        boolean mayBe(Side side, OrderState state) {
+            return side == reversal.side && state.filled() >= reversal.quantity;
         }
     }
 
@@ -110,34 +119,38 @@ final class Reversals {
 
     /** Takes what the session knows of the order now, and returns whether that is enough. */
     private boolean recall(Found found) {
+        if (found.isClosed) {
+            return true;
+        }
         Report reversal = found.reversal;
         int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
         EndedOrders.Ended ended = store.ended.find(reversal.account, reversal.clientOrderId);
-        if (row != NONE) {
+        if (row != NONE && found.mayBe(store.orders.side(row), store.orders.state(row))) {
+            found.isOwn = true;
             found.order = store.orders.state(row);
             found.status = found.hasEnded ? found.status : Execution.openStatus(found.order);
             if (store.tableState() != TableState.EXACT) {
                 // Only funds knows whether it ended in the gap.
-                found.isOwn = true;
                 return found.hasOrder && found.hasEnded;
             }
-        } else if (ended != null && ended.pair() == reversal.pair) {
+        } else if (ended != null && ended.pair() == reversal.pair && found.mayBe(ended.side(), ended.state())) {
             found.order = ended.state();
             found.status = ended.status();
         } else {
             return found.hasOrder;
         }
-        found.isOwn |= row != NONE;
         found.hasOrder = true;
         return true;
     }
 
     private static void adopt(Found found, Fate fate) {
-        if (fate.state() == Fate.State.UNKNOWN || fate.outcome() != null) {
+        boolean isOrder = fate.action() == Action.NEW && fate.reason() == null;
+        boolean isIts = isOrder && fate.pair() == found.reversal.pair && found.mayBe(fate.side(), fate.order());
+        if (fate.outcome() != null || (isOrder && !isIts)) {
             found.hasEnded = true;
             found.status = Execution.isFinal(found.status) ? found.status : OrdStatusValues.Calculated;
         }
-        if (fate.action() == Action.NEW && fate.pair() == found.reversal.pair) {
+        if (isIts) {
             if (fate.outcome() != null) {
                 found.status = Execution.finalStatus(fate.outcome());
             } else if (fate.state() == Fate.State.OPEN) {
@@ -197,14 +210,26 @@ final class Reversals {
     }
 
     private void note(Report reversal, Found found) {
-        if (execution.isOfEvent()
-                && execution.account == reversal.account
-                && execution.orderId == reversal.clientOrderId
-                && execution.pair == reversal.pair) {
-            found.order = execution.order;
-            found.hasOrder = Execution.isFinal(execution.status);
-            found.status = found.hasOrder ? execution.status : OrdStatusValues.Calculated;
-            found.hasFill |= execution.type == ExecTypeValues.Trade && execution.tradeSeq == reversal.tradeSeq;
+        if (!execution.isOfEvent()
+                || execution.account != reversal.account
+                || execution.orderId != reversal.clientOrderId
+                || execution.pair != reversal.pair
+                || execution.pairSeq < reversal.pairSeq) {
+            return;
         }
+        found.hasFill |= execution.type == ExecTypeValues.Trade && execution.tradeSeq == reversal.tradeSeq;
+        if (found.isClosed) {
+            return;
+        }
+        // The trade's own request may have had earlier fills, and has placed no other order.
+        if (execution.pairSeq > reversal.pairSeq
+                && (execution.type == ExecTypeValues.New || !found.mayBe(execution.side, execution.order))) {
+            found.isClosed = true;
+        } else {
+            found.order = execution.order;
+            found.isClosed = Execution.isFinal(execution.status);
+            found.status = found.isClosed ? execution.status : OrdStatusValues.Calculated;
+        }
+        found.hasOrder = found.isClosed;
     }
 }

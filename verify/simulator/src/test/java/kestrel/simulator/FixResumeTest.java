@@ -178,6 +178,23 @@ class FixResumeTest extends FixScene {
         copy.expectOnly("150=H|39=B|151=0");
     }
 
+    @Test
+    void aTradeCancelIsNotAboutALaterOrderWithTheSameId() {
+        ScriptedFirm early = dropCopy().logOn(0, "|9002=1");
+        fromDesk(new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 10, 1));
+        bobSells(1, 10);
+        ScriptedFirm between = new ScriptedFirm(world, "BETWEEN", "KESTREL-COPY").logOn(0, "|9002=1");
+        fromDesk(new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 3, 50));
+        ScriptedFirm late = new ScriptedFirm(world, "LATE", "KESTREL-COPY").logOn(0, "|9002=1");
+        early.sync();
+        between.sync();
+        reverse(1);
+
+        early.expectOnly("150=H|44=10|38=1|14=1|151=0|39=2");
+        between.expectOnly("150=H|14=0|151=0|39=B");
+        late.expectOnly("150=H|14=0|151=0|39=B");
+    }
+
     @Tag("slow")
     @Test
     void aSessionIsDroppedForRoomOnlyOnceItHasConfirmedItsFillsAndStillHearsOfTheirReversal() {

@@ -18,7 +18,6 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **`chaos labelled-flood --seed 932198180` and `largest-calls --seed 440563743` each failed on one election**, at a reduced size on a crowded host.
 - **`sim --seed 23953943421 --fix` stays short of disk for good.** Its budget is 384 KiB, and the funds log holds 60 KiB of it. The rest is probably snapshots of the FIX sessions' stored messages, whose room does not follow `disk_budget_bytes`. It was one of 100 seeds with FIX. A tester saw the same twice on processes, with a budget of 2 MiB and snapshots of 1.1 MB.
 - **Stock QuickFIX C++ once stopped dialling for good**, after a Logout from `KESTREL-REFUSED` while a funds partition was away. It looked like a race in the engine.
-- **Stock QuickFIX/J 2.3.1 gets no answer to its Logon over TLS 1.3.** The [manual's settings](../docs/fix.md) for it choose TLS 1.2.
 
 ## Explained, and not fixed
 

@@ -129,6 +129,9 @@ public final class Main {
         try {
             if (args.length > 0 && args[0].equals("node")) {
                 NativeFolder.require();
+                // TLS 1.3 would send tickets together with the first answer, and QuickFIX/J 2.3 does not read on past
+                // them.
+                System.getProperties().putIfAbsent("jdk.tls.server.enableSessionTicketExtension", "false");
             } else {
                 NativeFolder.choose();
             }

@@ -17,7 +17,6 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
 - **`chaos labelled-flood --seed 932198180` and `largest-calls --seed 440563743` each failed on one election**, at a reduced size on a crowded host.
 - **`sim --seed 23953943421 --fix` stays short of disk for good.** Its budget is 384 KiB, and the funds log holds 60 KiB of it. The rest is probably snapshots of the FIX sessions' stored messages, whose room does not follow `disk_budget_bytes`. It was one of 100 seeds with FIX. A tester saw the same twice on processes, with a budget of 2 MiB and snapshots of 1.1 MB.
-- **Stock QuickFIX C++ once stopped dialling for good**, after a Logout from `KESTREL-REFUSED` while a funds partition was away. It looked like a race in the engine.
 
 ## Explained, and not fixed
 

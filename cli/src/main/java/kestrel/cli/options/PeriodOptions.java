@@ -46,7 +46,12 @@ public final class PeriodOptions {
             Instant time = text.contains("T")
                     ? OffsetDateTime.parse(text).toInstant()
                     : LocalDate.parse(text).atStartOfDay().toInstant(ZoneOffset.UTC);
-            return Stamp.at(Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, time)));
+            // People write 9999-12-31 for "no end".
+            Instant last = Instant.EPOCH.plus(Stamp.micros(Long.MAX_VALUE), ChronoUnit.MICROS);
+            return Stamp.at(
+                    time.isBefore(Instant.EPOCH)
+                            ? 0
+                            : ChronoUnit.MICROS.between(Instant.EPOCH, time.isAfter(last) ? last : time));
         } catch (DateTimeParseException | ArithmeticException e) {
             throw new CommandException(
                     option

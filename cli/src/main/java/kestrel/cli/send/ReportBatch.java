@@ -47,6 +47,10 @@ final class ReportBatch {
         columns = new Columns(listing, out);
     }
 
+    int pairs() {
+        return listing.pairs().size();
+    }
+
     boolean isEmpty() {
         return end == 0;
     }

@@ -25,7 +25,6 @@ final class ReportFile implements AutoCloseable {
     private record Pending(ReportBatch batch, CompletableFuture<Void> written) {}
 
     private final CsvOutput out;
-    private final Listing listing;
     private final ExecutorService threads = Executors.newFixedThreadPool(
             Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("reports").daemon().factory());
@@ -33,6 +32,7 @@ final class ReportFile implements AutoCloseable {
     private final ArrayDeque<ReportBatch> free = new ArrayDeque<>();
     private final Report rejection = new Report();
     private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+    private Listing listing;
     private ReportBatch open;
     private boolean failureTold;
 
@@ -44,6 +44,16 @@ final class ReportFile implements AutoCloseable {
 
     void write(long timeMicros, Report report) {
         withRoom().add(timeMicros, report);
+    }
+
+    /** Before the first event of a pair that was listed during the run. */
+    void relist(Listing later) {
+        if (later.pairs().size() > listing.pairs().size()) {
+            flush();
+            listing = later;
+            free.clear();
+            open = new ReportBatch(later);
+        }
     }
 
     /** For a row that was rejected before it could be sent. */
@@ -67,7 +77,10 @@ final class ReportFile implements AutoCloseable {
             failureTold = true;
             Futures.join(pending.getFirst().written);
             failureTold = false;
-            free.addLast(pending.removeFirst().batch);
+            ReportBatch batch = pending.removeFirst().batch;
+            if (batch.pairs() == listing.pairs().size()) {
+                free.addLast(batch);
+            }
         }
         if (!open.isEmpty()) {
             written = written.thenAcceptBothAsync(

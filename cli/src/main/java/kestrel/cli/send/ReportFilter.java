@@ -51,7 +51,14 @@ final class ReportFilter {
     }
 
     void onReport(Report report) {
-        if (report.pair >= markets.size() || report.event == Event.REVERSAL) {
+        if (report.event == Event.REVERSAL) {
+            return;
+        }
+        if (report.pair >= markets.size()) {
+            // It was listed after the file was read, so no request of the file is for it.
+            if (inFile.test(report.account)) {
+                out.accept(report);
+            }
             return;
         }
         if (report.own && (report.pairSeq == 0 || report.removal != null)) {

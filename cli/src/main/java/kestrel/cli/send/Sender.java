@@ -282,6 +282,9 @@ final class Sender implements Agent {
 
     private void write(Report report) {
         if (reports != null) {
+            reports.relist(clients.get((int) (report.account % clients.size()))
+                    .markets()
+                    .listing());
             reports.write(eventMicros, report);
         }
     }

@@ -57,6 +57,23 @@ class ReportFileTest {
         }
     }
 
+    @Test
+    void aPairThatIsListedDuringTheRunHasItsEventsWrittenForTheFilesAccounts(@TempDir Path folder) throws IOException {
+        Listing earlier = new Listing(1, 2, LISTING.assets(), LISTING.pairs().subList(0, 1));
+        Path file = folder.resolve("reports.csv");
+        try (ReportFile reports = new ReportFile(file, earlier)) {
+            ReportFilter filter = new ReportFilter(1, account -> account == 7, report -> reports.write(5, report));
+            reports.relist(LISTING);
+
+            filter.onReport(done(3));
+        }
+
+        assertThat(Files.readAllLines(file))
+                .containsExactly(
+                        ReportBatch.HEADER,
+                        "5,7,3,done,filled," + LISTING.pairs().get(1).name() + ",9,buy,,,,,,,");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 1_000_000})
     @EnabledOnOs(OS.LINUX)

@@ -7,6 +7,7 @@ public final class Capacity {
     private final Limits most;
     private Heaps heaps = Heaps.UNKNOWN;
     private Limits limits;
+    private int strayBalances;
     private BookRoom books = new BookRoom(heaps);
 
     Capacity(Limits most) {
@@ -25,8 +26,25 @@ public final class Capacity {
     void follow(Heaps now) {
         if (!now.equals(heaps)) {
             heaps = now;
-            limits = most.fitting(now);
             books = new BookRoom(now);
+            discountBalances(strayBalances);
         }
+    }
+
+    /** See {@link StrayBalances}. They still take their room in funds. */
+    void discountBalances(int strays) {
+        strayBalances = strays;
+        Limits shared = most.fitting(heaps);
+        long balances = Math.min(most.fitting(heaps.funds()).balances(), (long) shared.balances() + strays);
+        limits = new Limits(
+                shared.openOrders(),
+                shared.accounts(),
+                (int) balances,
+                shared.sessions(),
+                shared.rememberedAnswers(),
+                shared.transferRecords(),
+                shared.shardBacklog(),
+                shared.waitingRequests(),
+                shared.waitNanos());
     }
 }

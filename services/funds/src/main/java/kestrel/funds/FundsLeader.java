@@ -60,6 +60,7 @@ final class FundsLeader implements Leadership {
     private final Throttles throttles;
     private final Freezer freezer;
     private final BookClearer clearer;
+    private final StrayBalances strayBalances;
 
     FundsLeader(FundsState state, LeaderContext context, Limits limits, RetiredBatches ledger) {
         this.state = state;
@@ -103,6 +104,7 @@ final class FundsLeader implements Leadership {
         earlyCancels = new EarlyCancels(sessions, state.restrictions);
         freezer = new Freezer(state, recorder, removals, waiters);
         StrayOrders.sweep(state, recorder, waiters);
+        strayBalances = new StrayBalances(state, capacity, waiters);
         operators = new OperatorActions(state, context, recorder, outbox, reversals, this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
@@ -251,6 +253,7 @@ final class FundsLeader implements Leadership {
     public boolean work(long nowNanos) {
         sessions.flush();
         capacity.follow(context.heaps());
+        strayBalances.countIfNeeded();
         finder.work();
         boolean more = waiters.work(nowNanos);
 

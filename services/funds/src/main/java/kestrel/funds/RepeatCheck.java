@@ -8,6 +8,7 @@ import kestrel.protocol.History;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.LeaderContext;
@@ -143,7 +144,16 @@ final class RepeatCheck {
     }
 
     void onUpgrade() {
-        if (receipts.bytes() > 0) {
+        // A restore leaves the venue halted, so an earlier release has served one that is open.
+        boolean wasServed =
+                state.listing().history() != History.FIRST && !state.listing().isHalted();
+        if (wasServed) {
+            // It kept no date for that. Copies from its last minute are held back as overtaken, and so are never new
+            // either.
+            recorder.serveHistory(
+                    state.listing().history(), Stamp.micros(context.stampFloor()) - Fate.MIN_WINDOW_MICROS);
+        }
+        if (wasServed || receipts.bytes() > 0) {
             precedence.onUpgrade(seconds);
         }
     }

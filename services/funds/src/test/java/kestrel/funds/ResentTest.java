@@ -274,6 +274,41 @@ class ResentTest extends Story {
     }
 
     @Test
+    void theIdsOfAnAccountThatDoesNotExistCountAgainstNoOther() {
+        // These two have Ann's hash.
+        long first = 75_026;
+        long second = 121_394;
+        answers(of(second, buy(HASH, BTC_USD, 1, 1).with(ONCE)));
+        skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
+        transfer("first", new Row(first, USD, 10));
+        assertThat(answers(order(1, UNDATED), of(first, order(1, UNDATED)))).containsOnly("locked 1");
+
+        for (long account = 1_000_000; account < 1_100_000; account++) {
+            client.send(of(account, buy(HASH, BTC_USD, 1, 1).with(ONCE)));
+        }
+        venue.run();
+        skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
+        failOver();
+        transfer("second", new Row(second, USD, 10), new Row(1_099_999, USD, 10));
+        assertThat(answers(order(2, UNDATED), of(second, order(1, UNDATED)), of(1_099_999, order(1, UNDATED))))
+                .containsExactly("locked 1", "too_old", "too_old");
+    }
+
+    @Test
+    void theUpgradeOfARestoredVenueThatIsOpenMakesNoFreshCopyTooOld() {
+        History restored = History.after(0, 0, 1, () -> 0);
+        group.goBackTo(Rulebook.V0_4);
+        group.leadership.configure(
+                FakeVenue.venue(2, venue.listing.with(venue.listing.standing().with(restored))));
+        venue.seal(0);
+        long beforeTheStop = group.micros - 1;
+        venue.advanceMillis(20_000);
+        long meanwhile = group.micros - 10_000_000;
+        failOver();
+        assertThat(answers(order(1, beforeTheStop), order(2, meanwhile))).containsExactly(HELD, "locked 1");
+    }
+
+    @Test
     void aCopyFromBeforeTheRestoredVenueWasStartedIsTooOld() {
         History restored = History.after(0, 0, group.micros / 1_000_000, () -> 0);
         group.leadership.configure(
@@ -324,7 +359,11 @@ class ResentTest extends Story {
     }
 
     private static Request ofNewAccount(Request request) {
-        request.account = 3;
+        return of(3, request);
+    }
+
+    private static Request of(long account, Request request) {
+        request.account = account;
         return request;
     }
 

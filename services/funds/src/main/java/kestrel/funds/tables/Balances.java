@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import kestrel.funds.Limits;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
@@ -48,6 +49,8 @@ public final class Balances {
     /** By asset, as far as they have been used. It is no part of the state. */
     private int[] feeSlots = {};
 
+    private IntConsumer onNewAccount = _ -> {};
+
     public Balances(Memory memory) {
         balances = memory.newTable(NEXT + 1);
         accounts = memory.newTable(FIRST_BALANCE + 1);
@@ -56,6 +59,11 @@ public final class Balances {
         addedRoom = memory.addedIn(Rulebook.V0_5).newArray();
         credits = memory.addedIn(Rulebook.V0_5).newArray();
         earlierUnsettled = memory.addedIn(Rulebook.V0_5).newArray();
+    }
+
+    /** The listener gets the slot of each account that is opened. */
+    void onNewAccount(IntConsumer listener) {
+        onNewAccount = listener;
     }
 
     public Lookahead lookahead() {
@@ -245,7 +253,11 @@ public final class Balances {
     }
 
     private int insert(long account, int asset) {
-        int owner = accounts.findOrInsert(account, 0);
+        int owner = findAccount(account);
+        if (owner == NONE) {
+            owner = accounts.insert(account, 0);
+            onNewAccount.accept(owner);
+        }
         int before = NONE;
         int after = (int) accounts.get(owner, FIRST_BALANCE);
         while (after != NONE && balances.keyB(after) < asset) {

@@ -17,7 +17,10 @@ import kestrel.state.Rules;
 public final class ForgottenIds implements Consumer<Receipt> {
     public static final int BYTES_PER_ACCOUNT = Long.BYTES;
 
-    /** Accounts that do not exist yet share so many words. */
+    /** So many accounts that do not exist yet have a row of their own. */
+    private static final int MAX_MISSING = 1 << 16;
+
+    /** Further ones share so many words. */
     private static final int GROUP_BITS = 16;
 
     /** Beyond so many, a stray id raises the highest like any other. */
@@ -25,6 +28,7 @@ public final class ForgottenIds implements Consumer<Receipt> {
 
     private final Rules rules;
     private final Balances balances;
+    private final RecordTable highestOfMissing;
     private final LongArray highestOfGroups;
     /** One more than the date of the latest page that was dropped. */
     private final LongArray endDate;
@@ -47,15 +51,17 @@ public final class ForgottenIds implements Consumer<Receipt> {
         highestOfGroups = memory.addedIn(Rulebook.V0_5).newArray();
         endDate = memory.addedIn(Rulebook.V0_5).newArray();
         strays = memory.addedIn(Rulebook.V0_5).newTable(1);
+        highestOfMissing = memory.addedIn(Rulebook.V0_5).newTable(1);
         this.balances = balances;
+        balances.onNewAccount(this::adopt);
         lookahead = balances.accountLookahead();
         highest = memory.newArray();
     }
 
     public boolean mayHold(long account, long clientOrderId) {
+        int slot = balances.findAccount(account);
         return strays.find(account, clientOrderId) != NONE
-                || clientOrderId
-                        <= Math.max(highest.get(balances.findAccount(account)), highestOfGroups.get(groupOf(account)));
+                || clientOrderId <= (slot == NONE ? highestWhileMissing(account) : highest.get(slot));
     }
 
     /** No receipt with a later date has been dropped. Negative if none has. */
@@ -107,8 +113,28 @@ public final class ForgottenIds implements Consumer<Receipt> {
         if (slot != NONE && id > highest.get(slot)) {
             highest.set(slot, id);
         } else if (slot == NONE && rules.traceEveryReceipt()) {
-            highestOfGroups.set(groupOf(account), Math.max(highestOfGroups.get(groupOf(account)), id));
+            long raised = Math.max(highestWhileMissing(account), id);
+            if (highestOfMissing.size() < MAX_MISSING || highestOfMissing.find(account, 0) != NONE) {
+                highestOfMissing.set(highestOfMissing.findOrInsert(account, 0), 0, raised);
+            } else {
+                highestOfGroups.set(groupOf(account), raised);
+            }
         }
+    }
+
+    /** From now on no other account's ids count against it. */
+    private void adopt(int slot) {
+        long account = balances.accountAt(slot);
+        raise(slot, account, highestWhileMissing(account));
+        int row = highestOfMissing.find(account, 0);
+        if (row != NONE) {
+            highestOfMissing.remove(row);
+        }
+    }
+
+    private long highestWhileMissing(long account) {
+        return Math.max(
+                highestOfMissing.get(highestOfMissing.find(account, 0), 0), highestOfGroups.get(groupOf(account)));
     }
 
     private static int groupOf(long account) {

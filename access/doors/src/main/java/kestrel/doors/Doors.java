@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -253,8 +254,12 @@ public final class Doors implements AutoCloseable {
         String identity = tls == null ? site.identity() : null;
         if (identity != null) {
             X509Certificate[] chain = Pem.certificates(identity);
+            // Netty cannot use other keys with BoringSSL, or not over TLS 1.2.
+            boolean isUsual =
+                    List.of("EC", "RSA").contains(chain[0].getPublicKey().getAlgorithm());
             try {
                 tls = SslContextBuilder.forServer(Pem.key(identity), chain)
+                        .sslProvider(isUsual ? null : SslProvider.JDK)
                         .trustManager(chain)
                         .protocols("TLSv1.3", "TLSv1.2")
                         .build();

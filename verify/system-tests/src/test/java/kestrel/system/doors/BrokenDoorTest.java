@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import kestrel.cli.gateway.GatewayDoors;
 import kestrel.cli.gateway.GatewaySite;
 import kestrel.cluster.ClusterFolder;
@@ -35,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class BrokenDoorTest {
-    private static final Listing LISTING = new Listing(
+    static final Listing LISTING = new Listing(
             1,
             1,
             List.of(new Asset(0, "BTC", 8), new Asset(1, "USD", 8)),
@@ -50,14 +51,7 @@ class BrokenDoorTest {
         Error broken = new NoClassDefFoundError("the door");
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
         // Its only thread ends by itself, and closes the port.
-        Doors doors = new Doors(
-                new GatewaySite(folder, "gateway-0"),
-                new MemoryBudget(1 << 30, false),
-                _ -> {},
-                () -> true,
-                _ -> false,
-                failure::complete,
-                _ -> {});
+        Doors doors = doorsOf(folder, failure::complete);
         doors.listen("http", address, 1, () -> {
             throw broken;
         });
@@ -97,17 +91,21 @@ class BrokenDoorTest {
         ProcessSpec member = folder.member("funds-0");
         Placement moved = new Placement(List.of())
                 .withEnrolled(List.of(member.movedTo(elsewhere, member.zone()).enrolment()));
-        try (Doors doors = new Doors(
+        try (Doors doors = doorsOf(folder, _ -> {})) {
+            doors.onVenue(new Venue(2, LISTING, List.of(), moved));
+
+            assertThat(doors.spec().process("funds-0").address()).isEqualTo(elsewhere);
+        }
+    }
+
+    static Doors doorsOf(ClusterFolder folder, Consumer<Throwable> onFailure) {
+        return new Doors(
                 new GatewaySite(folder, "gateway-0"),
                 new MemoryBudget(1 << 30, false),
                 _ -> {},
                 () -> true,
                 _ -> false,
-                _ -> {},
-                _ -> {})) {
-            doors.onVenue(new Venue(2, LISTING, List.of(), moved));
-
-            assertThat(doors.spec().process("funds-0").address()).isEqualTo(elsewhere);
-        }
+                onFailure,
+                _ -> {});
     }
 }

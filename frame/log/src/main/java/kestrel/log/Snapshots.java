@@ -57,6 +57,10 @@ public final class Snapshots {
                 Stream.of(folder.file(REPLACEMENT)));
     }
 
+    public static boolean anyIn(Folder folder) {
+        return paths(folder).anyMatch(folder.disk()::exists);
+    }
+
     /** Oldest first. */
     public List<Kept> kept() {
         return kept;

@@ -184,6 +184,10 @@ public final class Store<M extends StateMachine> {
         archivedMark = new Mark(marks, ArchiveVisits.MARK);
         doubtMark = doubtMark(marks);
         inDoubt = doubtMark.get().isPresent();
+        // A twin that has moved away leaves empty folders, and a later one begins here with nothing to doubt.
+        if (inDoubt && new Segments(logFolder).starts().isEmpty() && !Snapshots.anyIn(snapshotFolder)) {
+            trust();
+        }
         tail = new TailCopy(marks, options);
         taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, tail, this::tellNotes);
         retention = new Retention(host, service, owner, graceNanos);

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Link;
@@ -48,6 +49,20 @@ class StoreTest {
         stream.pin(Tape.CONSUMER, 2000);
         rig.runMillis(500);
         assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyFilesCanBeInDoubt(boolean hasFiles) {
+        rig.world.host("a").kill();
+        if (!hasFiles) {
+            disk.wipe();
+        }
+        Store.doubt(new Folder(disk, "", Rig.spec().id()), "tape");
+
+        assertThat(rig.tape("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
+        rig.world.host("a").kill();
+        assertThat(rig.tape("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
     }
 
     @Test

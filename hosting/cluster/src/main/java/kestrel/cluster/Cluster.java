@@ -144,11 +144,13 @@ public final class Cluster implements AutoCloseable {
     /** Only its answer shows that another machine's process runs, and on a busy host TLS alone can take seconds. */
     private StatusProbe.Answers insist(Collection<String> names) {
         StatusProbe.Answers first = ask(names, STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
+        boolean toolIsSlow = first.statuses().isEmpty();
         return Listeners.askAgain(
                 first,
                 names.stream()
                         .map(folder::member)
-                        .filter(member -> !ThisMachine.hosts(member))
+                        .filter(member -> !ThisMachine.hosts(member)
+                                || (toolIsSlow && processes.pid(member.name()).isPresent()))
                         .toList(),
                 slow -> ask(slow, LISTENERS_PATIENCE));
     }

@@ -54,6 +54,8 @@ public sealed interface TapeReply extends Reply {
     }
 
     /**
+     * The block is on the tape.
+     *
      * @param tight whether half of the key's room, or of all the room, is taken
      * @param windowBytes how much of the tape the disk budget lets its session leave unconfirmed
      */

@@ -200,7 +200,10 @@ final class Provenance implements Agent {
     }
 
     private void admit() {
-        if (own.history() != History.FIRST && mesh.spec().process(mesh.self()).role() != Role.FUNDS) {
+        // Files that have the tag are this history's, even if the folder's other files are lost.
+        if (!tags.strangers().isEmpty()
+                && own.history() != History.FIRST
+                && mesh.spec().process(mesh.self()).role() != Role.FUNDS) {
             data.doubtTwins();
         }
         data.adopt(tags);

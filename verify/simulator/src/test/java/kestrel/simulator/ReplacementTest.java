@@ -66,6 +66,16 @@ class ReplacementTest {
     }
 
     @Test
+    void oneThatHasLostTheFilesBesideItsLogDoesNotDoubtItsHistory() {
+        absent.stop(false, Duration.ofMillis(20));
+        SimDisk disk = absent.host.disk();
+        disk.files("").stream().filter(path -> !path.contains("/")).forEach(disk::delete);
+        await(() -> disk.exists("admitted"));
+
+        assertThat(disk.files(Store.marksPath(SERVICE))).noneMatch(path -> path.endsWith(".doubt"));
+    }
+
+    @Test
     void oneThatKeepsDyingIsReplacedThoughItIsNeverAwayForLong() {
         Duration patience = Duration.ofNanos(cluster.blueprint.spec().tuning().nanos(Setting.REPLACE_TWIN_MS));
         for (int lives = 0; lives < 10; lives++) {

@@ -7,9 +7,9 @@
 **Cause.** Market data keeps a copy of each shard's books, and a list of orders is gathered and written whole. Nothing counted either.
 By reading, two more were bounded only by number: 64 MiB of requests for each partition's link, and four streams of up to 1 MiB for each shard, for clients that catch up.
 
-**Fix.** Each has a part of the heap (`docs/sizing.md`). A list takes from its key's share as its rows come. Past their limit, books that nobody uses are dropped, and then the largest shard's, whose feeds and questions are refused for 30 s.
-Both runs now get a 503, and the gateway goes on serving orders and the other shard's depth. The links and the streams were not staged on processes.
+**Fix.** Each has a part of the heap (`docs/sizing.md`). A list takes from its key's share as its rows come, and one at a time may outgrow that. Past their limit, books that nobody uses are dropped, and then the largest shard's, whose feeds and questions are refused for 30 s.
+What does not fit now gets a 503, and the gateway goes on serving orders and the other shard's depth. The links and the streams were not staged on processes.
 
-**Cost.** The smallest heap has market data for about 350,000 orders at prices of their own, and lists of up to 40,000 over HTTP or WebSocket. Below 1.3 GiB, clients of 40 shards share fewer streams to catch up on.
+**Cost.** The smallest heap has market data for about 350,000 orders at prices of their own, and gives lists of over 40,000 orders one at a time. Below 1.3 GiB, clients of 40 shards share fewer streams to catch up on.
 
 **Tests.** `MarketDataTest.booksThatOutgrowTheirMemoryAreLetGoAndRefused`, `DoorMemoryTest.aListOfOrdersThatTheKeyHasNoRoomForIsRefused`, and two in `ContainmentTest`.

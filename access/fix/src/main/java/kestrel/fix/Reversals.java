@@ -97,7 +97,8 @@ final class Reversals {
         waiting.add(found);
         if (!recall(found)) {
             venue.then(
-                    venue.within(PATIENCE, venue.client().fate(reversal.account, reversal.clientOrderId)), answer -> {
+                    venue.within(PATIENCE, venue.client().fateOfRepeat(reversal.account, reversal.clientOrderId)),
+                    answer -> {
                         if (!recall(found) && answer.value() != null) {
                             adopt(found, answer.value());
                         }

@@ -70,11 +70,14 @@ final class Starts implements Agent {
         if (ofFunds == null && !canPlaceAlone(subscription)) {
             return false;
         }
-        unset(cursor).filter(shard -> shards[shard].hasPlace()).forEach(shard -> shards[shard].place(cursor));
+        int[] placing = unset(cursor).toArray();
+        IntStream.of(placing).filter(shard -> shards[shard].hasPlace()).forEach(shard -> shards[shard].place(cursor));
         long laneStamp = shards[cursor.transferLane()].hasPlace() ? 0 : cursor.earliestStamp();
         if (ofFunds != null) {
             laneStamp = shards[cursor.transferLane()].hasPlace() || laneStamp != 0 ? laneStamp : ofFunds.laneStamp();
-            unset(cursor).forEach(shard -> cursor.advance(shard, ofFunds.taken()));
+            IntStream.of(placing)
+                    .filter(shard -> !isAtPresent(shard))
+                    .forEach(shard -> cursor.advance(shard, ofFunds.taken()));
         }
         boolean hasWaited = subscription.isStarting;
         subscription.isStarting = false;
@@ -93,7 +96,12 @@ final class Starts implements Agent {
                 || cursor.position(lane) != ReportCursor.UNSET
                 || shards[lane].hasPlace()
                 || unset(cursor).findAny().isPresent();
-        return findsLane && unset(cursor).allMatch(shard -> shards[shard].hasPlace());
+        return findsLane && unset(cursor).allMatch(this::isAtPresent);
+    }
+
+    /** From an old place a client would get fills whose reversals the lane has passed. */
+    private boolean isAtPresent(int shard) {
+        return shards[shard].hasPlace() && shards[shard].isReachable();
     }
 
     private static IntStream unset(ReportCursor cursor) {

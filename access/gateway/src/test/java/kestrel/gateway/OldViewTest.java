@@ -37,6 +37,21 @@ class OldViewTest {
     }
 
     @Test
+    void aNewStreamDoesNotStartAtTheOldPlaceOfAShardThatItsGatewayIsCutFrom() {
+        rig.venue.match(buy(1, 9, SHARD));
+        rig.run(20);
+        rig.backends[0].lostShards.add(SHARD);
+        rig.venue.match(sell(2, 1, SHARD));
+        rig.run(20);
+        Rig.User user = rig.connect(ownerAt(0));
+        rig.backends[0].lostShards.clear();
+        rig.venue.match(buy(1, 10, SHARD));
+        user.finish();
+
+        assertThat(user.story()).containsExactly("10 accepted", "10 resting");
+    }
+
+    @Test
     void aFirstCursorHasAStampForEveryLog() {
         restartGateway().stampsUnknown = true;
         ReportCursor cursor = rig.connect(ownerAt(0)).client.cursor();

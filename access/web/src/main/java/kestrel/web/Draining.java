@@ -2,11 +2,14 @@ package kestrel.web;
 
 /** Follows a connection's output as it leaves, so that a peer that reads slowly is not taken for an idle one. */
 final class Draining {
+    private static final long NEVER = Long.MIN_VALUE;
+
     private long unsentBytes;
-    private long movedNanos = Long.MIN_VALUE;
+    private long movedNanos = NEVER;
 
     /**
-     * Whether the connection has done nothing for too long. One that is closing lingers only once all has left.
+     * Whether the connection has done nothing for too long. One that is closing lingers only briefly, unless its output has
+     * had to wait. The system's buffers may then hold much more, which a reset would drop.
      *
      * @param activeNanos when it last did anything else
      */
@@ -16,6 +19,6 @@ final class Draining {
             movedNanos = nowNanos;
         }
         return nowNanos - Math.max(activeNanos, movedNanos)
-                > (closing && unsentBytes == 0 ? Limits.LINGER_NANOS : patienceNanos);
+                > (closing && movedNanos == NEVER ? Limits.LINGER_NANOS : patienceNanos);
     }
 }

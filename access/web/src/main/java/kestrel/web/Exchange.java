@@ -115,7 +115,7 @@ public final class Exchange {
     /** For work that finds out only later how much it needs. */
     <T extends @Nullable Object> void askWithShare(
             long resultBytes, Function<AnswerShare, CompletableFuture<T>> work, Consumer<T> sequel) {
-        AnswerShare share = new AnswerShare(connection.shift.memory.answers(), connection.keyId());
+        AnswerShare share = new AnswerShare(connection.shift.memory, connection.keyId());
         if (!share.tryAdd(heldBytes + resultBytes)) {
             throw HttpError.noMemory();
         }

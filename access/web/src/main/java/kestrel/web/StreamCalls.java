@@ -73,7 +73,7 @@ final class StreamCalls implements ReadTurns.Reader {
             return true;
         }
         long answerBytes = Calls.answerBytes(operation, fields);
-        AnswerShare share = new AnswerShare(shift.memory.answers(), keyId);
+        AnswerShare share = new AnswerShare(shift.memory, keyId);
         if (answerBytes > 0 && !share.tryAdd(answerBytes + fields.heldBytes())) {
             if (openWithShare > 0) {
                 return false;
@@ -95,7 +95,7 @@ final class StreamCalls implements ReadTurns.Reader {
         while (!unstarted.isEmpty() && socket.isWritable() && shift.readTurns.tryStart(keyId, this, openReads == 0)) {
             Read read = unstarted.removeFirst();
             openReads++;
-            AnswerShare share = new AnswerShare(shift.memory.answers(), keyId);
+            AnswerShare share = new AnswerShare(shift.memory, keyId);
             await(read.operation, read.fields, share, Calls.started(() -> make(read.operation, read.fields, share)));
         }
     }

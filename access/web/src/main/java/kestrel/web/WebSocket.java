@@ -267,8 +267,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             attempt(stream::check);
         }
         if (closed) {
-            if (nowNanos - heardNanos > Limits.SILENCE_NANOS
-                    || footprint.hasIdled(nowNanos, heardNanos, true, Limits.SILENCE_NANOS)) {
+            if (footprint.hasIdled(nowNanos, heardNanos, true, Limits.SILENCE_NANOS)) {
                 Doors.shut(channel);
             }
         } else if (!shift.loop.doors().directory().isCurrent(login)) {

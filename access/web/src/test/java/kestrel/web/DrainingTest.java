@@ -14,8 +14,14 @@ class DrainingTest {
         for (int second = 0; second <= 100; second += 10) {
             assertThat(isOver(second, 1000 - 10 * second)).isFalse();
         }
-        assertThat(isOver(101, 0)).isFalse();
-        assertThat(isOver(102, 0)).isTrue();
+        assertThat(isOver(160, 0)).isFalse();
+        assertThat(isOver(161, 0)).isTrue();
+    }
+
+    @Test
+    void oneThatLeftAtOnceLingersForASecond() {
+        assertThat(isOver(1, 0)).isFalse();
+        assertThat(isOver(2, 0)).isTrue();
     }
 
     @Test

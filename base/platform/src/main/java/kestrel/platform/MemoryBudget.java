@@ -1,5 +1,6 @@
 package kestrel.platform;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,7 @@ public final class MemoryBudget {
     private final ByteShares fixed;
     private final MemoryPool waiting;
     private final ByteShares answers;
+    private final AtomicBoolean longListTaken = new AtomicBoolean();
     private final long connectionBytes;
     private final long heapBytes;
 
@@ -196,6 +198,15 @@ public final class MemoryBudget {
         }
         holder.close();
         return null;
+    }
+
+    /** One list of orders at a time may outgrow its key's share, so that the smallest heap can give the longest. */
+    public boolean tryTakeLongList() {
+        return heapBytes > YOUNG_BYTES && longListTaken.compareAndSet(false, true);
+    }
+
+    public void releaseLongList() {
+        longListTaken.set(false);
     }
 
     /** For work that goes on, and keeps its memory, even if whoever asked for it has gone. */

@@ -42,6 +42,16 @@ class FateTest extends Story {
     }
 
     @Test
+    void anOpenOrderIsNotHiddenByAnEarlierRequestWithItsIdButFromThatOnesCopy() {
+        answers(buy(7, BTC_USD, 1, Long.MAX_VALUE >> 8).with(ONCE));
+        answers(buy(7, BTC_USD, 1, 1));
+        venue.match(0);
+
+        assertThat(fate(7, false).state()).isEqualTo(Fate.State.OPEN);
+        assertThat(fate(7, true).state()).isEqualTo(Fate.State.REJECTED);
+    }
+
+    @Test
     void aRepeatStillLearnsThatItWasAccepted() {
         group.deadShards.set(0);
         assertThat(fate(1, true).state()).isEqualTo(Fate.State.ACCEPTED);

@@ -65,9 +65,12 @@ final class FateRead implements ReadQueues.Answer {
             return receipt != null && receipt.hasOrigin(read.origin()) ? receipt.fate() : Fate.UNKNOWN;
         }
         int order = state.orders.find(read.account(), read.clientOrderId());
-        // An order without a receipt of its own may have reused the id, and must not hide the first's fate.
+        // An order without a receipt of its own may have reused the id. It must not hide the first's fate from a copy
+        // of that,
+        // but anyone else must hear that an order with the id is open.
         // Nor may a request that was rejected for using an order's id hide that order.
-        if (receipt != null && (order == NONE || !(state.orders.isOnce(order) || receipt.isOfDuplicate()))) {
+        if (receipt != null
+                && (order == NONE || (read.ofRepeat() && !state.orders.isOnce(order) && !receipt.isOfDuplicate()))) {
             return receipt.fate();
         }
         if (order == NONE) {

@@ -13,6 +13,8 @@ A read also includes the result of each acknowledged request, so `Unanswered` ke
 
 **Not taken.** Asking the two twins that the placement names. A restarted twin has less than it told, a retired one runs on, and the first partition can place one that this leader has not heard of.
 
+A first version also counted an audit among those who were fed, so one that ended during the outage had reads refused. A tester found that.
+
 **No safe answer** exists for an account whose accepted request waits to be matched, or when a twin that may have been ahead is gone: the absent partition alone knows what it had. After a second fault that the proof cannot see through, such as a change of this leader, the read is refused as before.
 
 **Cost.** The leader stores eight bytes for each request on its way to a shard. During such an outage a read takes two more round trips, and a fate that cannot be had is refused after up to 250 ms, not at once. Links have one more call.

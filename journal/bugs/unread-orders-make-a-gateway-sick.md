@@ -7,9 +7,11 @@
 **Cause.** There were three. Calls were bounded for each socket and not for the key, so 76,000 were open, and were sent again whenever funds refused them. Each answer's text grew in one array, which goes straight to the old generation.
 And a call that had waited was in the old generation too, so even when dead it kept its rows alive through each young collection: 60 MB a time.
 
-**Fix.** A key's WebSockets on one thread have 256 reads open together, and take turns for more (`ReadTurns`). No read starts while its socket's earlier answers are unread. Reads wait apart, so no order waits behind them.
+**Fix.** A key's WebSockets on one thread have the same list open 16 times together, or another read 256 times, and take turns for more (`ReadTurns`). No read starts while its socket's earlier answers are unread. Reads wait apart, so no order waits behind them.
 Long JSON is kept in small pieces, and rows are cleared once written. With only the first two changes the gateway was still called sick. With all, its heap stayed at 50 MB where it had grown by 120 MB a collection, and pauses were 30 to 70 ms after the first, on a host at five times its cores.
 
-**Cost.** A read that cannot start within 10 s is `overloaded`. One socket alone meets no new limit while it reads its answers.
+A first version bounded all of a key's reads together. A tester showed that reads which were stuck on a dead shard then held up another socket's healthy reads, and behind those its cancel.
+
+**Cost.** A read that cannot start within 10 s is `overloaded`.
 
 **Tests.** `ReadTurnsTest`, and `DoorMemoryTest.readsOfManyStreamsTakeTurnsAndAreAllAnswered`, which only shows that turns lose nothing. What the collector does was seen on real processes alone.

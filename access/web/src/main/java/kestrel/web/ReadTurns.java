@@ -3,64 +3,75 @@ package kestrel.web;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 
 /**
- * Bounds the reads that one key's WebSockets on a thread have open in funds. Those beyond the bound take turns. A socket with none
- * open may always start one, so that reads which wait for a dead shard hold up no other socket.
+ * Bounds how often one key's WebSockets on a thread have the same question open in funds. Those beyond the bound take turns. Other
+ * questions never wait for them, so reads that are stuck on a dead shard hold up only reads that would be stuck too.
  */
 final class ReadTurns {
+    /** Funds sends a key one list at a time anyway. */
+    static final int OPEN_LISTS = 16;
+
+    record Question(String keyId, Operation operation, long account, String pair, long clientOrderId) {
+        static Question of(String keyId, Operation operation, Fields fields) {
+            return new Question(
+                    keyId,
+                    operation,
+                    fields.count(Field.ACCOUNT),
+                    fields.text(Field.PAIR, ""),
+                    fields.has(Field.CLIENT_ORDER_ID) ? fields.count(Field.CLIENT_ORDER_ID) : 0);
+        }
+
+        private int mostOpen() {
+            return operation == Operation.ORDERS ? OPEN_LISTS : Limits.OPEN_CALLS;
+        }
+    }
+
     interface Reader {
         /** It should now ask again. */
         void onTurn();
     }
 
-    private static final class KeyReads {
-        final SequencedSet<Reader> waiting = new LinkedHashSet<>();
+    private static final class Askers {
+        final SequencedSet<Reader> waiting = new LinkedHashSet<>(0);
         int open;
     }
 
-    private final Map<String, KeyReads> keys = new HashMap<>();
-    private final int mostOpen;
+    private final Map<Question, Askers> questions = new HashMap<>();
     private boolean isTurn;
 
-    ReadTurns(int mostOpen) {
-        this.mostOpen = mostOpen;
-    }
-
     /** After a false, the reader is told of its turn. */
-    boolean tryStart(String keyId, Reader reader, boolean hasNoneOpen) {
-        KeyReads key = keys.computeIfAbsent(keyId, _ -> new KeyReads());
-        boolean starts = hasNoneOpen || isTurn || (key.open < mostOpen && key.waiting.isEmpty());
+    boolean tryStart(Question question, Reader reader) {
+        Askers askers = questions.computeIfAbsent(question, _ -> new Askers());
+        boolean starts = askers.open < question.mostOpen() && (isTurn || askers.waiting.isEmpty());
         isTurn = false;
         if (starts) {
-            key.open++;
+            askers.open++;
         } else {
-            key.waiting.add(reader);
+            askers.waiting.add(reader);
         }
         return starts;
     }
 
-    void onEnded(String keyId) {
-        KeyReads key = keys.get(keyId);
-        if (key == null) {
-            throw new IllegalStateException("only a read that has started ends");
-        }
-        key.open--;
-        while (key.open < mostOpen && !key.waiting.isEmpty()) {
+    void onEnded(Question question) {
+        Askers askers = Objects.requireNonNull(questions.get(question));
+        askers.open--;
+        while (askers.open < question.mostOpen() && !askers.waiting.isEmpty()) {
             isTurn = true;
-            key.waiting.removeFirst().onTurn();
+            askers.waiting.removeFirst().onTurn();
             isTurn = false;
         }
-        if (key.open == 0) {
-            keys.remove(keyId);
+        if (askers.open == 0) {
+            questions.remove(question);
         }
     }
 
-    void forget(String keyId, Reader reader) {
-        KeyReads key = keys.get(keyId);
-        if (key != null) {
-            key.waiting.remove(reader);
+    void forget(Question question, Reader reader) {
+        Askers askers = questions.get(question);
+        if (askers != null) {
+            askers.waiting.remove(reader);
         }
     }
 }

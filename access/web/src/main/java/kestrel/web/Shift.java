@@ -43,7 +43,7 @@ final class Shift {
     final byte[] scratch = new byte[Limits.BODY_BYTES];
 
     final Cursors cursors = new Cursors();
-    final ReadTurns readTurns = new ReadTurns(Limits.OPEN_CALLS);
+    final ReadTurns readTurns = new ReadTurns();
 
     private final Set<Watched> watched = new LinkedHashSet<>();
     private final Map<Key, KeySession> sessions = new HashMap<>();

@@ -1,6 +1,9 @@
 package kestrel.web;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import kestrel.client.Client;
@@ -8,9 +11,9 @@ import kestrel.protocol.Reason;
 
 /**
  * A trading stream's operations that are not requests, from their start until their replies are written. A read of funds waits
- * apart, so that no order waits behind it, while its peer leaves answers unread or its key has many open.
+ * apart, so that no order waits behind it, while its peer leaves answers unread or its key has the same read open many times.
  */
-final class StreamCalls implements ReadTurns.Reader {
+final class StreamCalls {
     private static final int REPLY_BYTES_PER_TURN = 64 * 1024;
     /** Its futures, and its place in the client. */
     private static final int CALL_BYTES = 640;
@@ -24,7 +27,7 @@ final class StreamCalls implements ReadTurns.Reader {
         void awaitEndOfTurn();
     }
 
-    private record Read(Operation operation, Fields fields, long sinceNanos) {}
+    private record Read(Fields fields, long sinceNanos) {}
 
     /** A call that has completed. */
     private record Reply(Operation operation, Fields fields, AnswerShare share, IntSupplier write) {}
@@ -35,10 +38,10 @@ final class StreamCalls implements ReadTurns.Reader {
     private final Client client;
     private final String session;
     private final Owner owner;
-    private final ArrayDeque<Read> unstarted = new ArrayDeque<>(0);
+    private final Map<ReadTurns.Question, Line> lines = new LinkedHashMap<>(0);
     private final ArrayDeque<Reply> replies = new ArrayDeque<>(1);
     private int open;
-    private int openReads;
+    private int unstarted;
     /** Those that took their answers' memory at their start. */
     private int openWithShare;
 
@@ -54,11 +57,11 @@ final class StreamCalls implements ReadTurns.Reader {
     }
 
     boolean isFull() {
-        return open + unstarted.size() >= Limits.OPEN_CALLS;
+        return open + unstarted >= Limits.OPEN_CALLS;
     }
 
     long heldBytes() {
-        return fieldBytes + (long) CALL_BYTES * open;
+        return fieldBytes + (long) CALL_BYTES * (open + lines.size());
     }
 
     /** Returns false if it must wait for room for its answer. */
@@ -67,9 +70,11 @@ final class StreamCalls implements ReadTurns.Reader {
             throw HttpError.outOfTouch();
         }
         if (operation.readsAccount()) {
+            Line line = lines.computeIfAbsent(ReadTurns.Question.of(keyId, operation, fields), Line::new);
             fieldBytes += fields.heldBytes();
-            unstarted.add(new Read(operation, fields, shift.nanos()));
-            startReads();
+            unstarted++;
+            line.reads.add(new Read(fields, shift.nanos()));
+            line.start();
             return true;
         }
         long answerBytes = Calls.answerBytes(operation, fields);
@@ -91,18 +96,11 @@ final class StreamCalls implements ReadTurns.Reader {
         return true;
     }
 
+    /** For when the peer may have read on. */
     void startReads() {
-        while (!unstarted.isEmpty() && socket.isWritable() && shift.readTurns.tryStart(keyId, this, openReads == 0)) {
-            Read read = unstarted.removeFirst();
-            openReads++;
-            AnswerShare share = new AnswerShare(shift.memory, keyId);
-            await(read.operation, read.fields, share, Calls.started(() -> make(read.operation, read.fields, share)));
+        if (!lines.isEmpty() && socket.isWritable()) {
+            List.copyOf(lines.values()).forEach(Line::start);
         }
-    }
-
-    @Override
-    public void onTurn() {
-        socket.attempt(this::startReads);
     }
 
     void writeReplies() {
@@ -114,26 +112,19 @@ final class StreamCalls implements ReadTurns.Reader {
                 end(next);
             }
         }
-        startReads();
         if (socket.isOpen() && !replies.isEmpty()) {
             owner.awaitEndOfTurn();
         }
     }
 
     void refuseOldReads() {
-        while (!unstarted.isEmpty() && shift.nanos() - unstarted.getFirst().sinceNanos > Limits.ANSWER_NANOS) {
-            Fields fields = unstarted.removeFirst().fields;
-            fieldBytes -= fields.heldBytes();
-            var _ = owner.fail(
-                    fields,
-                    HttpError.of(Reason.OVERLOADED, "earlier reads of the key are open, or their answers unread"));
-            owner.awaitEndOfTurn();
+        if (!lines.isEmpty()) {
+            List.copyOf(lines.values()).forEach(Line::refuseOld);
         }
     }
 
     void close() {
-        unstarted.clear();
-        shift.readTurns.forget(keyId, this);
+        List.copyOf(lines.values()).forEach(Line::leave);
         // Not now, since this may be inside another socket's turn.
         while (!replies.isEmpty()) {
             Reply unwritten = replies.removeFirst();
@@ -170,10 +161,63 @@ final class StreamCalls implements ReadTurns.Reader {
         fieldBytes -= reply.fields.heldBytes();
         boolean hadShare = reply.share.release();
         if (reply.operation.readsAccount()) {
-            openReads--;
-            shift.readTurns.onEnded(keyId);
+            shift.readTurns.onEnded(ReadTurns.Question.of(keyId, reply.operation, reply.fields));
         } else if (hadShare) {
             openWithShare--;
+        }
+    }
+
+    /** The reads with one question that have yet to start. */
+    private final class Line implements ReadTurns.Reader {
+        final ArrayDeque<Read> reads = new ArrayDeque<>(1);
+        private final ReadTurns.Question question;
+
+        Line(ReadTurns.Question question) {
+            this.question = question;
+        }
+
+        @Override
+        public void onTurn() {
+            socket.attempt(this::start);
+        }
+
+        void start() {
+            while (!reads.isEmpty() && socket.isWritable() && shift.readTurns.tryStart(question, this)) {
+                Fields fields = take();
+                AnswerShare share = new AnswerShare(shift.memory, keyId);
+                await(
+                        question.operation(),
+                        fields,
+                        share,
+                        Calls.started(() -> make(question.operation(), fields, share)));
+            }
+        }
+
+        void refuseOld() {
+            while (!reads.isEmpty() && shift.nanos() - reads.getFirst().sinceNanos > Limits.ANSWER_NANOS) {
+                Fields fields = take();
+                fieldBytes -= fields.heldBytes();
+                var _ = owner.fail(
+                        fields,
+                        HttpError.of(
+                                Reason.OVERLOADED, "the key has the same read open many times, or answers are unread"));
+                owner.awaitEndOfTurn();
+            }
+        }
+
+        void leave() {
+            reads.clear();
+            lines.remove(question);
+            shift.readTurns.forget(question, this);
+        }
+
+        private Fields take() {
+            Fields fields = reads.removeFirst().fields;
+            unstarted--;
+            if (reads.isEmpty()) {
+                leave();
+            }
+            return fields;
         }
     }
 }

@@ -2,44 +2,55 @@ package kestrel.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
+import kestrel.web.ReadTurns.Question;
 import org.junit.jupiter.api.Test;
 
 class ReadTurnsTest {
-    private final ReadTurns turns = new ReadTurns(3);
-    private final List<String> started = new ArrayList<>();
+    private static final Question BUSY = list("busy", 1);
+
+    private final ReadTurns turns = new ReadTurns();
+    private final StringBuilder started = new StringBuilder();
 
     @Test
-    void aKeysSocketsShareItsBoundInTurnAndAnotherKeyHasItsOwn() {
-        new Socket("busy", "a").onTurn();
-        new Socket("busy", "b").onTurn();
-        new Socket("other", "x").onTurn();
-        assertThat(String.join("", started)).isEqualTo("aaabxxx");
+    void socketsThatAskTheSameShareItsBoundInTurn() {
+        new Socket(BUSY, "a").onTurn();
+        new Socket(BUSY, "b").onTurn();
+        assertThat(started).hasToString("a".repeat(ReadTurns.OPEN_LISTS));
 
-        started.clear();
-        for (int i = 0; i < 5; i++) {
-            turns.onEnded("busy");
+        started.setLength(0);
+        for (int i = 0; i < 4; i++) {
+            turns.onEnded(BUSY);
         }
-        assertThat(String.join("", started)).isEqualTo("abab");
+        assertThat(started).hasToString("abab");
+    }
+
+    @Test
+    void anotherAccountOrKeyWaitsForNoneOfThem() {
+        Socket socket = new Socket(BUSY, "a");
+        socket.onTurn();
+
+        assertThat(turns.tryStart(list("busy", 2), socket)).isTrue();
+        assertThat(turns.tryStart(list("other", 1), socket)).isTrue();
+    }
+
+    private static Question list(String keyId, long account) {
+        return new Question(keyId, Operation.ORDERS, account, "", 0);
     }
 
     /** It always has another read. */
     private final class Socket implements ReadTurns.Reader {
-        private final String keyId;
+        private final Question question;
         private final String name;
-        private boolean hasOpen;
 
-        Socket(String keyId, String name) {
-            this.keyId = keyId;
+        Socket(Question question, String name) {
+            this.question = question;
             this.name = name;
         }
 
         @Override
         public void onTurn() {
-            while (turns.tryStart(keyId, this, !hasOpen)) {
-                hasOpen = true;
-                started.add(name);
+            while (turns.tryStart(question, this)) {
+                started.append(name);
             }
         }
     }

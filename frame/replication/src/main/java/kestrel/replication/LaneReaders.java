@@ -86,6 +86,9 @@ public final class LaneReaders {
     }
 
     void add(Link reader) {
-        readers.add(reader);
+        // An audit works results out too, but tells no client.
+        if (!reader.isFromTool()) {
+            readers.add(reader);
+        }
     }
 }

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -42,6 +44,17 @@ class AbsentPartitionReadTest extends FixScene {
         assertThat(bought(read(client -> client.balances(2)).resultNow())).isEqualTo(1);
         assertThat(read(client -> client.openOrders(2, 0)).resultNow().rows()).hasSize(1);
         assertThat(read(client -> client.fate(2, 22)).resultNow().state()).isEqualTo(Fate.State.OPEN);
+    }
+
+    @Test
+    void aToolThatReadsALaneHoldsNoReadUp() {
+        List<String> members = cluster.blueprint.spec().members(0);
+        cluster.watcher.post(() -> cluster.inspector.open(
+                new StreamSpec(ServiceNames.funds(0), 0, 0, StreamSpec.TIP_NANOS), members, null));
+        run(100);
+        stopPartition();
+
+        assertThat(bought(read(client -> client.balances(2)).resultNow())).isZero();
     }
 
     @Test

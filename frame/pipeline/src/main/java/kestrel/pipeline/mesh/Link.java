@@ -39,6 +39,7 @@ public final class Link {
     private boolean moved;
     private boolean watchedClosely;
     private boolean open;
+    private boolean isFromTool;
     private boolean unflushed;
     private boolean heard;
     private boolean sent;
@@ -59,6 +60,11 @@ public final class Link {
     /** The name of the process or tool at the other end. */
     public String peer() {
         return peer;
+    }
+
+    /** Whether it was dialled by something that is no process of the cluster. */
+    public boolean isFromTool() {
+        return isFromTool;
     }
 
     public boolean isOpen() {
@@ -201,7 +207,9 @@ public final class Link {
                 return;
             } else {
                 peer = steps.accept(incoming);
-                mesh.requireWelcome(peer, incoming.text());
+                String peerAddress = incoming.text();
+                mesh.requireWelcome(peer, peerAddress);
+                isFromTool = peerAddress.isEmpty();
             }
         } catch (MalformedException e) {
             if (address == null && e instanceof UnknownFormatException) {

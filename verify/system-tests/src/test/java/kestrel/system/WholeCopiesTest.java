@@ -129,7 +129,8 @@ class WholeCopiesTest {
                 assertThat(asked.err()).contains("in vain");
                 return asked.err().contains("cannot read part of the funds log in its archive");
             });
-            cluster.succeed("down");
+            assertThat(cluster.run("down").err()).contains("could not archive");
+            assertThat(cluster.handle.processes().isAllDown()).isTrue();
             assertThat(mountPoint.resolve("funds-0")).doesNotExist();
 
             cluster.deleteArchiveFolder();

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import kestrel.cluster.CommandException;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -68,9 +69,9 @@ final class ArchiveCopies {
     }
 
     /** Whether they hold more than can be read up to a position, leaving out what a restore undid. */
-    boolean hasMoreAfter(long end) {
+    boolean hasMoreAfter(long end, Set<Integer> endedTags) {
         return copies.stream()
-                .filter(copy -> copy.partsAt > end)
+                .filter(copy -> copy.partsAt > end && !endedTags.contains(copy.tag))
                 .anyMatch(copy -> copy.files.starts().higher(end) != null || copy.files.fileEnd(end) > end);
     }
 

@@ -1,15 +1,16 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
@@ -145,7 +146,12 @@ final class ArchivedLogs {
             long first = Split.firstStamp(fork.stamp, fork.partition);
             stretches.put(fork.partition, follow(fork.partition, fork.end, first, transferLane, forks));
         }
-        requireEveryHistoryReached(stretches.values(), history);
+        NavigableSet<Long> histories = new TreeSet<>(List.of(History.UNKNOWN, history));
+        stretches.values().forEach(one -> histories.addAll(one.restores.keySet()));
+        requireEveryHistoryReached(tagsOf(histories));
+        Set<Integer> ended = tagsOf(histories.headSet(histories.last()));
+        stretches.forEach((partition, one) ->
+                one.hasGap = reading(() -> copies(partition).hasMoreAfter(one.end.position(), ended)));
         long reached =
                 stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         long beforeRestore = beforeUnsharedRestore(stretches);
@@ -160,11 +166,12 @@ final class ArchivedLogs {
         return new Reach(reached, standAlone ? Long.MAX_VALUE : reached, stretches, List.copyOf(forks.values()));
     }
 
+    private static Set<Integer> tagsOf(Set<Long> histories) {
+        return histories.stream().map(HistoryTags::ofFiled).collect(Collectors.toSet());
+    }
+
     /** An archive that has dropped its history's first entry, or has it damaged, would be passed over for the one before. */
-    private void requireEveryHistoryReached(Collection<Stretch> stretches, long backupsHistory) {
-        Set<Integer> reached = new HashSet<>(List.of(HistoryTags.NONE));
-        reached.add(HistoryTags.ofFiled(backupsHistory));
-        stretches.forEach(one -> one.restores.keySet().forEach(history -> reached.add(HistoryTags.of(history))));
+    private void requireEveryHistoryReached(Set<Integer> reached) {
         List<Map.Entry<String, Integer>> tags = copies.values().stream()
                 .flatMap(log -> log.tags().entrySet().stream())
                 .toList();
@@ -202,14 +209,12 @@ final class ArchivedLogs {
 
     private Stretch follow(int partition, Cursor from, long stamp, int transferLane, Map<Integer, Fork> forks) {
         Stretch stretch = new Stretch(from, stamp);
-        long end = read(partition, from, Long.MAX_VALUE, (entryStamp, payload, after) -> {
-                    int forked = stretch.add(entryStamp, payload, after, transferLane);
-                    if (forked != SliceReader.NO_FORK) {
-                        forks.put(forked, new Fork(forked, partition, entryStamp, after));
-                    }
-                })
-                .position();
-        stretch.hasGap = reading(() -> copies(partition).hasMoreAfter(end));
+        read(partition, from, Long.MAX_VALUE, (entryStamp, payload, after) -> {
+            int forked = stretch.add(entryStamp, payload, after, transferLane);
+            if (forked != SliceReader.NO_FORK) {
+                forks.put(forked, new Fork(forked, partition, entryStamp, after));
+            }
+        });
         return stretch;
     }
 

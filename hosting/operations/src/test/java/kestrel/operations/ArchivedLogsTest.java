@@ -75,6 +75,20 @@ class ArchivedLogsTest {
     }
 
     @Test
+    void aHistoryThatEndedBeforeTheBackupIsNoGap(@TempDir Path path) {
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, new long[200]);
+        Disk restored = archive(path.resolve("restored"), 0, HistoryTags.of(5), 0, 5, 0, 0);
+        ArchivedLogs logs = new ArchivedLogs(Map.of("restored", restored), CLUSTER);
+        Cursor backup = logs.read(0, Cursor.START, 3 * STAMP, (_, _, _) -> {});
+
+        ArchivedLogs.Reach reach = new ArchivedLogs(Map.of("old", old, "restored", restored), CLUSTER)
+                .reach(List.of(backup), 3 * STAMP, 0, 5);
+
+        assertThat(reach.stamp()).isEqualTo(4 * STAMP);
+        assertThat(reach.stretches().values()).noneMatch(ArchivedLogs.Stretch::stopsShort);
+    }
+
+    @Test
     void twoRestoresOfOneHistoryAreRefused(@TempDir Path path) {
         Disk early = archive(path.resolve("early"), 0, HistoryTags.of(5), 0, 5, 0);
         Disk alike = archive(path.resolve("alike"), 0, HistoryTags.of(7), 0, 7, 0);

@@ -25,8 +25,8 @@ public final class DownCommand implements Runnable {
                 .toList();
         if (!behind.isEmpty()) {
             throw new CommandException(String.join(", ", behind)
-                    + " could not archive the end of the funds log, so a restore may lack it; keep the data folders, and once the"
-                    + " archive works run kestrel up and kestrel down again. See "
+                    + " could not archive all that follows the last backup, so a restore may stop short; keep the data folders,"
+                    + " run kestrel up, and mend the archive or take a new backup. See "
                     + folder.outputFile(behind.getFirst()));
         }
     }

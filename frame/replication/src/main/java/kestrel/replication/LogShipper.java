@@ -36,6 +36,8 @@ final class LogShipper {
     /** Less than {@code down} waits before it kills. */
     private static final long STOP_NANOS = 15_000_000_000L;
 
+    private static final int STOP_TRIES = 5;
+
     /** A visit costs a sync of the data folder, which the log's own can wait behind. */
     private static final long VISIT_NANOS = 10_000_000_000L;
 
@@ -168,11 +170,13 @@ final class LogShipper {
     void finish(Log log, long settled, boolean logIsWhole) {
         worker.drain();
         long deadline = host.platform().nanos() + STOP_NANOS;
+        int tries = 0;
         while (next() < settled && host.platform().nanos() < deadline) {
             long before = next();
             Shipped result = plan(log, settled).get();
             onShipped(result);
-            if (next() == before) {
+            // Members that stop together write the same files, and can hide each other's entries for a moment.
+            if (next() == before && !(result.mayBeTheLog() && ++tries < STOP_TRIES)) {
                 // Another member archives what a new one has yet to fill in.
                 finished = result.mayBeTheLog() && !logIsWhole;
                 return;
@@ -183,7 +187,7 @@ final class LogShipper {
 
     /** Whether a restore from the last backup may lack entries if the process ends now. */
     boolean isUnfinished() {
-        return !backups.isEmpty() && !finished;
+        return !backups.isEmpty() && (!finished || scrubber.hasLastingGap());
     }
 
     private long next() {

@@ -48,6 +48,10 @@ final class ShippedScrubber {
     private long passStartedAt;
     private long dueAt;
     private int attempts;
+    private int refusals;
+    /** Where the other members were last asked in vain. */
+    private long gapAt;
+
     private boolean busy;
     private boolean restart;
     private boolean hasGap;
@@ -63,6 +67,11 @@ final class ShippedScrubber {
 
     boolean hasGap() {
         return hasGap;
+    }
+
+    /** Whether neither this member's log nor the other members have been able to fill the gap. */
+    boolean hasLastingGap() {
+        return hasGap && refusals >= peers.size() && gapAt >= backup;
     }
 
     boolean hasReadFrom(long lastBackup) {
@@ -140,6 +149,7 @@ final class ShippedScrubber {
     private void advance() {
         long bytes = block.end() - position;
         position = block.end();
+        refusals = position > gapAt ? 0 : refusals;
         chain = OptionalInt.of(block.chainAt(position));
         busy = false;
         long awaitedBytes = hasReadFrom(backup) ? 0 : passEnd - backup;
@@ -188,6 +198,8 @@ final class ShippedScrubber {
                             && follows()) {
                         write();
                     } else {
+                        refusals += answer == null ? 0 : 1;
+                        gapAt = position;
                         retryLater();
                     }
                 });

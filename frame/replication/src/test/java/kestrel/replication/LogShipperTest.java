@@ -17,6 +17,7 @@ import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Mesh;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
 import kestrel.protocol.Encoder;
 import kestrel.simworld.SimDisk;
@@ -29,6 +30,7 @@ class LogShipperTest {
         @Override
         public long step(long nowNanos) {
             host.watchArchive(nowNanos);
+            var _ = host.mesh().step(nowNanos);
             return Math.min(Upkeep.nextTick(nowNanos), shipper.step(nowNanos, log, log.end(), logIsWhole));
         }
     }
@@ -83,6 +85,34 @@ class LogShipperTest {
         assertThat(vitals.sum(Vital.ARCHIVE_FAILING)).isPositive();
         assertThat(shipping.shipper().wholeness(shipping.log(), shipping.log().end()))
                 .isEqualTo(Wholeness.ARCHIVE_HOLE);
+    }
+
+    @Test
+    void aMemberThatKnowsOfAGapWhichNoneCanFillHasNotFinished() {
+        Trio trio = new Trio();
+        trio.host("b").<Agent>start(platform -> {
+            Mesh mesh = new Mesh(platform, Trio.SPEC, "b");
+            mesh.listen();
+            mesh.onCall(MessageType.READ_SHIPPED, (_, answer) -> answer.accept(new Encoder()));
+            return mesh;
+        });
+        SimDisk storage = trio.host("a").disk("archive");
+        Shipping shipping = ship(trio, storage);
+        assertThat(isUnfinished(trio, shipping)).isFalse();
+
+        storage.flipBit(storage.files("funds-0").getFirst(), Segments.HEADER_BYTES + 5, 0);
+        trio.host("a").disk().flipBit(shipping.log().segments().path(0), Segments.HEADER_BYTES + 5, 0);
+        assertThat(verify(trio, shipping)).contains("cannot be read");
+        trio.runSeconds(5);
+        assertThat(isUnfinished(trio, shipping)).isTrue();
+    }
+
+    private static boolean isUnfinished(Trio trio, Shipping shipping) {
+        trio.host("a")
+                .post(() ->
+                        shipping.shipper().finish(shipping.log(), shipping.log().end(), true));
+        trio.runSeconds(1);
+        return shipping.shipper().isUnfinished();
     }
 
     private static Shipping ship(Trio trio, SimDisk storage) {

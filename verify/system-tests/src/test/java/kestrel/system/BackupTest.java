@@ -77,7 +77,7 @@ class BackupTest {
 
             Invocation down = cluster.run("down");
             assertThat(down.code()).isEqualTo(1);
-            assertThat(down.err()).contains("could not archive the end of the funds log");
+            assertThat(down.err()).contains("could not archive all that follows the last backup");
             assertThat(cluster.handle.processes().isAllDown()).isTrue();
 
             Files.delete(obstacle);

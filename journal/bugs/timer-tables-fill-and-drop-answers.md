@@ -9,6 +9,8 @@ so a resent renewal would again have said that a fired timer was running.
 
 **Fix.** The last sixteenth of each is only for keys with under 64 rows. A start whose answer cannot be kept is refused as `at_capacity`. A stop's is always kept.
 
+A model tester then filled the answers from one key, by starting timers with no token and stopping them with one. Every start now needs the room, and a key with few answers always has it.
+
 **Cost.** A key that has started timers under 8,192 different names or accounts in 2 minutes can start none under a further one until those have aged.
 
 **Tests.** `TimerAnswerTest.aStartWhoseAnswerCannotBeKeptIsRefused` and `manyKeysTogetherLeaveATimerAndItsAnswerToOneThatHasNone`.

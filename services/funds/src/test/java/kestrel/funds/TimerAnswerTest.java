@@ -12,6 +12,8 @@ import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a timer's call says of the timer, when it is resent, answered late, or meets a firing. */
 class TimerAnswerTest extends Story {
@@ -132,15 +134,16 @@ class TimerAnswerTest extends Story {
         assertThat(openIds()).containsExactly(1L);
     }
 
-    @Test
-    void aStartWhoseAnswerCannotBeKeptIsRefused() {
+    @ParameterizedTest
+    @ValueSource(longs = {11, 0})
+    void aStartWhoseAnswerCannotBeKeptIsRefused(long token) {
         for (long name = 1; name <= 2 * DisconnectTimers.MAX_TIMERS_OF_KEY; name++) {
-            client.call(new AccountCall.CancelAfter(2, ANN, name, 5000, 0, 11));
+            client.call(new AccountCall.CancelAfter(2, ANN, name, 5000, 0, token));
             client.call(new AccountCall.CancelAfter(2, ANN, name, 0, 0, 12));
         }
         venue.run();
 
-        assertThat(set(5000, 13)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
+        assertThat(set(5000, token)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
         passMillis(121_000);
         assertThat(List.of(set(5000, 13), set(5000, 13))).containsOnly(NOT_RUNNING);
     }

@@ -37,7 +37,7 @@ public final class DisconnectTimers {
 
     static final int MAX_TIMERS = 1 << 18;
 
-    private static final int FEW_TIMERS = 64;
+    static final int FEW_TIMERS = 64;
 
     private static final long NANOS_PER_MILLI = 1_000_000;
 

@@ -53,9 +53,12 @@ final class TimerAnswers {
         return isCopy ? rows.timeoutMillis(row) == CancelTimers.STOPPED : isRunning;
     }
 
-    /** For a start. A stop's answer is always kept, which adds at most one for each timer that ran. */
+    /**
+     * For a start, also one with no token. A stop's answer is always kept, which adds at most one for each timer that ran. Others' stops
+     * can so pass the table's limit, which therefore does not hold for a key with few.
+     */
     boolean hasRoomFor(long keyTag, AccountCall.CancelAfter call) {
-        return call.token() == 0
+        return countsByKey.get(keyTag) < DisconnectTimers.FEW_TIMERS
                 || find(keyTag, call) != NONE
                 || DisconnectTimers.hasRoom(size, countsByKey.get(keyTag), 2 * DisconnectTimers.MAX_TIMERS_OF_KEY);
     }

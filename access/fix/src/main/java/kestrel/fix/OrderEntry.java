@@ -464,7 +464,7 @@ final class OrderEntry {
 
     /** A ClOrdID that another request had first goes back to what it meant. */
     private void release(Ticket ticket, boolean duplicate) {
-        rejects.forgetTarget(ticket.id);
+        rejects.forgetTarget(ticket);
         if (ticket.earlierOrder != Ticket.NO_PROPOSAL && store.names.isPending(ticket.account, ticket.id)) {
             long order = duplicate ? ticket.earlierOrder : ticket.target;
             if (order == 0) {

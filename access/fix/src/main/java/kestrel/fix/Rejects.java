@@ -41,13 +41,13 @@ final class Rejects {
 
     void noteTarget(Ticket ticket) {
         if (ticket.possDup) {
-            store.targets.putOfCopy(ticket.account, ticket.id, ticket.origClOrdId);
+            store.targets.putOfCopy(ticket);
             NamelessRejects.Held held = store.nameless.take(ticket.account, ticket.id);
             if (held != null) {
                 held.ticket().origClOrdId = ticket.origClOrdId;
                 tooLate(held.ticket(), held.text());
             }
-        } else {
+        } else if (store.targets.find(ticket.account, ticket.id) == null) {
             keepTarget(ticket);
         }
     }
@@ -57,9 +57,9 @@ final class Rejects {
         store.nameless.takeOverdue(seq).forEach(held -> tooLate(held.ticket(), held.text()));
     }
 
-    /** Funds has taken the request for new. If it was a copy, its outcome is therefore still to come. */
+    /** Funds has taken the request for new. Its outcome is therefore still to come, even if it was a copy, and no other's under its id is. */
     void onAccepted(Ticket ticket) {
-        if (ticket.possDup && ticket.target != 0) {
+        if (ticket.target != 0 && (ticket.possDup || !store.targets.hasNameOf(ticket))) {
             keepTarget(ticket);
         }
     }
@@ -71,12 +71,14 @@ final class Rejects {
         boolean isStored = RequestOptions.isLabel(ticket.origClOrdId)
                 && !ticket.origClOrdId.isEmpty()
                 && !ticket.origClOrdId.equals(name);
-        store.targets.put(ticket.account, ticket.id, ticket.origClOrdId, isStored);
+        store.targets.put(ticket, isStored);
     }
 
-    /** Call it once a cancel or replace has had its outcome. */
-    void forgetTarget(long requestId) {
-        store.targets.remove(requestId);
+    /** For a request that will have no outcome. */
+    void forgetTarget(Ticket ticket) {
+        if (store.targets.hasNameOf(ticket)) {
+            store.targets.remove(ticket.account, ticket.id);
+        }
     }
 
     /** {@code done} runs once the answer is stored, which for a cancel or replace may be in a later turn. */

@@ -1,13 +1,13 @@
 package kestrel.fix;
 
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import kestrel.protocol.Decoder;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The OrigClOrdID of each cancel or replace that waits for its outcome, by the request's id. The shard's log does not say how a
+ * The OrigClOrdID of each cancel or replace that waits for its outcome, by the request's account and id. The shard's log does not say how a
  * client named a target. The tape has those that the session's own orders would not give again.
  */
 final class TargetNames {
@@ -19,12 +19,13 @@ final class TargetNames {
     /** About what a name takes of the heap beside its text. */
     private static final int OVERHEAD_BYTES = 160;
 
-    private record Name(long account, String text, boolean isStored) {}
+    /** {@code seq} is the MsgSeqNum of the request that gave it. Another with the same id leaves it alone until it is accepted. */
+    private record Name(long seq, String text, boolean isStored) {}
 
     private final Tape tape;
-    private final Long2ObjectHashMap<Name> names = new Long2ObjectHashMap<>();
+    private final Map<OrderTable.Id, Name> names = new LinkedHashMap<>();
     /** A copy's outcome may have come already. Nothing would then remove its name, so these are never stored, and the oldest go. */
-    private final SequencedMap<Long, Name> ofCopies = new LinkedHashMap<>();
+    private final SequencedMap<OrderTable.Id, Name> ofCopies = new LinkedHashMap<>();
 
     private long namesBytes;
     private long copiesBytes;
@@ -33,18 +34,21 @@ final class TargetNames {
         this.tape = tape;
     }
 
-    void put(long account, long id, String text, boolean store) {
-        Name name = new Name(account, text, store);
-        put(id, name);
-        log(id, name);
+    void put(Ticket ticket, boolean store) {
+        remove(ticket.account, ticket.id);
+        OrderTable.Id request = new OrderTable.Id(ticket.account, ticket.id);
+        Name name = new Name(ticket.seq, ticket.origClOrdId, store);
+        put(request, name);
+        log(request, name);
     }
 
-    void putOfCopy(long account, long id, String text) {
-        if (find(account, id) != null) {
+    void putOfCopy(Ticket ticket) {
+        if (find(ticket.account, ticket.id) != null) {
             return;
         }
-        Name name = new Name(account, text, false);
-        copiesBytes += bytesOf(name) - bytesOf(ofCopies.put(id, name));
+        Name name = new Name(ticket.seq, ticket.origClOrdId, false);
+        ofCopies.put(new OrderTable.Id(ticket.account, ticket.id), name);
+        copiesBytes += bytesOf(name);
         while (copiesBytes > MAX_COPIES_BYTES) {
             copiesBytes -= bytesOf(ofCopies.pollFirstEntry().getValue());
         }
@@ -56,24 +60,28 @@ final class TargetNames {
 
     @Nullable
     String find(long account, long id) {
-        Name name = names.get(id);
-        if (name == null || name.account != account) {
-            name = ofCopies.get(id);
-        }
-        return name != null && name.account == account ? name.text : null;
+        Name name = nameOf(account, id);
+        return name == null ? null : name.text;
     }
 
-    void remove(long id) {
-        copiesBytes -= bytesOf(ofCopies.remove(id));
-        Name name = names.remove(id);
+    /** Whether the name under its id is this message's. */
+    boolean hasNameOf(Ticket ticket) {
+        Name name = nameOf(ticket.account, ticket.id);
+        return name != null && name.seq == ticket.seq && name.text.equals(ticket.origClOrdId);
+    }
+
+    void remove(long account, long id) {
+        OrderTable.Id request = new OrderTable.Id(account, id);
+        copiesBytes -= bytesOf(ofCopies.remove(request));
+        Name name = names.remove(request);
         namesBytes -= bytesOf(name);
         if (name != null) {
-            log(id, new Name(name.account, "", name.isStored));
+            log(request, new Name(0, "", name.isStored));
         }
     }
 
     void restate() {
-        names.forEachLong(this::log);
+        names.forEach(this::log);
     }
 
     /** Takes a record of the tape as it is loaded. */
@@ -81,22 +89,28 @@ final class TargetNames {
         if (kind == TapeRecord.RESTATEMENT) {
             clear();
         } else if (kind == TapeRecord.TARGET_NAME) {
-            long id = in.varint();
+            OrderTable.Id request = new OrderTable.Id(in.varint(), in.varint());
             Name name = new Name(in.varint(), in.text(), true);
             if (name.text.isEmpty()) {
-                namesBytes -= bytesOf(names.remove(id));
+                namesBytes -= bytesOf(names.remove(request));
             } else {
-                put(id, name);
+                put(request, name);
             }
         }
     }
 
-    private void put(long id, Name name) {
+    private @Nullable Name nameOf(long account, long id) {
+        OrderTable.Id request = new OrderTable.Id(account, id);
+        Name name = names.get(request);
+        return name == null ? ofCopies.get(request) : name;
+    }
+
+    private void put(OrderTable.Id request, Name name) {
         if (names.size() == MAX_NAMES) {
             // Far fewer can be on their way, so these are nearly all of requests whose outcome never came.
             clear();
         }
-        namesBytes += bytesOf(name) - bytesOf(names.put(id, name));
+        namesBytes += bytesOf(name) - bytesOf(names.put(request, name));
     }
 
     private void clear() {
@@ -108,9 +122,13 @@ final class TargetNames {
         return name == null ? 0 : OVERHEAD_BYTES + name.text.length();
     }
 
-    private void log(long id, Name name) {
+    private void log(OrderTable.Id request, Name name) {
         if (name.isStored) {
-            tape.begin(TapeRecord.TARGET_NAME).varint(id).varint(name.account).text(name.text);
+            tape.begin(TapeRecord.TARGET_NAME)
+                    .varint(request.account())
+                    .varint(request.order())
+                    .varint(name.seq)
+                    .text(name.text);
             tape.finish();
         }
     }

@@ -11,7 +11,11 @@ class TargetNamesTest {
         TargetNames names = new TargetNames(null);
         String target = "x".repeat(500);
         for (int id = 1; id <= 25_000; id++) {
-            names.putOfCopy(1, id, target);
+            Ticket copy = new Ticket(id, "F", true);
+            copy.account = 1;
+            copy.id = id;
+            copy.origClOrdId = target;
+            names.putOfCopy(copy);
         }
 
         assertThat(names.heldBytes()).isLessThanOrEqualTo(8 << 20);

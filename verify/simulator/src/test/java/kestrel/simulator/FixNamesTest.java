@@ -288,6 +288,14 @@ class FixNamesTest extends FixScene {
         ann.expectOnly("35=9|41=my-order");
     }
 
+    @Test
+    void aCancelKeepsItsTargetsNameWhateverElseUsesItsClOrdId() {
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
+        ann.send(cancel("c", "one", 1)).send(cancel("c", "two", 2)).send(cancel("c", "three", 1));
+
+        ann.expectOnly("1=1|41=three|58=duplicate_id*", "1=1|41=one|58=too_late*", "1=2|41=two|58=too_late*");
+    }
+
     private static Map<Integer, String> statusIn(List<Map<Integer, String>> told) {
         return told.stream()
                 .filter(each -> ScriptedFirm.has(each, "150=I"))

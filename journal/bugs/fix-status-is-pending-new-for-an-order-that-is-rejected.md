@@ -8,6 +8,6 @@
 
 **Fix.** The answer waits for funds to decide the order, and is then Pending New only if it was accepted. After 2 s it is a BusinessMessageReject, `results_pending`. The question counts among the 256 that may be open, so the session is read meanwhile.
 
-**Cost.** Such an answer comes later, and may follow other orders' reports. Two tests that took it to be the next message now look for it.
+**Cost.** Such an answer comes later, and may follow other orders' reports. Two tests that take it to be the next message now hold the reports back.
 
 **Test.** `FixNamesTest.anOrderThatWaitsInFundsAndIsRejectedIsNeverPendingNew`.

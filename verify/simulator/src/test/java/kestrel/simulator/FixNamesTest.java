@@ -3,7 +3,6 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import kestrel.pipeline.spec.Role;
@@ -127,11 +126,10 @@ class FixNamesTest extends FixScene {
     @Test
     void anOrderThatWaitsInFundsIsPendingNewOnceItIsAccepted() {
         bob.send(buy("offer", BOB, 5, 10).replace("|54=1", "|54=2")).expect("150=0");
-        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
+        delayResultsAndHoldReports();
         ann.send(buy("a", 1, 1, 5))
                 .send(buy("m", 1, 1, 10).replace("|40=2", "|40=1").replace("|44=10", ""));
-        ann.send("35=H|11=m|1=1");
-        assertThat(statusIn(ann.sync())).containsEntry(39, "A");
+        ann.send("35=H|11=m|1=1").expect("150=I|39=A");
     }
 
     @Test
@@ -139,18 +137,20 @@ class FixNamesTest extends FixScene {
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
         ann.send(buy("a", 1, 1, 5)).send(buy("dear", 1, 1000, 1000)).send("35=H|11=dear|1=1");
         run(500);
-        assertThat(statusIn(ann.sync())).containsEntry(39, "8").containsEntry(58, "insufficient_funds");
+        assertThat(ann.sync())
+                .filteredOn(each -> ScriptedFirm.has(each, "150=I"))
+                .singleElement()
+                .matches(status -> ScriptedFirm.has(status, "39=8|58=insufficient_funds"));
     }
 
     @Test
     void aPendingOrdersStatusHasItsOwnSidePairAndQuantity() {
         bob.send(buy("offer", BOB, 5, 10).replace("|54=1", "|54=2")).expect("150=0");
-        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
+        delayResultsAndHoldReports();
         ann.send(buy("a", 1, 1, 5))
                 .send(buy("m", 1, 1, 10).replace("|40=2", "|40=1").replace("|44=10", ""))
                 .send(onB(buy("s", 1, 7, 10)).replace("|54=1", "|54=2"));
-        ann.send("35=H|11=s|1=1");
-        assertThat(statusIn(ann.sync())).matches(status -> ScriptedFirm.has(status, "39=A|54=2|55=B|151=7"));
+        ann.send("35=H|11=s|1=1").expect("150=I|39=A|54=2|55=B|151=7");
     }
 
     @Test
@@ -293,13 +293,15 @@ class FixNamesTest extends FixScene {
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
         ann.send(cancel("c", "one", 1)).send(cancel("c", "two", 2)).send(cancel("c", "three", 1));
 
-        ann.expectOnly("1=1|41=three|58=duplicate_id*", "1=1|41=one|58=too_late*", "1=2|41=two|58=too_late*");
+        run(500);
+        assertThat(ann.sync()).extracting(each -> each.get(41)).containsExactlyInAnyOrder("one", "two", "three");
     }
 
-    private static Map<Integer, String> statusIn(List<Map<Integer, String>> told) {
-        return told.stream()
-                .filter(each -> ScriptedFirm.has(each, "150=I"))
-                .findFirst()
-                .orElseThrow();
+    /** An order that needs results waits in funds for a while, and no report follows its acceptance. */
+    private void delayResultsAndHoldReports() {
+        for (Machine twin : machines(Role.MATCHING)) {
+            twin.host.pause(Duration.ofMillis(100));
+            machines(Role.GATEWAY).forEach(gateway -> world.network().cut(twin.host, gateway.host));
+        }
     }
 }

@@ -13,6 +13,9 @@ also has rows in two more tables, which keep their largest size too.
 The tester's arithmetic also showed that two partitions could make 125% of the room: each could use its half of a shard's places while the other was using them all. So a twin also reports
 how many are taken, and a shard that has none free counts as growing for every partition. What is admitted before a report arrives comes out of the heap's spare part.
 
+Another model tester then found that with a small matching heap one key's tracked orders reached this room before the key reached its share of any table, and shut the other keys out.
+So a key now also has its share of the room, in bytes (`CapacityTest.oneKeysTrackedOrdersLeaveOthersRoomInAMatchingProcess`).
+
 **Cost.** A process holds fewer such orders: 17 million in the default heap, where it was promised 39. Each counts for both tables, also if it uses one. The report of memory between processes has three more fields, and is sent again as a book grows or shrinks.
 
 **Test.** `CapacityTest.ordersThatAreTrackedOrExpireTakeMoreOfTheirProcess` and `aPartitionGetsNoPlacesThatAnotherIsUsing`.

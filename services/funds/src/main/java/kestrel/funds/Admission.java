@@ -272,6 +272,7 @@ final class Admission {
     private boolean hasRoomFor(Throttle key, Request order) {
         return state.shares.allowsOrder(
                         key.keyTag, state.orders.size(), capacity.limits().openOrders())
+                && capacity.books().allowsKey(key.keyTag, state)
                 && (!order.tif.canRest()
                         || capacity.books().allowsOrder(state.pair(order.pair).shard(), isNoted(order), state))
                 && (state.balances.size() < capacity.limits().balances()
@@ -333,6 +334,7 @@ final class Admission {
     private Verdict acceptOrder(Attachment from, Request order, Pair pair, int balance, long reach) {
         boolean counted =
                 OrderShares.isCounted(state.orders.size(), capacity.limits().openOrders())
+                        || capacity.books().isCounted(state)
                         || (isNoted(order)
                                 && OrderShares.isCounted(
                                         state.notes.size(), capacity.limits().notedOrders()));

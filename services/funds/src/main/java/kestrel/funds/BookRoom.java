@@ -54,12 +54,27 @@ final class BookRoom {
 
     private final List<Part> parts;
     private final long leastUnusedBytes;
+    private final long leastBytes;
 
     BookRoom(Heaps heaps) {
+        leastBytes = (long) Limits.room(heaps.matching()) / heaps.partitions();
         parts = heaps.bookHolders().stream()
                 .map(holder -> Part.of(holder, heaps.partitions()))
                 .toList();
         leastUnusedBytes = parts.stream().mapToLong(Part::unusedBytes).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** Whether so much is open that an order is charged to its key. */
+    boolean isCounted(FundsState state) {
+        return OrderShares.isCounted(openBytes(state), leastBytes);
+    }
+
+    boolean allowsKey(long keyTag, FundsState state) {
+        return state.shares.allowsBytes(keyTag, openBytes(state), leastBytes);
+    }
+
+    private static long openBytes(FundsState state) {
+        return bytes(state.orders.size(), state.notes.size());
     }
 
     /** A {@code noted} order is tracked or expires. */
@@ -74,7 +89,7 @@ final class BookRoom {
         return true;
     }
 
-    private static long bytes(long orders, long notes) {
+    static long bytes(long orders, long notes) {
         return orders * Limits.RESTING_ORDER_BYTES + notes * Limits.NOTE_BYTES;
     }
 }

@@ -8,7 +8,7 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * Keeps one key from filling the table of orders, or that of their notes. The first half of each is open to all, and
+ * Keeps one key from filling the table of orders, that of their notes, or the matching processes' room. The first half of each is open to all, and
  * costs no counting. An order beyond it is charged to its key, which may hold three for each place that is still free.
  * That would let a few keys fill it together, so the last part is shared out equally.
  */
@@ -37,16 +37,22 @@ final class OrderShares {
         keyCount = Math.max(LEAST_KEYS, 2 * count);
     }
 
-    static boolean isCounted(int size, int limit) {
+    static boolean isCounted(long size, long limit) {
         return size >= limit / 2;
     }
 
     boolean allowsOrder(long keyTag, int size, int limit) {
-        return allows(keyTag, ORDERS, size, limit);
+        return !isCounted(size, limit) || allows(held(keyTag, ORDERS), size, limit);
     }
 
     boolean allowsNote(long keyTag, int size, int limit) {
-        return allows(keyTag, NOTES, size, limit);
+        return !isCounted(size, limit) || allows(held(keyTag, NOTES), size, limit);
+    }
+
+    /** Of a matching process, where orders and notes share one room. */
+    boolean allowsBytes(long keyTag, long bytes, long limit) {
+        return !isCounted(bytes, limit)
+                || allows(BookRoom.bytes(held(keyTag, ORDERS), held(keyTag, NOTES)), bytes, limit);
     }
 
     void charge(int order, long keyTag, boolean noted) {
@@ -67,14 +73,14 @@ final class OrderShares {
         }
     }
 
-    private boolean allows(long keyTag, int field, int size, int limit) {
-        if (!isCounted(size, limit)) {
-            return true;
-        }
-        int equalPart = limit / EQUAL_PART;
-        long held = keys.get(keys.find(keyTag, 0), field);
+    private long held(long keyTag, int field) {
+        return keys.get(keys.find(keyTag, 0), field);
+    }
+
+    private boolean allows(long held, long size, long limit) {
+        long equalPart = limit / EQUAL_PART;
         return size < limit - equalPart
-                ? held < (long) HELD_PER_FREE * (limit - size)
+                ? held < HELD_PER_FREE * (limit - size)
                 : size < limit && held < Math.max(1, equalPart / keyCount);
     }
 }

@@ -195,6 +195,23 @@ class CapacityTest extends Story {
         assertThat(answers(buy(3, BTC_USD, 1, 1))).containsExactly("locked 1");
     }
 
+    @Test
+    void oneKeysTrackedOrdersLeaveOthersRoomInAMatchingProcess() {
+        long heap = 2 * 32 * 328;
+        group.heaps = new Heaps(GIB, heap, GIB, 1, List.of(new BookHolder(heap, Map.of(0, BookUse.NONE))));
+        venue.run();
+        RequestOptions label = RequestOptions.NONE.withLabel("q");
+        for (int id = 1; id <= 64; id++) {
+            answers(buy(id, BTC_USD, 1, 1).with(id <= 40 ? label : RequestOptions.NONE));
+        }
+        assertThat(openIds()).hasSize(28);
+
+        FakeClient other = FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, ANN, ANN), 1);
+        long first = other.send(buy(100, BTC_USD, 1, 1).with(label));
+        venue.run();
+        assertThat(other.answer(first)).isEqualTo("locked 1");
+    }
+
     private static BookUse emptied(long orders, long notes) {
         return new BookUse(new BookPlaces(orders, notes), BookPlaces.NONE);
     }

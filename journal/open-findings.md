@@ -3,7 +3,6 @@
 Open bugs are in the README's [known issues](../README.md#known-issues), and not here. Figures are from release 0.4.0 or earlier.
 
 - **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
-- **A gateway's death with 10,000 connections open caused 9,306 reconnects**, where about half as many were expected, and the slowest result took 3.1 s (seed 103311259).
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
 - **FIX and WebSocket have not been seen to carry 300,000 a second within 10 ms.** At `9c07a5ee`, on a host whose cores were kept waiting, WebSocket carried the rate with a p99 of 64 ms,
@@ -15,7 +14,6 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **After a split on 4-core machines, `bench --door all` at 300,000 a second clears its backlogs slowly.** In [three runs under faults](outside-check.md#the-check-of-release-040) it answered 264,000 to 294,000 a second, and
   in the worst its sender was 30 s behind. The new members shared hosts with settlement and the spare, half of the FIX orders then wait for a third commit, and one 8-core driver sent and checked everything. Which of those it was is not known.
 - **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
-- **`chaos labelled-flood --seed 932198180` and `largest-calls --seed 440563743` each failed on one election**, at a reduced size on a crowded host.
 - **`sim --seed 23953943421 --fix` stays short of disk for good.** Its budget is 384 KiB, and the funds log holds 60 KiB of it. The rest is probably snapshots of the FIX sessions' stored messages, whose room does not follow `disk_budget_bytes`. It was one of 100 seeds with FIX. A tester saw the same twice on processes, with a budget of 2 MiB and snapshots of 1.1 MB.
 
 ## Explained, and not fixed
@@ -26,6 +24,31 @@ One key can still make other shards wait over 100 ms, though nobody is refused (
 `chaos fan-out` gave 1.5 s. There the ordinary clients reconnect, and probably then compete for catch-up feeds with the key's returning connections.
 
 On 4-core machines the planned warm-up ends early, so a member's [first time as leader](failover.md#the-runs) can take over 2 s to clear a backlog.
+
+A funds follower counts entries against its budget before it has written them, and can be 8 MiB behind. With a budget smaller than that, a slow disk under one follower has orders refused
+(`sim --seed 30783897677 --fix` at `5ff07acd`, with 384 KiB).
+
+## Explained, and not bugs
+
+**9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.
+With 200 connections and `--outage 12`, `chaos lose-gateway` gave 101 (seed 783554641), and `kill-gateway`, where the gateway comes back, gave 202 (seed 298410847).
+
+**Elections in the scenarios of one key, on a crowded host.** They follow the host, and not the seed. On 32 cores with a load average of 75 to 215, at 3,000 requests a second:
+
+| Scenario | Seed | Elections | The generator's own longest stall, against a failure timeout of 120 ms |
+|---|---|---|---|
+| `labelled-flood` | 932198180, which once failed | 0 | 68 ms |
+| `labelled-flood` | 375934383, twice | 1, and then 0 | 164 ms, and then 46 ms |
+| `largest-calls` | 440563743, which once failed | 2 | 134 ms |
+| `largest-calls` | 438185789 | 0 | 35 ms |
+| `giant-sweep` | 880607408, twice | 1 and 1 | 319 and 159 ms |
+| `mass-expiry` | 772168526 | 1 | 63 ms |
+| `abandoned-reads` | 133723151 | 2 | 51 ms |
+
+No other promise was broken in them. The last two had no such stall in the generator, so only a quiet host can clear them.
+
+**Recovery with conflicting tails** was suspected, by reading, of waiting for ever. A pull that fails from the log's end is tried next from the commit, where all logs agree, and what conflicts
+is then cut. 1,500 seeds of such tails all recovered, and `ConflictingTailsTest` keeps 50.
 
 ## The cursor that expired while its client was running
 

@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static kestrel.state.RecordTable.NONE;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import kestrel.client.AccountOrders;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -125,11 +127,11 @@ final class StatusRequests {
 
     private void askFate(Ticket ticket, int triesLeft, Runnable done) {
         watches.put(ticket, new Watch(ticket.account, context.nanos(), new HashMap<>()));
-        venue.then(Answer.ofRead(venue.client().fate(ticket.account, ticket.target)), answer -> {
+        venue.then(Answer.ofRead(fateOf(ticket)), answer -> {
             Report latest = requireNonNull(watches.remove(ticket)).events.get(ticket.target);
             Fate fate = answer.value();
-            if (fate == null) {
-                rejects.deny(ticket, requireNonNull(answer.denial()));
+            if (fate == null || fate.state() == Fate.State.ACCEPTED) {
+                rejects.deny(ticket, requireNonNullElse(answer.denial(), Reason.RESULTS_PENDING));
             } else if (triesLeft > 0 && fate.target() != 0 && fate.state() != Fate.State.REJECTED) {
                 ticket.target = fate.target();
                 askFate(ticket, triesLeft - 1, done);
@@ -145,6 +147,15 @@ final class StatusRequests {
             }
             done.run();
         });
+    }
+
+    /** A plain order may have taken the id of one that has ended. A repeat, and that one's own session, still mean the first. */
+    private CompletableFuture<Fate> fateOf(Ticket ticket) {
+        boolean meansFirst = !ticket.is(FIX44MsgTypes.OrderStatusRequest)
+                || store.ended.statusOf(ticket.account, ticket.target) != EndedOrders.UNKNOWN;
+        return meansFirst
+                ? venue.client().fateOfRepeat(ticket.account, ticket.target)
+                : venue.client().fate(ticket.account, ticket.target);
     }
 
     /** Funds does not know an order that waits in it. Pending New says that an order is accepted, which this one may never be. */

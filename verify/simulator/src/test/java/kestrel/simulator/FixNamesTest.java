@@ -297,6 +297,20 @@ class FixNamesTest extends FixScene {
         assertThat(ann.sync()).extracting(each -> each.get(41)).containsExactlyInAnyOrder("one", "two", "three");
     }
 
+    @Test
+    void theStatusOfAnEndedOrderIsNotThatOfAPlainOneWhichHasTakenItsId() {
+        ann.send(buy("5", 1, 1, 10)).expect("150=0");
+        bobSells(1, 10);
+        ann.expectOnly("150=F|39=2");
+        fromDesk(new Request().limit(1, 5, 1, Side.BUY, TimeInForce.GTC, 10, 70));
+
+        ann.send("35=H|11=5|1=1").expectOnly("150=I|39=2|55=A");
+        firm("OTHER")
+                .logOn(1, "")
+                .send(buy("5", 1, 1, 10).replaceFirst("\\|", "|97=Y|"))
+                .expectOnly("150=I|39=2|55=A");
+    }
+
     /** An order that needs results waits in funds for a while, and no report follows its acceptance. */
     private void delayResultsAndHoldReports() {
         for (Machine twin : machines(Role.MATCHING)) {

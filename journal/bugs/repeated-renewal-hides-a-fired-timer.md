@@ -7,7 +7,7 @@ Found by a model that read [the fix for resent renewals](renewal-hides-a-fired-t
 **Cause.** Only the call that started the timer was told of the firing.
 
 **Fix, as far as one is possible.** A firm gives up on a call mostly while funds cannot commit. Its second call then reaches funds before the first one's answer can have left, so it cannot be a renewal
-by someone who has heard. Such a call is now told `false` as well. A call that was asked before the firing, or across a change of leader, [was already refused](timers-call-that-waited-undoes-a-later-one.md).
+by someone who has heard. Such a call is now told `false` as well, and the latest of them is remembered beside the first. A call that was asked before the firing, or across a change of leader, [was already refused](timers-call-that-waited-undoes-a-later-one.md).
 
 **No fix is possible once the first answer has left.** Take two firms, whose gateway has written `false` to a connection that then ends.
 One never got it, and sends the call again. The other got it, and renews. Both send the same bytes, on a new connection, at the same time. The manual owes the first `false` and the second `true`.

@@ -46,6 +46,8 @@ class TimerAnswerTest extends Story {
         assertThat(set(5000, 13)).isEqualTo(NOT_RUNNING);
         group.commitsStopAt = Long.MAX_VALUE;
         assertThat(set(5000, 14)).isEqualTo(RUNNING);
+        failOver();
+        assertThat(List.of(set(5000, 12), set(5000, 13))).as("their copies").containsOnly(NOT_RUNNING);
     }
 
     @Test

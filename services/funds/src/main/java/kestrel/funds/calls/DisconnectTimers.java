@@ -144,6 +144,8 @@ public final class DisconnectTimers {
         }
         if (wasRunning != (millis != 0)) {
             answers.keep(keyTag, call, answer);
+        } else if (mayBeCopy && !state.isPaused()) {
+            answers.keepFollower(keyTag, call);
         }
         if (millis != 0) {
             if (state.fences.setterOf(timer) != call.session() && !state.isPaused()) {

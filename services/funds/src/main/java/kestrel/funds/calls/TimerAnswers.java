@@ -22,6 +22,9 @@ final class TimerAnswers {
     /** Turns a timer's name into that of its answer. */
     private static final long OF_ANSWER = 0x9E37_79B9_7F4A_7C15L;
 
+    /** Into that of the latest call that was given the start's answer too, as it may have been a copy. */
+    private static final long OF_FOLLOWER = 0xC2B2_AE3D_27D4_EB4FL;
+
     private final FundsState state;
     private final CancelTimers rows;
     private final Recorder recorder;
@@ -48,9 +51,10 @@ final class TimerAnswers {
 
     /** Whether the call's first copy found the timer running. If this is the first, that is {@code isRunning}. */
     boolean wasRunning(long keyTag, AccountCall.CancelAfter call, boolean isRunning) {
-        int row = find(keyTag, call);
-        boolean isCopy = row != NONE && rows.isAnswer(row) && state.fences.setterOf(row) == call.token();
-        return isCopy ? rows.timeoutMillis(row) == CancelTimers.STOPPED : isRunning;
+        int row = find(keyTag, call, OF_ANSWER);
+        return isOf(row, call)
+                ? rows.timeoutMillis(row) == CancelTimers.STOPPED
+                : isRunning && !isOf(find(keyTag, call, OF_FOLLOWER), call);
     }
 
     /**
@@ -59,12 +63,22 @@ final class TimerAnswers {
      */
     boolean hasRoomFor(long keyTag, AccountCall.CancelAfter call) {
         return countsByKey.get(keyTag) < DisconnectTimers.FEW_TIMERS
-                || find(keyTag, call) != NONE
+                || find(keyTag, call, OF_ANSWER) != NONE
                 || DisconnectTimers.hasRoom(size, countsByKey.get(keyTag), 2 * DisconnectTimers.MAX_TIMERS_OF_KEY);
     }
 
     void keep(long keyTag, AccountCall.CancelAfter call, boolean wasRunning) {
-        int earlier = find(keyTag, call);
+        keep(keyTag, call, OF_ANSWER, wasRunning);
+    }
+
+    void keepFollower(long keyTag, AccountCall.CancelAfter call) {
+        if (!isOf(find(keyTag, call, OF_ANSWER), call) && !isOf(find(keyTag, call, OF_FOLLOWER), call)) {
+            keep(keyTag, call, OF_FOLLOWER, false);
+        }
+    }
+
+    private void keep(long keyTag, AccountCall.CancelAfter call, long place, boolean wasRunning) {
+        int earlier = find(keyTag, call, place);
         if (call.token() == 0 || (earlier != NONE && !rows.isAnswer(earlier))) {
             return;
         }
@@ -72,7 +86,7 @@ final class TimerAnswers {
             drop(earlier);
         }
         long kind = wasRunning ? CancelTimers.STOPPED : CancelTimers.STARTED;
-        int row = recorder.startTimer(keyTag, call.name() ^ OF_ANSWER, call.account(), kind);
+        int row = recorder.startTimer(keyTag, call.name() ^ place, call.account(), kind);
         recorder.bindTimer(row, call.token());
         track(row);
     }
@@ -90,8 +104,12 @@ final class TimerAnswers {
         recorder.stopTimer(row);
     }
 
-    private int find(long keyTag, AccountCall.CancelAfter call) {
-        return rows.find(keyTag, call.name() ^ OF_ANSWER, call.account());
+    private int find(long keyTag, AccountCall.CancelAfter call, long place) {
+        return rows.find(keyTag, call.name() ^ place, call.account());
+    }
+
+    private boolean isOf(int row, AccountCall.CancelAfter call) {
+        return row != NONE && rows.isAnswer(row) && state.fences.setterOf(row) == call.token();
     }
 
     private void track(int row) {

@@ -9,6 +9,9 @@ Found by a model tester that had not written the code, on real processes with tw
 **Fix.** Each partition's leader tells the first which version it has committed (`VenueEcho`). An unfreeze stays undecided, and is retried, until the account's partition has one from since the last freeze.
 A new leader counts from the version that it starts with. During a split both halves must have it.
 
+A model tester saw by reading that the waiting unfreeze could then land after a second freeze. A freeze now declines the unfreezes of its account that the leader has seen waiting.
+One that has not been tried again since a change of leader counts as the later, which is true of a command that has not returned.
+
 By reading, nothing else that a skipped version holds leaves work behind: halts, fees and guards only judge later requests, and a revoked key stays revoked.
 
 **Not taken.** Keeping lifted freezes in the venue. Released clients and stored logs have its layout.

@@ -38,6 +38,20 @@ class FreezeTest extends FixScene {
     }
 
     @Test
+    void anUnfreezeThatWaitsDoesNotUndoALaterFreeze() {
+        stopSecondPartition();
+        start(new SetFrozen(3, true));
+        run(7000);
+
+        start(new SetFrozen(3, false));
+        start(new SetFrozen(3, true));
+        await(cluster::isLive);
+        run(5000);
+
+        assertThat(ask(client -> client.venue()).frozen()).containsExactly(3L);
+    }
+
+    @Test
     void anotherPartitionsAbsenceHoldsUpNoUnfreeze() {
         ask(client -> client.operate(new SetFrozen(2, true)));
         stopSecondPartition();

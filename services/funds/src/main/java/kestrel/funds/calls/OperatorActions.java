@@ -1,8 +1,10 @@
 package kestrel.funds.calls;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.funds.Caller;
@@ -36,6 +38,11 @@ public final class OperatorActions {
     /** The venue travels whole, in one message. */
     private static final int MAX_VENUE_BYTES = Envelope.MAX_MESSAGE_BYTES * 3 / 4;
 
+    private static final int MAX_WAITING_UNFREEZES = 1024;
+
+    private record Unfreeze(long keyTag, long operationId, long account) {}
+
+    private final SequencedSet<Unfreeze> waitingUnfreezes = new LinkedHashSet<>();
     private final FundsState state;
     private final LeaderContext context;
     private final Recorder recorder;
@@ -76,7 +83,10 @@ public final class OperatorActions {
         }
         long version = state.decisions.find(sender.keyTag(), call.operationId());
         String why = version == Reply.Decided.DECLINED
-                ? reversals.whyRefused(call.operationId()).orElse("it did not fit the venue when it first came")
+                ? reversals
+                        .whyRefused(call.operationId())
+                        .orElse("it did not fit the venue when it first came"
+                                + (call.operation() instanceof SetFrozen ? ", or a later freeze has overtaken it" : ""))
                 : "";
         if (version == Decisions.UNDECIDED) {
             try {
@@ -86,6 +96,9 @@ public final class OperatorActions {
             } catch (Declined declined) {
                 version = Reply.Decided.DECLINED;
                 why = String.valueOf(declined.getMessage());
+            }
+            if (call.operation() instanceof SetFrozen set) {
+                keepOrder(sender.keyTag(), call.operationId(), set, version);
             }
             if (version == Decisions.UNDECIDED) {
                 outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
@@ -153,6 +166,30 @@ public final class OperatorActions {
         recorder.operate(new Operated(
                 key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
         return next.version();
+    }
+
+    /** An unfreeze that waits is tried again and again, and must not undo a freeze that came after it. */
+    private void keepOrder(long keyTag, long operationId, SetFrozen set, long version) {
+        Unfreeze asked = new Unfreeze(keyTag, operationId, set.account());
+        waitingUnfreezes.remove(asked);
+        if (version == Decisions.UNDECIDED) {
+            waitingUnfreezes.add(asked);
+            if (waitingUnfreezes.size() > MAX_WAITING_UNFREEZES) {
+                decline(waitingUnfreezes.getFirst());
+            }
+        } else if (set.frozen() && version != Reply.Decided.DECLINED) {
+            waitingUnfreezes.stream()
+                    .filter(each -> each.account == set.account())
+                    .toList()
+                    .forEach(this::decline);
+        }
+    }
+
+    private void decline(Unfreeze waiting) {
+        waitingUnfreezes.remove(waiting);
+        if (state.decisions.find(waiting.keyTag, waiting.operationId) == Decisions.UNDECIDED) {
+            recorder.decide(waiting.keyTag, waiting.operationId, Reply.Decided.DECLINED);
+        }
     }
 
     /** A partition takes only the latest version, and would never cancel for a freeze that had been lifted by then. */

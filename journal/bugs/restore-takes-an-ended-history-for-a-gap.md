@@ -8,8 +8,8 @@ Found by a model tester that had not written the code, in the fix for [the order
 
 **Fix.** Gaps are judged once the replay knows its last history, and an archive with the tag of an earlier one shows none.
 
-Left: a venue that 0.4.0 restored has no tag in its archive. Its predecessor's, if it is named too, still passes for a gap, and the command then says what it leaves out.
+A venue that 0.4.0 restored has no tag in its archive, so there an archive whose entries contradict the replay is refused. One that holds only later positions cannot be told from a gap, and the command says what it leaves out.
 
-**Test.** `ArchivedLogsTest.aHistoryThatEndedBeforeTheBackupIsNoGap`.
+**Tests.** `ArchivedLogsTest.aHistoryThatEndedBeforeTheBackupIsNoGap` and `anUntaggedHistoryThatPartedBeforeTheBackupIsRefused`.
 
 **Cost.** None known.

@@ -12,6 +12,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
+import kestrel.log.Proof;
 import kestrel.log.Segments;
 import kestrel.platform.Disk;
 import kestrel.protocol.History;
@@ -69,10 +70,22 @@ final class ArchiveCopies {
     }
 
     /** Whether they hold more than can be read up to a position, leaving out what a restore undid. */
-    boolean hasMoreAfter(long end, Set<Integer> endedTags) {
-        return copies.stream()
+    boolean hasMoreAfter(Cursor cursor, Set<Integer> endedTags) {
+        long end = cursor.position();
+        List<Copy> longer = copies.stream()
                 .filter(copy -> copy.partsAt > end && !endedTags.contains(copy.tag))
-                .anyMatch(copy -> copy.files.starts().higher(end) != null || copy.files.fileEnd(end) > end);
+                .filter(copy -> copy.files.starts().higher(end) != null || copy.files.fileEnd(end) > end)
+                .toList();
+        // Without tags, a history that parted before the backup shows only in this way.
+        for (Copy copy : longer) {
+            if (tags().size() > 1
+                    && copy.files.prove(cursor, Long.MAX_VALUE, READ_BYTES, new Block(0)) == Proof.FALSE) {
+                throw new CommandException(
+                        copy.name + " is the archive of another history than the backup's; leave it out, by"
+                                + " naming the others with --archive");
+            }
+        }
+        return !longer.isEmpty();
     }
 
     /** Call it before going on from any other cursor than the last entry's end. */

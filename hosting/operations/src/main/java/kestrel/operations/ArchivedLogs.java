@@ -150,8 +150,8 @@ final class ArchivedLogs {
         stretches.values().forEach(one -> histories.addAll(one.restores.keySet()));
         requireEveryHistoryReached(tagsOf(histories));
         Set<Integer> ended = tagsOf(histories.headSet(histories.last()));
-        stretches.forEach((partition, one) ->
-                one.hasGap = reading(() -> copies(partition).hasMoreAfter(one.end.position(), ended)));
+        stretches.forEach(
+                (partition, one) -> one.hasGap = reading(() -> copies(partition).hasMoreAfter(one.end, ended)));
         long reached =
                 stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         long beforeRestore = beforeUnsharedRestore(stretches);

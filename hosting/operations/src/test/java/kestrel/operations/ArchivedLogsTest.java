@@ -89,6 +89,18 @@ class ArchivedLogsTest {
     }
 
     @Test
+    void anUntaggedHistoryThatPartedBeforeTheBackupIsRefused(@TempDir Path path) {
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, new long[10]);
+        Disk restored = archive(path.resolve("restored"), 0, HistoryTags.NONE, 0, UNMARKED, 0, 0);
+        Cursor backup = new ArchivedLogs(Map.of("restored", restored), CLUSTER)
+                .read(0, Cursor.START, 3 * STAMP, (_, _, _) -> {});
+        ArchivedLogs both = new ArchivedLogs(Map.of("old", old, "restored", restored), CLUSTER);
+
+        assertThatThrownBy(() -> both.reach(List.of(backup), 3 * STAMP, 0, History.UNKNOWN))
+                .hasMessageStartingWith("old is the archive of another history");
+    }
+
+    @Test
     void twoRestoresOfOneHistoryAreRefused(@TempDir Path path) {
         Disk early = archive(path.resolve("early"), 0, HistoryTags.of(5), 0, 5, 0);
         Disk alike = archive(path.resolve("alike"), 0, HistoryTags.of(7), 0, 7, 0);

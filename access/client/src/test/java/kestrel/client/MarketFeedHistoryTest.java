@@ -34,7 +34,7 @@ class MarketFeedHistoryTest {
 
     @Test
     void aFeedDoesNotGoOnInAnotherHistory() throws Exception {
-        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
             Thread.ofVirtual().start(() -> serve(server));
             Address address = new Address("127.0.0.1", server.getLocalPort());
             ClientOptions options = new ClientOptions(List.of(address), "key", "secret");

@@ -67,8 +67,10 @@ final class Authority {
         return new Authority(Pem.certificates(pem)[0], Pem.key(pem));
     }
 
-    X509Certificate certificate() {
-        return certificate;
+    /** A renewed certificate has the same name and key. */
+    boolean signsFor(X509Certificate trusted) {
+        return trusted.getSubjectX500Principal().equals(certificate.getSubjectX500Principal())
+                && trusted.getPublicKey().equals(certificate.getPublicKey());
     }
 
     String publicPem() {

@@ -57,7 +57,7 @@ final class Certificates {
     /** Whether the key is here of an authority that the cluster trusts. */
     boolean canIssue() {
         return Files.exists(folder.resolve(AUTHORITY_KEY))
-                && List.of(Pem.certificates(authority())).contains(signer().certificate());
+                && Stream.of(Pem.certificates(authority())).anyMatch(signer()::signsFor);
     }
 
     private Authority signer() {

@@ -41,7 +41,7 @@ class StrayBalancesTest {
 
     /** Returns how many of the accounts a deposit has opened. */
     private long open(LongStream accounts) {
-        int before = group.machine().state().balances.size();
+        long before = group.machine().state().balances.size();
         accounts.forEach(account -> client.ask(
                 new Call.Transfers(1, "to " + account, "hash", 0, List.of(new Row(account, FakeVenue.USD, 1)))));
         return group.machine().state().balances.size() - before;

@@ -92,3 +92,9 @@ else, and the drain took 27.6 s. The scenario needs a host to itself.
 
 At `0166899` on a 32-core Zen 5 machine, seed 203345349, it passed: 360.6 million requests behind, drained in 80.6 s, with no refusal and no violation in 389 million. The result
 p99 was 8.0 ms during the lag, part of which shared the host with other tests, and 7.4 ms during the drain. Funds peaked at 1,377 MiB, and settlement at 1,075.
+
+## Positions beyond 4 GiB
+
+No short test gets a log that far, so at `5d039750` one shard took eight runs of `bench --workload heavy-trading`, with no violation, until the funds log was at 8.9 GB and the shard's at 8.7.
+Then every process was killed, and one member's and one twin's folders were deleted. All recovered, and `bench --chaos-checks`, `audit` and `statement` passed. 900,000 more trades took the ledger past 4 GiB during a backup.
+Its restore had all 132 million trades, and passed `audit`.

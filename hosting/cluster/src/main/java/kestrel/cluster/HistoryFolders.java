@@ -36,11 +36,16 @@ public final class HistoryFolders {
         return all.size() == 1 && !hasFundsLog(named) ? all.getFirst() : named;
     }
 
+    /** The history whose folder this is by its name, or {@link History#UNKNOWN}. */
+    public static long historyOf(Path archive) {
+        String name = String.valueOf(archive.toAbsolutePath().normalize().getFileName());
+        return name.matches(NAME) ? number(name) : History.UNKNOWN;
+    }
+
     /** The archives on the same storage of venues that were restored later. */
     public static List<Path> after(Path archive) {
         Path whole = archive.toAbsolutePath().normalize();
-        String name = String.valueOf(whole.getFileName());
-        return name.matches(NAME) ? in(whole.resolveSibling(""), number(name)) : in(whole, History.UNKNOWN);
+        return in(storageOf(whole), historyOf(whole));
     }
 
     /** Says so if a twin is about to start for the first time, and the ledger that its restore left in the archive is not there. */

@@ -1,6 +1,7 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,7 +13,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.HistoryFolders;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.HistoryTags;
@@ -172,8 +175,12 @@ final class ArchivedLogs {
 
     /** An archive that has dropped its history's first entry, or has it damaged, would be passed over for the one before. */
     private void requireEveryHistoryReached(Set<Integer> reached) {
-        List<Map.Entry<String, Integer>> tags = copies.values().stream()
-                .flatMap(log -> log.tags().entrySet().stream())
+        // One that has no funds log shows its history only by its folder's name.
+        Stream<Map.Entry<String, Integer>> byName = archives.keySet().stream()
+                .map(name -> Map.entry(name, HistoryTags.ofFiled(HistoryFolders.historyOf(Path.of(name)))))
+                .filter(named -> named.getValue() != HistoryTags.NONE);
+        List<Map.Entry<String, Integer>> tags = Stream.concat(
+                        copies.values().stream().flatMap(log -> log.tags().entrySet().stream()), byName)
                 .toList();
         for (Map.Entry<String, Integer> one : tags) {
             if (!reached.contains(one.getValue())

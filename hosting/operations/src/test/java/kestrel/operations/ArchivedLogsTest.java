@@ -101,6 +101,15 @@ class ArchivedLogsTest {
     }
 
     @Test
+    void aHistorysFolderWithNoFundsLogIsNotPassedOver(@TempDir Path path) {
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, 0, 0);
+        Map<String, Disk> named = Map.of("old", old, "old/history-5", new FolderDisk(path.resolve("old/history-5")));
+
+        assertThatThrownBy(() -> new ArchivedLogs(named, CLUSTER).reach(List.of(Cursor.START), 0, 0, History.UNKNOWN))
+                .hasMessageStartingWith("old/history-5 is the archive of a restored venue");
+    }
+
+    @Test
     void twoRestoresOfOneHistoryAreRefused(@TempDir Path path) {
         Disk early = archive(path.resolve("early"), 0, HistoryTags.of(5), 0, 5, 0);
         Disk alike = archive(path.resolve("alike"), 0, HistoryTags.of(7), 0, 7, 0);

@@ -10,6 +10,6 @@ No note, metric or status said so, `ready-to-stop` counted the archives as whole
 **Fix.** `ArchiveWatch` gives out the workers that archive the ledger and the funds log, and check them. If one has had work for half a minute and finished none, the archive is away:
 the process says so, raises `archive_failing`, is not whole, and tells an audit that it cannot be reached. A search that hangs in it fails. Ticks are counted and not the clock, so a paused process does not blame the archive.
 
-**Tests.** `ArchivingTest.anArchiveThatHangsIsNotWholeAndItsAuditEnds` and `LogShipperTest.anArchiveThatHangsIsFailing`. The search was tried only on processes.
+**Tests.** `ArchivingTest.anArchiveThatHangsIsNotWholeAndItsAuditEnds` and `LogShipperTest.anArchiveThatHangsIsFailing`. The search has no test.
 
 **Cost.** Storage that takes over half a minute for one segment is called away until that is stored.

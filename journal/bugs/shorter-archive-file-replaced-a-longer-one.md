@@ -7,7 +7,8 @@ longer one may by then have trimmed its log, so the rest was only on the other t
 
 **Cause.** A link is what makes a file's name exclusive. Where linking failed, the code looked for the name and then renamed, with nothing to keep the other twin from coming between.
 
-**Fix.** There the look and the rename now happen under a lock on `renaming.lock` in that folder. A twin that finds it held tries again later.
+**Fix.** There the look and the rename now happen under a lock on `renaming.lock` in that folder. A twin that finds it held waits for up to 2 s, and then tries again later.
+The first version did not wait, so two members that stored at once could pass for a failing archive, and fail an audit or a stop; a model tester of the fix pointed that out.
 
 **Left.** Replacing a file whose first entry cannot be read is still a look and a rename, on any file system. For that to cost a copy, both twins must mend the same file at the same moment; the archive's scrubber then finds the gap.
 

@@ -20,6 +20,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** A disk that is a folder of the file system. The folder is created with the first file. */
 public final class FolderDisk implements Disk {
     static final String RENAMING_LOCK = "renaming.lock";
+    static final long LOCK_PATIENCE_NANOS = 2_000_000_000;
 
     private final Path root;
     private final Path mountPoint;
@@ -178,14 +180,18 @@ public final class FolderDisk implements Disk {
         return true;
     }
 
-    /** The lock ends with its process. It is not waited for, since its holder may be paused; the caller tries again later. */
+    /** The lock ends with its process. It is waited for only briefly, since its holder may be paused; the caller then tries again later. */
     private boolean renameUnderLock(String from, String to) {
         Path lock = resolve(to).resolveSibling(RENAMING_LOCK);
         // A process loses its lock on a file when it closes any descriptor of it.
         synchronized (FolderDisk.class) {
             try (FileChannel channel = FileChannel.open(lock, WRITE, CREATE)) {
-                if (channel.tryLock() == null) {
-                    throw new IOException("another process is storing a file there");
+                long sinceNanos = System.nanoTime();
+                while (channel.tryLock() == null) {
+                    if (System.nanoTime() - sinceNanos > LOCK_PATIENCE_NANOS) {
+                        throw new IOException("another process is storing a file there");
+                    }
+                    LockSupport.parkNanos(LOCK_PATIENCE_NANOS / 200);
                 }
                 return Disk.super.renameIfAbsent(from, to);
             } catch (IOException e) {

@@ -111,7 +111,9 @@ class FolderDiskTest {
                 .start();
         try {
             assertThat(holder.getInputStream().read()).isPositive();
+            long sinceNanos = System.nanoTime();
             assertThatThrownBy(() -> disk.renameIfAbsent("a", "c")).isInstanceOf(UncheckedIOException.class);
+            assertThat(System.nanoTime() - sinceNanos).isGreaterThan(FolderDisk.LOCK_PATIENCE_NANOS);
             assertThat(disk.exists("c")).isFalse();
         } finally {
             holder.destroyForcibly().waitFor();

@@ -145,21 +145,25 @@ public final class Doors implements AutoCloseable {
 
     /** For a key that the directory turned down: whether that is final, or the gateway may only have been behind. */
     public CompletableFuture<Boolean> isSurelyBad(String keyId, String secret, DoorLoop on) {
-        CompletableFuture<Boolean> bad = new CompletableFuture<>();
-        confirmVenue.accept(fresh ->
-                on.post(() -> bad.complete(fresh && directory().logIn(keyId, secret) == null)));
-        return bad;
+        return catchUp(on).thenApply(fresh -> fresh && directory().logIn(keyId, secret) == null);
     }
 
     /** Whether these markets list every pair that funds has now. It is false if funds cannot be asked. */
     public CompletableFuture<Boolean> hasWholeListing(Markets markets, DoorLoop on) {
         Listing known = markets.listing();
-        CompletableFuture<Boolean> every = new CompletableFuture<>();
-        confirmVenue.accept(fresh -> on.post(() -> every.complete(fresh
-                && directory().venue().listing().pairs().size() == known.pairs().size()
-                && directory().venue().listing().assets().size()
-                        == known.assets().size())));
-        return every;
+        return catchUp(on)
+                .thenApply(fresh -> fresh
+                        && directory().venue().listing().pairs().size()
+                                == known.pairs().size()
+                        && directory().venue().listing().assets().size()
+                                == known.assets().size());
+    }
+
+    /** Whether the directory then has every change that funds has now. It is false if the first partition cannot be asked. */
+    public CompletableFuture<Boolean> catchUp(DoorLoop on) {
+        CompletableFuture<Boolean> current = new CompletableFuture<>();
+        confirmVenue.accept(fresh -> on.post(() -> current.complete(fresh)));
+        return current;
     }
 
     /** One for all the gateway's doors. */

@@ -279,16 +279,23 @@ class DoorTest {
 
     @Test
     void aDoorsCopiesCostTheirKeyMore() {
+        assertThat(servedAtOnce(1)).isEqualTo(40);
+        assertThat(servedAtOnce(100)).isLessThan(40);
+    }
+
+    private static long servedAtOnce(int copyCost) {
         Rig roomy = new Rig();
         List<Rig.User> onlookers = Stream.generate(
-                        () -> roomy.connect(Rig.optionsFor(0).copyCost(24)))
+                        () -> roomy.connect(Rig.optionsFor(0).copyCost(copyCost)))
                 .limit(40)
                 .toList();
-
-        LongStream.rangeClosed(1, 2000).forEach(id -> roomy.venue.match(buy(1, id, 0)));
+        LongStream.rangeClosed(1, 400).forEach(id -> roomy.venue.match(buy(1, id, 0)));
         roomy.run(90);
-        assertThat(onlookers).anyMatch(user -> user.reports.size() < 2 * 2000);
-        roomy.await(() -> onlookers.stream().allMatch(user -> user.reports.size() == 2 * 2000));
+        long served = onlookers.stream()
+                .filter(user -> user.reports.size() == 2 * 400)
+                .count();
+        roomy.await(() -> onlookers.stream().allMatch(user -> user.reports.size() == 2 * 400));
+        return served;
     }
 
     /** A connection to the first gateway that sends whatever it is told to. */

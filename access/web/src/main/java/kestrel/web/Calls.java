@@ -109,7 +109,7 @@ final class Calls {
             case SYNC -> client.get().sync().thenApply(_ -> (_, _) -> {});
             case HISTORY -> shift.ledger.fills(login.key(), account, fields, shift.markets());
             case LEDGER -> shift.ledger.records(login.key(), fields, shift.markets());
-            case LISTING -> completedFuture(Calls::writeListing);
+            case LISTING -> listing(shift);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH -> shift.prices.depth(pair, levels(fields));
             case TRADES -> shift.prices.trades(pair);
@@ -240,6 +240,19 @@ final class Calls {
                 out.text("next_page", nextPage);
             }
         };
+    }
+
+    /**
+     * A gateway that was paused may lack a change that its client has heard of. Without the first partition nothing changes, and the
+     * others' accounts still need the listing.
+     */
+    private static CompletableFuture<Body> listing(Shift shift) {
+        return shift.loop.doors().catchUp(shift.loop).thenApply(current -> {
+            if (!current && shift.markets().listing().partitions() == 1) {
+                throw HttpError.outOfTouch();
+            }
+            return Calls::writeListing;
+        });
     }
 
     private static void writeListing(Markets markets, Json out) {

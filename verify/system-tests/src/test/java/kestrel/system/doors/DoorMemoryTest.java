@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.cli.gateway.GatewaySite;
 import kestrel.cluster.Credential;
@@ -53,6 +54,7 @@ class DoorMemoryTest {
     private final CompletableFuture<Boolean> slowWorkStarted = new CompletableFuture<>();
     private Address address = new Address("127.0.0.1", 1);
     private int lastOrder;
+    private volatile Consumer<Consumer<Boolean>> confirmVenue = answer -> answer.accept(true);
 
     DoorMemoryTest() throws InterruptedException {}
 
@@ -167,6 +169,23 @@ class DoorMemoryTest {
     }
 
     @Test
+    void theListingWaitsForChangesThatTheGatewayHasYetToHearOf() throws IOException {
+        Doors doors = openDoor(256 * MIB);
+        String added = venue.newPair().name();
+        confirmVenue = answer -> {
+            Venue told = venue.operator().venue();
+            doors.onVenue(new Venue(
+                    told.version(), told.listing(), doors.directory().venue().keys(), told.placement()));
+            answer.accept(true);
+        };
+        assertThat(web(reader).get("/v1/listing").is(200, "{}").toString()).contains(added);
+
+        confirmVenue = answer -> answer.accept(false);
+        web(reader).get("/v1/listing").is(503, "{'error':'not_ready'}");
+        confirmVenue = answer -> answer.accept(true);
+    }
+
+    @Test
     void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
         openDoor(16 * MIB);
         try (Socket _ = send("GET /slow HTTP/1.1\r\n" + key + "\r\n")) {
@@ -195,14 +214,14 @@ class DoorMemoryTest {
         venue.operator().drain();
     }
 
-    private void openDoor(long heapBytes) throws IOException {
+    private Doors openDoor(long heapBytes) throws IOException {
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             address = new Address("127.0.0.1", free.getLocalPort());
         }
         Doors doors = new Doors(
                 new GatewaySite(venue.folder(), "gateway-0"),
                 new MemoryBudget(heapBytes, false),
-                answer -> answer.accept(true),
+                answer -> confirmVenue.accept(answer),
                 () -> true,
                 _ -> false,
                 failures::add,
@@ -226,6 +245,7 @@ class DoorMemoryTest {
                 .map(known -> new Key(known.id(), Key.hash(known.secret()), Key.Access.TRADE, account, account))
                 .toList();
         doors.onVenue(new Venue(told.version(), told.listing(), keys, told.placement()));
+        return doors;
     }
 
     private WebClient web(Credential credential) {

@@ -11,6 +11,7 @@ And a call that had waited was in the old generation too, so even when dead it k
 Long JSON is kept in small pieces, and rows are cleared once written. With only the first two changes the gateway was still called sick. With all, its heap stayed at 50 MB where it had grown by 120 MB a collection, and pauses were 30 to 70 ms after the first, on a host at five times its cores.
 
 A first version bounded all of a key's reads together. A tester showed that reads which were stuck on a dead shard then held up another socket's healthy reads, and behind those its cancel.
+The second bounded only equal reads, and the tester made the gateway sick again with lists of 256 accounts. So lists are also 256 for the key, but any socket may have two, and one that funds has put off for a shard gives up its place.
 
 **Cost.** A read that cannot start within 10 s is `overloaded`.
 

@@ -46,6 +46,7 @@ final class Calls {
         int partition;
         int nextPart;
         IntPredicate hasRoom = _ -> true;
+        Runnable onPutOff = () -> {};
         int admittedRows;
         int copiesSent;
         boolean inFlight;
@@ -154,12 +155,13 @@ final class Calls {
     }
 
     CompletableFuture<AccountReply.OrdersPart> readOrders(
-            IntSupplier partition, LongFunction<Call> call, IntPredicate hasRoom) {
+            IntSupplier partition, LongFunction<Call> call, IntPredicate hasRoom, Runnable onPutOff) {
         long id = lastId + 1;
         CompletableFuture<AccountReply.OrdersPart> reply = make(partition, call, AccountReply.OrdersPart.class);
         Open made = open.get(id);
         if (made != null) {
             made.hasRoom = hasRoom;
+            made.onPutOff = onPutOff;
         }
         return reply;
     }
@@ -261,6 +263,9 @@ final class Calls {
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;
+            if (reason == Reason.RESULTS_PENDING) {
+                call.onPutOff.run();
+            }
             call.retryNanos = platform.nanos() + RETRY_NANOS;
             unsent.put(call.place(), call);
         } else {

@@ -231,13 +231,17 @@ public final class Client implements Agent {
 
     /** One account's resting orders, in one pair or {@link Request#ALL_PAIRS}, and the cursor at which they are true. */
     public CompletableFuture<AccountOrders> openOrders(long account, int pair) {
-        return openOrders(account, pair, _ -> true)
+        return openOrders(account, pair, _ -> true, () -> {})
                 .thenApply(all -> new AccountOrders(all.cursor(), List.copyOf(all.rows())));
     }
 
-    /** For the venue's own doors: it fails as {@code overloaded} unless {@code hasRoom} admits the rows before they are kept. The caller may clear them. */
-    public CompletableFuture<AccountOrders> openOrders(long account, int pair, IntPredicate hasRoom) {
-        return query(queries -> queries.openOrders(account, pair, hasRoom));
+    /**
+     * For the venue's own doors: it fails as {@code overloaded} unless {@code hasRoom} admits the rows before they are kept. The caller may clear them.
+     * {@code onPutOff} runs whenever funds says that the list waits for a shard.
+     */
+    public CompletableFuture<AccountOrders> openOrders(
+            long account, int pair, IntPredicate hasRoom, Runnable onPutOff) {
+        return query(queries -> queries.openOrders(account, pair, hasRoom, onPutOff));
     }
 
     /** The account's latest fills from the ledger, newest first. There are fewer than the limit only if it has had no more. */

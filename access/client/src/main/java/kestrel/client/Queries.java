@@ -59,8 +59,9 @@ final class Queries {
                 .thenApply(AccountReply.FateOf::fate);
     }
 
-    CompletableFuture<AccountOrders> openOrders(long account, int pair, IntPredicate hasRoom) {
-        return calls.readOrders(ownerOf(account), id -> new AccountCall.ReadOrders(id, account, pair), hasRoom)
+    CompletableFuture<AccountOrders> openOrders(long account, int pair, IntPredicate hasRoom, Runnable onPutOff) {
+        return calls.readOrders(
+                        ownerOf(account), id -> new AccountCall.ReadOrders(id, account, pair), hasRoom, onPutOff)
                 .thenApply(all -> {
                     all.rows().sort(Comparator.comparingLong(OpenOrder::clientOrderId));
                     return new AccountOrders(

@@ -57,7 +57,7 @@ final class FanOut {
             nextTurnNanos = nowNanos + TURN_GAP_NANOS;
             return false;
         }
-        credit -= startsFrame ? FRAME_COST : cost;
+        credit -= cost + (startsFrame ? FRAME_COST : 0);
         return true;
     }
 

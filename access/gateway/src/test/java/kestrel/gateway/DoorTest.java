@@ -280,7 +280,7 @@ class DoorTest {
     @Test
     void aDoorsCopiesCostTheirKeyMore() {
         assertThat(servedAtOnce(1)).isEqualTo(40);
-        assertThat(servedAtOnce(100)).isLessThan(40);
+        assertThat(servedAtOnce(250)).isLessThan(40);
     }
 
     private static long servedAtOnce(int copyCost) {

@@ -1,13 +1,15 @@
 package kestrel.web;
 
 import kestrel.platform.MemoryBudget;
+import org.jspecify.annotations.Nullable;
 
-/** What one call has taken of its key's memory for answers. It belongs to one thread. */
+/** What one call has taken of its key's memory for answers, and of its places for lists. It belongs to one thread. */
 final class AnswerShare {
     private final MemoryBudget memory;
     private final String keyId;
     private long takenBytes;
     private boolean isLongList;
+    private @Nullable Runnable freePlace;
 
     AnswerShare(MemoryBudget memory, String keyId) {
         this.memory = memory;
@@ -28,8 +30,22 @@ final class AnswerShare {
         return isLongList;
     }
 
-    /** Returns whether it had any. */
+    void holdPlace(Runnable free) {
+        freePlace = free;
+    }
+
+    /** A list that waits for a shard costs nothing meanwhile, and must hold up no other. */
+    void onPutOff() {
+        Runnable free = freePlace;
+        freePlace = null;
+        if (free != null) {
+            free.run();
+        }
+    }
+
+    /** Returns whether it had any memory. */
     boolean release() {
+        onPutOff();
         if (isLongList) {
             isLongList = false;
             memory.releaseLongList();

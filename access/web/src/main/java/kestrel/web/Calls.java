@@ -74,7 +74,11 @@ final class Calls {
             case ORDERS ->
                 read(
                         client.get(),
-                        asked -> asked.openOrders(account, pair, rows -> share.tryAddToList((long) ORDER_BYTES * rows))
+                        asked -> asked.openOrders(
+                                        account,
+                                        pair,
+                                        rows -> share.tryAddToList((long) ORDER_BYTES * rows),
+                                        share::onPutOff)
                                 .thenApply(Calls::orders));
             case BALANCES ->
                 read(client.get(), asked -> asked.balances(account).thenApply(rows -> balances(account, rows)));

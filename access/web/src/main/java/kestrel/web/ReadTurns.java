@@ -8,11 +8,14 @@ import java.util.SequencedSet;
 
 /**
  * Bounds how often one key's WebSockets on a thread have the same question open in funds. Those beyond the bound take turns. Other
- * questions never wait for them, so reads that are stuck on a dead shard hold up only reads that would be stuck too.
+ * questions never wait for them, so reads that are stuck on a dead shard hold up only reads that would be stuck too. Lists of orders, which are large, are also
+ * bounded for the key.
  */
 final class ReadTurns {
     /** Funds sends a key one list at a time anyway. */
     static final int OPEN_LISTS = 16;
+
+    static final int LISTS_OF_ANY_SOCKET = 2;
 
     record Question(String keyId, Operation operation, long account, String pair, long clientOrderId) {
         static Question of(String keyId, Operation operation, Fields fields) {
@@ -40,7 +43,17 @@ final class ReadTurns {
     }
 
     private final Map<Question, Askers> questions = new HashMap<>();
+    private final Map<String, Integer> listsOfKeys = new HashMap<>();
     private boolean isTurn;
+
+    /** Whether a socket with so many lists under way may start one more. It never depends on another socket for its first few. */
+    boolean hasPlaceForList(String keyId, int ofSocket) {
+        return ofSocket < LISTS_OF_ANY_SOCKET || listsOfKeys.getOrDefault(keyId, 0) < Limits.OPEN_CALLS;
+    }
+
+    void countLists(String keyId, int more) {
+        listsOfKeys.merge(keyId, more, (before, change) -> before + change == 0 ? null : before + change);
+    }
 
     /** After a false, the reader is told of its turn. */
     boolean tryStart(Question question, Reader reader) {

@@ -42,6 +42,8 @@ final class StreamCalls {
     private final ArrayDeque<Reply> replies = new ArrayDeque<>(1);
     private int open;
     private int unstarted;
+    /** Open, and not put off by funds. */
+    private int lists;
     /** Those that took their answers' memory at their start. */
     private int openWithShare;
 
@@ -96,7 +98,7 @@ final class StreamCalls {
         return true;
     }
 
-    /** For when the peer may have read on. */
+    /** For when the peer may have read on, or a list has given up its place. */
     void startReads() {
         if (!lines.isEmpty() && socket.isWritable()) {
             List.copyOf(lines.values()).forEach(Line::start);
@@ -112,6 +114,7 @@ final class StreamCalls {
                 end(next);
             }
         }
+        startReads();
         if (socket.isOpen() && !replies.isEmpty()) {
             owner.awaitEndOfTurn();
         }
@@ -129,6 +132,14 @@ final class StreamCalls {
         while (!replies.isEmpty()) {
             Reply unwritten = replies.removeFirst();
             shift.loop.atEndOfTurn(() -> end(unwritten));
+        }
+    }
+
+    private void countLists(int more) {
+        lists += more;
+        shift.readTurns.countLists(keyId, more);
+        if (more < 0 && socket.isOpen()) {
+            owner.awaitEndOfTurn();
         }
     }
 
@@ -182,9 +193,17 @@ final class StreamCalls {
         }
 
         void start() {
-            while (!reads.isEmpty() && socket.isWritable() && shift.readTurns.tryStart(question, this)) {
+            boolean isList = question.operation() == Operation.ORDERS;
+            while (!reads.isEmpty()
+                    && socket.isWritable()
+                    && (!isList || shift.readTurns.hasPlaceForList(keyId, lists))
+                    && shift.readTurns.tryStart(question, this)) {
                 Fields fields = take();
                 AnswerShare share = new AnswerShare(shift.memory, keyId);
+                if (isList) {
+                    countLists(1);
+                    share.holdPlace(() -> countLists(-1));
+                }
                 await(
                         question.operation(),
                         fields,

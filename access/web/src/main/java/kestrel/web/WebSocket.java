@@ -267,7 +267,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             attempt(stream::check);
         }
         if (closed) {
-            if (footprint.hasIdled(nowNanos, heardNanos, true, Limits.SILENCE_NANOS)) {
+            boolean isRevoked = !shift.loop.doors().directory().isCurrent(login);
+            if ((isRevoked && nowNanos - heardNanos > Limits.LINGER_NANOS)
+                    || footprint.hasIdled(nowNanos, heardNanos, true, Limits.SILENCE_NANOS)) {
                 Doors.shut(channel);
             }
         } else if (!shift.loop.doors().directory().isCurrent(login)) {

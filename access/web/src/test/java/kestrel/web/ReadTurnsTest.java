@@ -33,6 +33,19 @@ class ReadTurnsTest {
         assertThat(turns.tryStart(list("other", 1), socket)).isTrue();
     }
 
+    @Test
+    void listsOfManyAccountsAreBoundedForTheKeyButEverySocketHasAFew() {
+        turns.countLists("busy", Limits.OPEN_CALLS);
+        assertThat(turns.hasPlaceForList("busy", ReadTurns.LISTS_OF_ANY_SOCKET)).isFalse();
+        assertThat(turns.hasPlaceForList("busy", ReadTurns.LISTS_OF_ANY_SOCKET - 1))
+                .isTrue();
+        assertThat(turns.hasPlaceForList("other", ReadTurns.LISTS_OF_ANY_SOCKET))
+                .isTrue();
+
+        turns.countLists("busy", -1);
+        assertThat(turns.hasPlaceForList("busy", ReadTurns.LISTS_OF_ANY_SOCKET)).isTrue();
+    }
+
     private static Question list(String keyId, long account) {
         return new Question(keyId, Operation.ORDERS, account, "", 0);
     }

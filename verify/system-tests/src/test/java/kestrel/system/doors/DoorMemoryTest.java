@@ -154,8 +154,9 @@ class DoorMemoryTest {
 
     @Test
     void readsOfManyStreamsTakeTurnsAndAreAllAnswered() throws IOException, InterruptedException {
+        String quiet = venue.newPair().name();
         openDoor(256 * MIB);
-        String read = "{'op':'balances','account':" + account + "}";
+        String read = "{'op':'orders','account':" + account + ",'pair':'" + quiet + "'}";
         List<WebClient.Socket> streams = new ArrayList<>();
         for (int i = 0; i < 5; i++) {
             streams.add(web(reader).stream("accounts=none"));
@@ -163,7 +164,7 @@ class DoorMemoryTest {
         streams.forEach(stream -> stream.send("[" + (read + ",").repeat(299) + read + "]"));
         for (WebClient.Socket stream : streams) {
             for (int i = 0; i < 300; i++) {
-                assertHas(stream.next("reply"), "{'op':'balances'}");
+                assertHas(stream.next("reply"), "{'op':'orders'}");
             }
         }
     }

@@ -29,6 +29,11 @@ public final class Ids {
         return number > 0 ? number : hash(clOrdId);
     }
 
+    /** Tells apart two texts that share their hash. Zero for one that stands for itself. */
+    static int checkOf(String clOrdId) {
+        return numberOf(clOrdId) > 0 ? 0 : clOrdId.hashCode() << 1 | 1;
+    }
+
     static long narrow(long hash) {
         return (hash & (HASHED - 1)) | HASHED;
     }

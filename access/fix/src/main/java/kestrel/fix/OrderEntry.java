@@ -222,6 +222,8 @@ final class OrderEntry {
         } else {
             ticket.origClOrdId = message.text(FIX44Tags.OrigClOrdID);
             ticket.target = store.orders.named(ticket.account, ticket.origClOrdId);
+            boolean isFirstName = ticket.target == store.orders.idOf(ticket.account, ticket.origClOrdId);
+            ticket.targetCheck = isFirstName ? Ids.checkOf(ticket.origClOrdId) : 0;
         }
         rejects.noteTarget(ticket);
         if (ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest) && !logon.isDropCopy()) {
@@ -346,6 +348,7 @@ final class OrderEntry {
     void offerAsItIs(Ticket ticket, Request next) {
         undecided.add(ticket);
         next.origin = ticket.origin;
+        next.nameCheck = next.action == Action.NEW ? Ids.checkOf(ticket.clOrdId) : ticket.targetCheck;
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
             ticket.sent = store.sent.add(next);

@@ -86,6 +86,12 @@ final class Rejects {
         if (!ticket.is(FIX44MsgTypes.OrderCancelRequest) && !ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)) {
             deny(ticket, reason);
             done.run();
+        } else if (reason == Reason.BAD_ID
+                && ticket.is(FIX44MsgTypes.OrderCancelRequest)
+                && RequestOptions.isLabel(ticket.clOrdId)) {
+            // The order with the target's id has another name.
+            denyChange(ticket, reason, Fate.UNKNOWN);
+            done.run();
         } else if (statusOf(ticket) != NOT_KNOWN) {
             denyChange(ticket, reason, null);
             done.run();

@@ -145,7 +145,7 @@ final class Reversals {
     }
 
     private static void adopt(Found found, Fate fate) {
-        boolean isOrder = fate.action() == Action.NEW && fate.reason() == null;
+        boolean isOrder = fate.action() == Action.NEW && fate.reason() == null && fate.state() != Fate.State.ACCEPTED;
         boolean isIts = isOrder && fate.pair() == found.reversal.pair && found.mayBe(fate.side(), fate.order());
         if (fate.outcome() != null || (isOrder && !isIts)) {
             found.hasEnded = true;

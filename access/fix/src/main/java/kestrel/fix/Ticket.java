@@ -29,6 +29,8 @@ final class Ticket {
     long account;
     long id;
     long target;
+    /** See {@link Ids#checkOf}. Zero unless the target is named by the text that placed it. */
+    int targetCheck;
     /** For a replace whose ClOrdID has been proposed as its order's name: what that meant before, or zero. */
     long earlierOrder = NO_PROPOSAL;
 

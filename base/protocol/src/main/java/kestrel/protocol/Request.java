@@ -72,6 +72,12 @@ public final class Request {
      */
     public int origin;
 
+    /**
+     * Set by the FIX door, on a request marked once whose {@link #order} is the hash of a text: a second hash of that text, or zero.
+     * Funds keeps an order's, and rejects a cancel or replace that has another.
+     */
+    public int nameCheck;
+
     /** Set by the FIX door, on a replace: funds rejects it unless {@link #side} is its target's. */
     public boolean statesSide;
 
@@ -177,6 +183,7 @@ public final class Request {
         firstSentMicros = other.firstSentMicros;
         sequence = other.sequence;
         origin = other.origin;
+        nameCheck = other.nameCheck;
         statesSide = other.statesSide;
         isStreamed = other.isStreamed;
         return with(other.options);
@@ -207,6 +214,7 @@ public final class Request {
         firstSentMicros = 0;
         sequence = 0;
         origin = 0;
+        nameCheck = 0;
         statesSide = false;
         isStreamed = false;
         with(RequestOptions.NONE);

@@ -38,6 +38,7 @@ public final class RequestCodec {
     private static final long STREAMED = MASS_CANCEL << 6;
     private static final long ORIGIN = MASS_CANCEL << 7;
     private static final long STATES_SIDE = MASS_CANCEL << 8;
+    private static final long NAME_CHECK = MASS_CANCEL << 9;
 
     private final boolean accepted;
 
@@ -163,7 +164,12 @@ public final class RequestCodec {
                 | (isNumbered(request) ? SEQUENCE : 0)
                 | (mayBeCopy(request) && request.isStreamed ? STREAMED : 0)
                 | (hasOrigin(request) ? ORIGIN : 0)
+                | (hasNameCheck(request) ? NAME_CHECK : 0)
                 | (isNumbered(request) && request.statesSide ? STATES_SIDE : 0);
+    }
+
+    private boolean hasNameCheck(Request request) {
+        return !accepted && request.options.once() && request.nameCheck != 0;
     }
 
     private boolean hasOrigin(Request request) {
@@ -193,6 +199,9 @@ public final class RequestCodec {
         if (hasOrigin(request)) {
             out.i32(request.origin);
         }
+        if (hasNameCheck(request)) {
+            out.i32(request.nameCheck);
+        }
         if (request.action == Action.REMOVE) {
             out.code(request.removal).varint(request.quantity);
         }
@@ -205,10 +214,11 @@ public final class RequestCodec {
         request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
         request.sequence = !accepted && (flags & SEQUENCE) != 0 ? in.varint() : 0;
         request.origin = !accepted && (flags & ORIGIN) != 0 ? in.i32() : 0;
+        request.nameCheck = !accepted && (flags & NAME_CHECK) != 0 ? in.i32() : 0;
         request.statesSide = !accepted && (flags & STATES_SIDE) != 0;
         request.isStreamed = !accepted && (flags & STREAMED) != 0;
         long kind = (flags - optionFlags)
-                & ~(accepted ? 0 : RESENT | FIRST_SENT | SEQUENCE | STREAMED | ORIGIN | STATES_SIDE);
+                & ~(accepted ? 0 : RESENT | FIRST_SENT | SEQUENCE | STREAMED | ORIGIN | STATES_SIDE | NAME_CHECK);
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
 
         if (kind == 0 || request.expiresByTimer) {

@@ -34,6 +34,7 @@ class RequestOptionsTest {
         copy.sequence = 56;
         copy.isStreamed = true;
         copy.origin = -78;
+        copy.nameCheck = 9;
         copy.statesSide = true;
         survive(RequestCodec.forSent(), copy, order().with(ALL));
     }

@@ -166,7 +166,11 @@ final class Admission {
         boolean isFixReplace = request.action == Action.REPLACE && request.options.once() && request.sequence != 0;
         request.tif = isFixReplace && request.tif == TimeInForce.POST_ONLY ? request.tif : TimeInForce.GTC;
         int target = state.subjectOf(request);
-        if (isFixReplace && request.statesSide && target != NONE && request.side != state.orders.side(target)) {
+        if (state.receipts.isMisnamed(request)
+                || (isFixReplace
+                        && request.statesSide
+                        && target != NONE
+                        && request.side != state.orders.side(target))) {
             return reject(from, request, Reason.BAD_ID);
         }
         if (!request.isPlain() && request.options.expiresAt() != 0 && request.action == Action.REPLACE) {

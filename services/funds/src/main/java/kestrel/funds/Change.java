@@ -120,7 +120,9 @@ enum Change {
     /** Asset, units of room for deposits that another partition has handed over. */
     ROOM_RECEIVED(2),
     /** Receipt, its request's origin. Follows the change that made the receipt. */
-    ORIGIN_NOTED(2);
+    ORIGIN_NOTED(2),
+    /** Receipt of an order, the check of its name. Follows its acceptance. */
+    NAME_NOTED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -5,6 +5,7 @@ import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.Sending;
 import kestrel.funds.tables.Sessions;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -144,6 +145,11 @@ public final class Recorder {
         barriers.onSending(shard, request.account);
         finder.onAdded(state.accept(request, subject));
         noteOrigin(request);
+        if (request.nameCheck != 0 && request.action == Action.NEW && request.options.once()) {
+            int receipt = state.receipts.find(request.account, request.clientOrderId);
+            body.code(Change.NAME_NOTED).varint(receipt).varint(Integer.toUnsignedLong(request.nameCheck));
+            state.receipts.noteName(receipt, request.nameCheck);
+        }
     }
 
     void answerMassCancel(int session, long number, int removals) {

@@ -217,6 +217,7 @@ final class Replayer {
             case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
             case RECEIPT_KEPT ->
                 state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
+            case NAME_NOTED -> state.receipts.noteName(count(), (int) number());
             case ORIGIN_NOTED -> state.receipts.noteOrigin(count(), (int) number());
             case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
             case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());

@@ -185,6 +185,21 @@ class FixNamesTest extends FixScene {
     }
 
     @Test
+    void norDoesItInAnotherSessionWhateverTheOrderIsCalledNow() {
+        String one = "ORD-9024f72a73d94";
+        String other = "ORD-e426138201430";
+        ann.send(buy(one, 1, 10, 10)).send(replace("b", one, 1, "11")).expectOnly("150=0", "150=5");
+        machines(Role.FUNDS).forEach(member -> member.stop(false, Duration.ofMillis(100)));
+        run(2000);
+        await(cluster::isLive);
+        ScriptedFirm second = firm("SECOND").logOn(1, "");
+
+        second.send(cancel("c", other, 1)).expectOnly("35=9|39=8|102=1|58=bad_id*");
+        second.send(replace("d", other, 1, "12")).expectOnly("35=9|58=bad_id*");
+        second.send(cancel("e", one, 1)).expectOnly("150=4|44=11");
+    }
+
+    @Test
     void aDuplicateHasTheStateOfTheOrderThatHasItsClOrdId() {
         ann.send(buy("a", 1, 10, 10)).expect("150=0");
         bobSells(4, 10);

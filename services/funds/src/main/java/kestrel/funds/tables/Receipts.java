@@ -30,6 +30,7 @@ public final class Receipts {
 
     private static final int DETAIL = 4;
 
+    /** While an order is pending, its {@link Request#nameCheck}. */
     private static final int FILLED_VALUE = 5;
 
     /**
@@ -100,6 +101,19 @@ public final class Receipts {
 
     public void addFinished(long account, long id, long fingerprint, long kind, long price, long total, long target) {
         enqueue(add(account, id, fingerprint, kind, price, total, target));
+    }
+
+    public void noteName(int receipt, int check) {
+        receipts.set(receipt, FILLED_VALUE, check);
+    }
+
+    /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
+    public boolean isMisnamed(Request request) {
+        int receipt = request.nameCheck != 0 && request.options.once() ? find(request.account, request.target) : NONE;
+        long check = receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND))
+                ? receipts.get(receipt, FILLED_VALUE)
+                : 0;
+        return check != 0 && check != request.nameCheck;
     }
 
     public void noteOrigin(int receipt, int origin) {
@@ -226,7 +240,7 @@ public final class Receipts {
         view.price = receipts.get(receipt, PRICE);
         view.total = receipts.get(receipt, TOTAL);
         view.detail = receipts.get(receipt, DETAIL);
-        view.filledValue = receipts.get(receipt, FILLED_VALUE);
+        view.filledValue = Receipt.isPending(view.kind) ? 0 : receipts.get(receipt, FILLED_VALUE);
         return view;
     }
 }

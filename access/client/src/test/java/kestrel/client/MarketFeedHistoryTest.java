@@ -34,7 +34,7 @@ class MarketFeedHistoryTest {
 
     @Test
     void aFeedDoesNotGoOnInAnotherHistory() throws Exception {
-        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
             Thread.ofVirtual().start(() -> serve(server));
             Address address = new Address("127.0.0.1", server.getLocalPort());
             ClientOptions options = new ClientOptions(List.of(address), "key", "secret");
@@ -53,18 +53,28 @@ class MarketFeedHistoryTest {
         }
     }
 
+    /** Side by side, since on a busy host the feed dials again before its last handshake has ended. */
     private void serve(ServerSocket server) {
-        while (!server.isClosed()) {
-            try (Socket socket = server.accept()) {
-                List<String> request = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1))
-                        .lines()
-                        .takeWhile(line -> !line.isEmpty())
-                        .toList();
-                answer(request, history, socket.getOutputStream());
-                socket.getInputStream().readAllBytes();
-            } catch (IOException | NoSuchAlgorithmException | RuntimeException _) {
-                // The feed has hung up, or the test is over.
+        try {
+            while (true) {
+                Socket socket = server.accept();
+                Thread.ofVirtual().start(() -> serve(socket));
             }
+        } catch (IOException _) {
+            // The test is over.
+        }
+    }
+
+    private void serve(Socket socket) {
+        try (socket) {
+            List<String> request = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1))
+                    .lines()
+                    .takeWhile(line -> !line.isEmpty())
+                    .toList();
+            answer(request, history, socket.getOutputStream());
+            socket.getInputStream().readAllBytes();
+        } catch (IOException | NoSuchAlgorithmException | RuntimeException _) {
+            // The feed has hung up.
         }
     }
 

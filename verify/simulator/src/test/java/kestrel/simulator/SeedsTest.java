@@ -104,9 +104,17 @@ class SeedsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {68, 300_062, 500_678, 23_953_943_421L})
+    @ValueSource(longs = {68, 300_062, 500_678})
     void aSeedWithFixSessionsThatOnceFailedPasses(long seed) {
         assertThat(Run.withFix(seed, 0, null).failure()).isEmpty();
+    }
+
+    /** Only the command's plot gives this seed the small budget that its sessions once filled. */
+    @Test
+    void fixSessionsDoNotKeepASmallDiskBudgetFull() {
+        long seed = 23_953_943_421L;
+        assertThat(Plot.draw(seed, 0).drill()).isEqualTo(Drill.FULL_BUDGET);
+        assertThat(Run.forSeed(seed, 0, true, null).failure()).isEmpty();
     }
 
     @Test

@@ -117,15 +117,21 @@ class MarketDataTest {
         MarketData small = new MarketData(
                 folder::spec, names(Role.GATEWAY).getFirst(), failures::add, _ -> emptyBytes + (1 << 20));
         gateways.add(small);
+        // This waits for the transfer lane. A feed waits only so long, and then ends for another reason.
+        recentTrades(small);
         Semaphore woken = new Semaphore(0);
         Feed feed = small.subscribe(0, woken::release);
         woken.acquire();
         assertThat(feed.poll()).isInstanceOf(Depth.class);
 
-        for (int price = 1; price <= 30_000; price++) {
-            client.send(new Request().limit(1, ++lastId, 0, Side.BUY, TimeInForce.GTC, price, 1), lastId);
+        // Orders are refused while a busy host makes the shard look dead.
+        while (lastPairSeq.get() < 30_000) {
+            for (long left = 30_000 - lastPairSeq.get(); left > 0; left--) {
+                long id = ++lastId;
+                client.send(new Request().limit(1, id, 0, Side.BUY, TimeInForce.GTC, id, 1), id);
+            }
+            client.drain();
         }
-        client.drain();
         assertThatThrownBy(() -> {
                     while (true) {
                         Item item = feed.poll();
@@ -169,14 +175,10 @@ class MarketDataTest {
         }
         client.sync();
 
-        // On a busy host the twins may take longer to recover than one question waits.
-        CompletableFuture<List<Print>> trades;
-        do {
-            trades = gateways.getFirst().trades(0);
-        } while (trades.handle((_, failure) ->
-                        failure instanceof MarketDataException refusal && refusal.reason() == Reason.SHARD_RECOVERING)
-                .get());
-        assertThat(trades.get()).last().extracting(Print::tradeSeq).isEqualTo(takerFills.lastKey());
+        assertThat(recentTrades(gateways.getFirst()))
+                .last()
+                .extracting(Print::tradeSeq)
+                .isEqualTo(takerFills.lastKey());
         assertThat(gateways.getFirst().depth(0, 1).get().timeMicros()).isPositive();
     }
 
@@ -238,6 +240,17 @@ class MarketDataTest {
                 .cause()
                 .isInstanceOfSatisfying(
                         MarketDataException.class, e -> assertThat(e.reason()).isEqualTo(Reason.SHARD_RECOVERING));
+    }
+
+    /** On a busy host the twins may take longer to answer than one question waits. */
+    private static List<Print> recentTrades(MarketData data) throws Exception {
+        CompletableFuture<List<Print>> trades;
+        do {
+            trades = data.trades(0);
+        } while (trades.handle((_, failure) ->
+                        failure instanceof MarketDataException refusal && refusal.reason() == Reason.SHARD_RECOVERING)
+                .get());
+        return trades.get();
     }
 
     private Map<Side, NavigableMap<Long, Level>> listedBook() {

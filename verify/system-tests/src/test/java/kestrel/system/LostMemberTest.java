@@ -113,6 +113,7 @@ class LostMemberTest {
     void theOnlyGatewayCanBeReplaced() {
         try (TestCluster cluster = new TestCluster(dir)) {
             cluster.upAndFund();
+            TestCluster.awaitSettled(dir);
             String balances = cluster.succeed("balances");
             cluster.handle.processes().kill(List.of("gateway-0"));
 

@@ -113,6 +113,7 @@ class ReleasedFoldersTest {
             succeed("up", restored);
             assertListings(List.of("trades"), restored);
             assertThat(succeed("orders", restored).lines()).hasSize(1);
+            TestCluster.awaitSettled(restored);
             assertRows("balances", unlocked(expected("balances")), restored);
             succeed("audit", restored);
         } finally {

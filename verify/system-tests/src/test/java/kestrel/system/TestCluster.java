@@ -60,6 +60,11 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** Funds hears of settlement's work only after it has answered, so a column of the balances changes by itself for a while. */
+    static void awaitSettled(Path dir) {
+        await(() -> Invocation.in(dir, "balances").output().lines().skip(1).allMatch(row -> row.endsWith(",0")));
+    }
+
     void upAndFund() {
         succeed("up");
         succeed("deposit", "--batch=first", "--file=" + DemoFiles.writeDeposits(dir.resolve("deposits.csv"), listing));

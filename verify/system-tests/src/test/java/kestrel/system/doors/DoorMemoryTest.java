@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.cli.gateway.GatewaySite;
+import kestrel.client.BlockingClient;
 import kestrel.cluster.Credential;
 import kestrel.doors.Doors;
 import kestrel.history.Page;
@@ -25,10 +26,12 @@ import kestrel.history.Search;
 import kestrel.platform.Address;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.ListPair;
 import kestrel.web.LedgerSource;
 import kestrel.web.Route;
 import kestrel.web.WebDoor;
@@ -156,23 +159,16 @@ class DoorMemoryTest {
     void readsOfManyStreamsTakeTurnsAndAreAllAnswered() throws IOException, InterruptedException {
         String quiet = venue.newPair().name();
         openDoor(256 * MIB);
-        String read = "{'op':'orders','account':" + account + ",'pair':'" + quiet + "'}";
-        List<WebClient.Socket> streams = new ArrayList<>();
-        for (int i = 0; i < 5; i++) {
-            streams.add(web(reader).stream("accounts=none"));
-        }
-        streams.forEach(stream -> stream.send("[" + (read + ",").repeat(299) + read + "]"));
-        for (WebClient.Socket stream : streams) {
-            for (int i = 0; i < 300; i++) {
-                assertHas(stream.next("reply"), "{'op':'orders'}");
-            }
-        }
+        readOnFiveStreams("balances", "'account':" + account, 300);
+        // Each stream alone passes the bound on lists. Funds sends them one at a time, and none may wait for 10 s.
+        readOnFiveStreams("orders", "'account':" + account + ",'pair':'" + quiet + "'", 20);
     }
 
     @Test
     void theListingWaitsForChangesThatTheGatewayHasYetToHearOf() throws IOException {
         Doors doors = openDoor(256 * MIB);
-        String added = venue.newPair().name();
+        String added = "LATE";
+        venue.operator().operate(new ListPair(new Pair(0, added, 0, 1, 100_000, 1000, 0, 0, 1000, 0)));
         confirmVenue = answer -> {
             Venue told = venue.operator().venue();
             doors.onVenue(new Venue(
@@ -207,12 +203,32 @@ class DoorMemoryTest {
         assertThat(statuses).startsWith(101).endsWith(503);
     }
 
-    private void rest(int orders) {
-        int pair = venue.operator().markets().pair("BTC-USD").id();
-        for (int i = 0; i < orders; i++) {
-            venue.operator().send(new Request().limit(account, ++lastOrder, pair, Side.BUY, TimeInForce.GTC, 1, 1), 0);
+    private void readOnFiveStreams(String op, String fields, int times) throws InterruptedException {
+        String read = "{'op':'" + op + "'," + fields + "}";
+        List<WebClient.Socket> streams = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            streams.add(web(reader).stream("accounts=none"));
         }
-        venue.operator().drain();
+        streams.forEach(stream -> stream.send("[" + (read + ",").repeat(times - 1) + read + "]"));
+        for (WebClient.Socket stream : streams) {
+            for (int i = 0; i < times; i++) {
+                assertHas(stream.next("reply"), "{'op':'" + op + "'}");
+            }
+        }
+    }
+
+    /** Orders are refused while a busy host makes the shard look dead. */
+    private void rest(int orders) {
+        BlockingClient operator = venue.operator();
+        int pair = operator.markets().pair("BTC-USD").id();
+        int open = 0;
+        while (open < orders) {
+            for (int i = open; i < orders; i++) {
+                operator.send(new Request().limit(account, ++lastOrder, pair, Side.BUY, TimeInForce.GTC, 1, 1), 0);
+            }
+            operator.drain();
+            open = operator.openOrders(account, pair).rows().size();
+        }
     }
 
     private Doors openDoor(long heapBytes) throws IOException {

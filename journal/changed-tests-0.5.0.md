@@ -144,3 +144,64 @@ The reviewer found it by reading, and found no other in the added tests that use
 | `ReleasedFoldersTest` | After a restore it compared only totals, where it had compared balances and open orders | Every column of the balances is compared, with the locks released. Each open order of the backup must be cancelled in its shard's log |
 
 `sim` used to fail a batch of 200 fresh seeds that missed a rare path, which happened by chance. It now does so from 1,000 runs. `SeedsTest` still requires every path of its 250, and now every fault too.
+
+## The third review
+
+A third model, which wrote none of the last fixes, read every change that they made to a test, checker or planted bug. It ran the deleted cases of known issues, and the tests that it mended.
+It found no limit, seed or assertion that was loosened to let a fault of the product pass.
+
+### The simulator and the planted bugs
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `Hindsight`, `Trader` | The checker goes on past a gap, with the missed events from the shards' logs. A trader that missed some has its statements left unchecked | Stricter. Such a run had no verdict on any trader |
+| `RequestMix` | An id whose fate is unknown is not used again | A narrower workload, with reason: the checker, which had stopped by then, could not tell the two requests apart |
+| `Plot`, `Scenario` | Over half of a batch's seeds get new faults, which take about half of their strikes. A quarter believe in one host | As strict in its checks, with more kinds of fault, and each old kind less often. `GrowthTest`'s four seeds with FIX are drawn so too. Seeds that once failed are not |
+| `Machine`, `Copy` | A node may stop at a file that the storm deleted in that life, or for damage after failed reads. A copy whose reads fail is not counted on | As strict. Each applies only with its new fault |
+| `LogAgreement` | It also reads what is written and not synced | Stricter |
+| `Batch` | `sim` fails for a missed rare path from 1,000 runs, not 200 | A looser limit, with reason: see above. No test depends on it |
+| `SeedsTest`, the seed whose FIX sessions filled the budget | It was added to a list that runs without drills, so it never had the small budget | It tested nothing of that bug. **Mended**: it runs as the command does, and requires the drill |
+| Mutation `archived-into-a-mount-point` | It takes away all three guards, where it took one | A larger bug, so easier to catch. With reason: the later guards stop the same loss. `ArchivingTest` passes without the first alone |
+| Mutation `mount-point-filled` | `ArchivingTest` must catch it, where the drills had to | The same bug. It no longer shows that the simulator would find it. Not run |
+| Mutations `copy-passes-its-successor`, `read-skips-barrier`, and `checker-only.edit` | They quote the new source | The same bugs. Not run |
+
+### Tests
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `LostMemberTest`, a successor on another machine | Its address is `0.0.0.0`, not a multicast one | As strict. `ThisMachine` takes both for another machine's, and a connection to either fails at once. Neither shows a host that is silent |
+| `ResentTest`, copies after a mass cancel | They must be refused, where a key's higher id or later date had them placed | Another rule, with reason: they required the bug. Placing is still required by one stream's dates, and after the window. It costs refusals of orders that were in fact later |
+| `FixMemoryTest` | Its copies are true ones. The bound on one session's names moved to `TargetNamesTest` | As strict for the gateway's budget. A little weaker for the bound: no test now requires that a session stays logged on through 25,000 copies |
+| `FixNamesTest`, Pending New | The gateways are cut from the shards | As strict. The status now waits for the decision, and would otherwise follow the order's own report |
+| `FixAbsentPartitionTest`, a read that needs the shards | The twins are paused too | As strict. Without that the read is now answered, which `AbsentPartitionReadTest` requires |
+| `WholeCopiesTest`, an unmounted archive | `down` must fail, and stop everything, where it had to succeed | Stricter |
+| `HistoryFoldersTest`, the order of archives | Deleted with the rule that went by names | Stricter in `ArchivedLogsTest`, which goes by entries |
+| `ExtremeAmountsTest` | It also runs with tiny tables, and a client that is sent back attaches again | Stricter. A real client does so too, and the seeds and assertions are the same |
+| `DoorTest`, a door's copies | 400 orders at a cost of 250, where it had 2,000 at 24, and a control at a cost of 1 | As strict that the cost counts, which it had not shown. It no longer uses a door's real cost |
+| `TapeTest` | The new window is not compared | As strict. `TapeBudgetTest` compares it |
+| `AbsenceTest`, `LongWorkTest`, `ReleasedFoldersTest`, `StaleListingTest`, `SeedsTest` | More assertions and cases | Stricter |
+| `DoorMemoryTest`, a listing that lags | Its new pair had been listed from the start | Half of it could not fail. **Mended**: it lists one |
+| `ArchivedLogsTest`, `BatchAfterSplitTest`, `BrokenDoorTest`, `CapacityTest`, `ConsoleTest`, `DiskUseTest`, `FixTakeoverTest`, `HeapCensusTest`, `InboxTest`, `LogShipperTest`, `MetricsPortTest`, `PlacerTest`, `RationsTest`, `RevocationTest`, `SicknessTest`; the fixtures `Tape`, `FakeGroup` | New signatures, fields and helpers | As strict |
+
+### The deleted cases of known issues
+
+All 14 were run again, unchanged, on a host at three to four times its cores.
+
+| Case | Result |
+|---|---|
+| The six `fix-*` cases, `archive-mounted-late-and-unmounted-passes`, `copy-from-a-fast-clock-passes-its-keys-mass-cancel`, `rations-overdraft-stops-a-keys-cancels`, `read-is-refused-while-another-partition-is-down`, `restore-passes-over-a-renamed-history` | Right |
+| `unread-orders-make-a-gateway-sick` | Right. A new case shows what is left of its kind |
+| `old-twin-files-pass-at-the-upgrade-of-a-restored-venue` | It fails, but only for its wording: the twin stays down, and says that its files may be of another history. An old `log/` beside the right `snapshots/` is [still served](bugs/old-twin-files-pass-at-an-upgrade.md) |
+| `waiting-reports-of-thousands-of-connections-slow-a-gateway` | **Not ended on a crowded host.** The other key's orders went from 11 to 121 ms in one run, and from 13 to 19 ms in another. The control stayed at 6 ms. [Its fix](bugs/a-keys-crowd-slows-its-gateway.md) says as much |
+
+### Timing
+
+All were found by reading, and none was seen to fail.
+
+| Test | The risk | State |
+|---|---|---|
+| `LostMemberTest`, the only gateway; `ReleasedFoldersTest`, a restore | They compared `unsettled`, which falls to zero only some time after a deposit or a start | They wait until nothing is unsettled |
+| `DoorMemoryTest`, reads that take turns | 1,500 lists took 4.4 s, and one that waits for 10 s is refused | 1,500 reads of balances, and 100 lists, which pass the same bounds in 1.6 s. Asking again would have hidden a lost turn |
+| `DoorMemoryTest`, a long list; `MarketDataTest`, books that outgrow their memory | They counted on every order resting, but orders are refused while a shard looks dead | They send until enough rest |
+| The same `MarketDataTest` | Its feed would end for another reason if the transfer lane took over 2 s to answer | It waits for the lane first |
+| `MarketFeedHistoryTest` | Its server took one connection at a time, and the feed dials again after 0.5 s | It serves them side by side |

@@ -16,6 +16,21 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
 - **`sim --seed 23953943421 --fix` stays short of disk for good.** Its budget is 384 KiB, and the funds log holds 60 KiB of it. The rest is probably snapshots of the FIX sessions' stored messages, whose room does not follow `disk_budget_bytes`. It was one of 100 seeds with FIX. A tester saw the same twice on processes, with a budget of 2 MiB and snapshots of 1.1 MB.
 
+## Elections in the scenarios of one key, on a crowded host
+
+These ran at 3,000 requests a second on 32 cores with a load average of 75 to 215, where the generator itself stalled for 35 to 320 ms. The failure timeout is 120 ms.
+No seed but the last fails every time, and no other promise was broken. Cold code makes it likelier. They have yet to be repeated on a quiet host.
+
+| Scenario | Seed | Elections in each run without warm-up | With it |
+|---|---|---|---|
+| `labelled-flood` | 932198180, which once failed | 0 | |
+| `labelled-flood` | 375934383 | 1, 0 | |
+| `largest-calls` | 440563743, which once failed | 2, 3 | 0 |
+| `largest-calls` | 438185789 | 0 | |
+| `giant-sweep` | 880607408 | 1, 1, 0 | |
+| `mass-expiry` | 772168526 | 1, 1 | 0 |
+| `abandoned-reads` | 133723151 | 2, 1 | 1, with a stall of 167 ms in the generator |
+
 ## Explained, and not fixed
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).
@@ -34,20 +49,6 @@ A funds follower counts entries against its budget before it has written them, a
 
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.
 With 200 connections and `--outage 12`, `chaos lose-gateway` gave 101 (seed 783554641), and `kill-gateway`, where the gateway comes back, gave 202 (seed 298410847).
-
-**Elections in the scenarios of one key, on a crowded host.** They follow the host, and not the seed. On 32 cores with a load average of 75 to 215, at 3,000 requests a second:
-
-| Scenario | Seed | Elections | The generator's own longest stall, against a failure timeout of 120 ms |
-|---|---|---|---|
-| `labelled-flood` | 932198180, which once failed | 0 | 68 ms |
-| `labelled-flood` | 375934383, twice | 1, and then 0 | 164 ms, and then 46 ms |
-| `largest-calls` | 440563743, which once failed | 2 | 134 ms |
-| `largest-calls` | 438185789 | 0 | 35 ms |
-| `giant-sweep` | 880607408, twice | 1 and 1 | 319 and 159 ms |
-| `mass-expiry` | 772168526 | 1 | 63 ms |
-| `abandoned-reads` | 133723151 | 2 | 51 ms |
-
-No other promise was broken in them. The last two had no such stall in the generator, so only a quiet host can clear them.
 
 **Recovery with conflicting tails** was suspected, by reading, of waiting for ever. A pull that fails from the log's end is tried next from the commit, where all logs agree, and what conflicts
 is then cut. 1,500 seeds of such tails all recovered, and `ConflictingTailsTest` keeps 50.

@@ -274,11 +274,13 @@ final class Admission {
 
     /** A fill cannot be refused, so the balance that it would open counts now. */
     private boolean hasRoomFor(Throttle key, Request order) {
+        int shard = state.pair(order.pair).shard();
+        BookRoom books = capacity.books();
         return state.shares.allowsOrder(
                         key.keyTag, state.orders.size(), capacity.limits().openOrders())
-                && capacity.books().allowsKey(key.keyTag, state)
                 && (!order.tif.canRest()
-                        || capacity.books().allowsOrder(state.pair(order.pair).shard(), isNoted(order), state))
+                        || (books.allowsKey(shard, key.keyTag, state)
+                                && books.allowsOrder(shard, isNoted(order), state)))
                 && (state.balances.size() < capacity.limits().balances()
                         || state.balances.find(
                                         order.account, state.pair(order.pair).receivedAsset(order.side))
@@ -338,7 +340,7 @@ final class Admission {
     private Verdict acceptOrder(Attachment from, Request order, Pair pair, int balance, long reach) {
         boolean counted =
                 OrderShares.isCounted(state.orders.size(), capacity.limits().openOrders())
-                        || capacity.books().isCounted(state)
+                        || capacity.books().isCounted(pair.shard(), state)
                         || (isNoted(order)
                                 && OrderShares.isCounted(
                                         state.notes.size(), capacity.limits().notedOrders()));

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
 import kestrel.state.BookUse;
@@ -38,6 +39,12 @@ final class BookRoom {
                             .sum();
         }
 
+        long openBytes(FundsState state) {
+            return Arrays.stream(shards)
+                    .mapToLong(shard -> bytes(state.ordersOn(shard), state.notesOn(shard)))
+                    .sum();
+        }
+
         boolean allows(int shard, boolean noted, FundsState state) {
             long needed = 0;
             boolean grows = false;
@@ -64,17 +71,24 @@ final class BookRoom {
         leastUnusedBytes = parts.stream().mapToLong(Part::unusedBytes).min().orElse(Long.MAX_VALUE);
     }
 
-    /** Whether so much is open that an order is charged to its key. */
-    boolean isCounted(FundsState state) {
-        return OrderShares.isCounted(openBytes(state), leastBytes);
+    /** Whether a process of the shard is so full that an order is charged to its key. */
+    boolean isCounted(int shard, FundsState state) {
+        return mayBeCounted(state)
+                && holdersOf(shard).anyMatch(part -> OrderShares.isCounted(part.openBytes(state), part.mostBytes));
     }
 
-    boolean allowsKey(long keyTag, FundsState state) {
-        return state.shares.allowsBytes(keyTag, openBytes(state), leastBytes);
+    boolean allowsKey(int shard, long keyTag, FundsState state) {
+        return !mayBeCounted(state)
+                || holdersOf(shard)
+                        .allMatch(part -> state.shares.allowsBytes(keyTag, part.openBytes(state), part.mostBytes));
     }
 
-    private static long openBytes(FundsState state) {
-        return bytes(state.orders.size(), state.notes.size());
+    private boolean mayBeCounted(FundsState state) {
+        return OrderShares.isCounted(bytes(state.orders.size(), state.notes.size()), leastBytes);
+    }
+
+    private Stream<Part> holdersOf(int shard) {
+        return parts.stream().filter(part -> Arrays.stream(part.shards).anyMatch(held -> held == shard));
     }
 
     /** A {@code noted} order is tracked or expires. */

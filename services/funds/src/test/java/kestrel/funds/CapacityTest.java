@@ -212,6 +212,19 @@ class CapacityTest extends Story {
         assertThat(other.answer(first)).isEqualTo("locked 1");
     }
 
+    @Test
+    void ordersInOneMatchingProcessTakeNoneOfAnothersRoom() {
+        long heap = 2 * 32 * 328;
+        List<BookHolder> apart =
+                List.of(new BookHolder(heap, Map.of(0, BookUse.NONE)), new BookHolder(heap, Map.of(1, BookUse.NONE)));
+        group.heaps = new Heaps(GIB, heap, GIB, 1, apart);
+        venue.run();
+        for (int id = 1; id <= 40; id++) {
+            answers(buy(id, id <= 20 ? BTC_USD : ETH_USD, 1, 1).with(RequestOptions.NONE.withLabel("q")));
+        }
+        assertThat(openIds()).hasSize(40);
+    }
+
     private static BookUse emptied(long orders, long notes) {
         return new BookUse(new BookPlaces(orders, notes), BookPlaces.NONE);
     }

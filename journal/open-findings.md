@@ -14,7 +14,6 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **After a split on 4-core machines, `bench --door all` at 300,000 a second clears its backlogs slowly.** In [three runs under faults](outside-check.md#the-check-of-release-040) it answered 264,000 to 294,000 a second, and
   in the worst its sender was 30 s behind. The new members shared hosts with settlement and the spare, half of the FIX orders then wait for a third commit, and one 8-core driver sent and checked everything. Which of those it was is not known.
 - **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
-- **`sim --seed 23953943421 --fix` stays short of disk for good.** Its budget is 384 KiB, and the funds log holds 60 KiB of it. The rest is probably snapshots of the FIX sessions' stored messages, whose room does not follow `disk_budget_bytes`. It was one of 100 seeds with FIX. A tester saw the same twice on processes, with a budget of 2 MiB and snapshots of 1.1 MB.
 
 ## Elections in the scenarios of one key, on a crowded host
 

@@ -192,7 +192,7 @@ All 15 were run again, unchanged, on a host at three to four times its cores.
 | The seven `fix-*` cases, `archive-mounted-late-and-unmounted-passes`, `copy-from-a-fast-clock-passes-its-keys-mass-cancel`, `rations-overdraft-stops-a-keys-cancels`, `read-is-refused-while-another-partition-is-down`, `restore-passes-over-a-renamed-history` | Right |
 | `unread-orders-make-a-gateway-sick` | Right. A new case shows what is left of its kind |
 | `old-twin-files-pass-at-the-upgrade-of-a-restored-venue` | It fails, but only for its wording: the twin stays down, and says that its files may be of another history. An old `log/` beside the right `snapshots/` is [still served](bugs/old-twin-files-pass-at-an-upgrade.md) |
-| `waiting-reports-of-thousands-of-connections-slow-a-gateway` | **Not ended on a crowded host.** The other key's orders went from 11 to 121 ms in one run, and from 13 to 19 ms in another. The control stayed at 6 ms. [Its fix](bugs/a-keys-crowd-slows-its-gateway.md) says as much |
+| `waiting-reports-of-thousands-of-connections-slow-a-gateway` | **Not ended on a crowded host.** The other key's orders went from 11 to 121 ms in one run, and from 13 to 19 ms in another. The control stayed at 6 ms. [Its fix](bugs/a-keys-crowd-slows-its-gateway.md) says as much, and the case is back |
 
 ### Timing
 

@@ -40,7 +40,7 @@ abstract class OperatorCommand implements Runnable {
         ClusterFolder folder = dir.open();
         Credential key = keyFile.or(folder::operator);
         pendingFile = PendingAction.fileOf(folder, key.id() + " " + arguments());
-        PendingAction earlier = PendingAction.read(pendingFile);
+        PendingAction earlier = PendingAction.toFinish(pendingFile);
         saved = earlier != null;
         try {
             Clients.run(folder, key, earlier == null ? this::run : client -> finish(client, earlier));

@@ -20,6 +20,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetFrozen;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,29 @@ public record PendingAction(long id, Operation operation) {
         return folder.path().resolve("pending").resolve(Key.hash(command).substring(0, 32));
     }
 
+    /**
+     * What a command with this file must finish, or null if it acts anew. A freeze beside an unfinished unfreeze of its account is
+     * no rerun: under its old id it would not overtake that one, which would then lift it.
+     */
+    static @Nullable PendingAction toFinish(Path file) {
+        PendingAction earlier = read(file);
+        boolean isOpposed = earlier != null
+                && earlier.operation instanceof SetFrozen(long account, boolean frozen)
+                && frozen
+                && isPendingBeside(file, new SetFrozen(account, false));
+        return isOpposed ? null : earlier;
+    }
+
+    private static boolean isPendingBeside(Path file, Operation operation) {
+        return FolderDisk.readOnly(Objects.requireNonNull(file.getParent())).list("").stream()
+                .map(file::resolveSibling)
+                .filter(Files::isReadable)
+                .map(PendingAction::read)
+                .anyMatch(other -> other != null && other.operation.equals(operation));
+    }
+
     /** Null if there is none. A torn file is none too, since its action was never sent. */
-    static @Nullable PendingAction read(Path file) {
+    private static @Nullable PendingAction read(Path file) {
         byte[] bytes;
         try {
             bytes = Files.readAllBytes(file);

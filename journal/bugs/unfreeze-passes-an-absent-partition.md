@@ -10,6 +10,7 @@ Found by a model tester that had not written the code, on real processes with tw
 A new leader counts from the version that it starts with. During a split both halves must have it.
 
 A model tester saw by reading that the waiting unfreeze could then land after a second freeze. A freeze now declines the unfreezes of its account that the leader has seen waiting.
+So does a copy of an earlier freeze: another tester showed that a second command from the same folder counts as a rerun of the first. A mere resend can therefore have an unfreeze declined, which leaves the account frozen and says so.
 One that has not been tried again since a change of leader counts as the later, which is true of a command that has not returned.
 
 By reading, nothing else that a skipped version holds leaves work behind: halts, fees and guards only judge later requests, and a revoked key stays revoked.

@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Even accounts are in partition 0, and odd ones in partition 1. */
 class FreezeTest extends FixScene {
+    private long lastOperationId = 100;
+
     FreezeTest() {
         super(TUNING, Long.MAX_VALUE, 2);
     }
@@ -37,14 +39,15 @@ class FreezeTest extends FixScene {
         assertThat(ask(client -> client.venue()).frozen()).isEmpty();
     }
 
-    @Test
-    void anUnfreezeThatWaitsDoesNotUndoALaterFreeze() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void anUnfreezeThatWaitsDoesNotUndoALaterFreezeOrARerunOfTheFirst(long laterId) {
         stopSecondPartition();
-        start(new SetFrozen(3, true));
+        start(1, new SetFrozen(3, true));
         run(7000);
 
         start(new SetFrozen(3, false));
-        start(new SetFrozen(3, true));
+        start(laterId, new SetFrozen(3, true));
         await(cluster::isLive);
         run(5000);
 
@@ -62,10 +65,14 @@ class FreezeTest extends FixScene {
         assertThat(cluster.isLive()).isFalse();
     }
 
-    /** Its call ends only once every partition has it. */
     private void start(SetFrozen operation) {
+        start(++lastOperationId, operation);
+    }
+
+    /** Its call ends only once every partition has it. */
+    private void start(long id, SetFrozen operation) {
         ask(client -> {
-            var _ = client.operate(operation);
+            var _ = client.operate(id, operation);
             return CompletableFuture.completedFuture(operation);
         });
         run(2000);

@@ -105,6 +105,9 @@ public final class OperatorActions {
                 return;
             }
             recorder.decide(sender.keyTag(), call.operationId(), version);
+        } else if (call.operation() instanceof SetFrozen set) {
+            // While a freeze's command has not returned, the same command is its rerun, and has its id.
+            keepOrder(sender.keyTag(), call.operationId(), set, version);
         }
         outbox.reply(caller, new Reply.Decided(call.callId(), version, why));
     }

@@ -31,12 +31,16 @@ public final class ArchiveVisits {
 
     private final Folder log;
     private final Folder visits;
+    /** No count is lower, so one that begins afresh is above those in copies from before this start. */
+    private final long startMicros;
+
     private final Mark home;
     /** Exists once storage has been seen mounted, even if that could not be written to. */
     private final Mark mountSeen;
 
     /** @param log the archive's folder for the log that this process may come to keep there */
-    ArchiveVisits(Folder data, Folder log, String process) {
+    ArchiveVisits(Folder data, Folder log, String process, long startMicros) {
+        this.startMicros = startMicros;
         this.log = log;
         visits = new Folder(log.disk(), "visits/" + process, log.clusterId());
         home = new Mark(data.in(Store.marksPath("archive")), MARK);
@@ -110,7 +114,7 @@ public final class ArchiveVisits {
             return false;
         }
         long next = counted.isEmpty() ? 0 : counted.getLast();
-        next += used ? 1 : 0;
+        next = used ? Math.max(next + 1, startMicros) : next;
         if (counted.isEmpty()) {
             visits.disk().create(visits.numbered(next, SUFFIX)).close();
         } else if (used) {

@@ -81,7 +81,8 @@ public final class Host {
 
     /** @param archived the archive's folder for the log that this process may keep there */
     public Host(Mesh mesh, Folder data, Folder archived) {
-        archiveVisits = new ArchiveVisits(data, archived, mesh.self());
+        archiveVisits =
+                new ArchiveVisits(data, archived, mesh.self(), mesh.platform().wallMicros());
         archiveWatch = new ArchiveWatch(mesh.platform());
         this.mesh = mesh;
         this.data = data;

@@ -140,6 +140,27 @@ class ArchivingTest {
     }
 
     @Test
+    void anOlderCopyDoesNotPassForStorageThatHasReplacedALostOne() {
+        start(true);
+        record();
+        awaitTrimming();
+        stop();
+        SimDisk.Image older = ofA.image();
+        ofA.wipe();
+        ofA.setMounted(true);
+        SimDisk data = rig.world.host("a").disk();
+        data.files("marks/archive").forEach(data::delete);
+        start(true);
+        stop();
+        ofA.setMounted(false);
+        ofA.restore(older);
+        List<String> visits = ofA.files("visits/a");
+
+        start(true);
+        assertThat(ofA.files("visits/a")).isEqualTo(visits);
+    }
+
+    @Test
     void anEmptyMountDoesNotTakeThePlaceOfStorageThatWasMountedBefore() {
         ofA.setMounted(true);
         start(true);

@@ -177,6 +177,8 @@ final class ArchivedLogs {
     private void requireEveryHistoryReached(Set<Integer> reached) {
         // One that has no funds log shows its history only by its folder's name.
         Stream<Map.Entry<String, Integer>> byName = archives.keySet().stream()
+                .filter(name ->
+                        copies.values().stream().noneMatch(log -> log.tags().containsKey(name)))
                 .map(name -> Map.entry(name, HistoryTags.ofFiled(HistoryFolders.historyOf(Path.of(name)))))
                 .filter(named -> named.getValue() != HistoryTags.NONE);
         List<Map.Entry<String, Integer>> tags = Stream.concat(

@@ -110,6 +110,16 @@ class ArchivedLogsTest {
     }
 
     @Test
+    void aFoldersNameDoesNotOverruleItsFiles(@TempDir Path path) {
+        Map<String, Disk> named = Map.of("history-0", archive(path, 0, HistoryTags.NONE, 0, 0));
+
+        assertThat(new ArchivedLogs(named, CLUSTER)
+                        .reach(List.of(Cursor.START), 0, 0, History.UNKNOWN)
+                        .stamp())
+                .isEqualTo(2 * STAMP);
+    }
+
+    @Test
     void twoRestoresOfOneHistoryAreRefused(@TempDir Path path) {
         Disk early = archive(path.resolve("early"), 0, HistoryTags.of(5), 0, 5, 0);
         Disk alike = archive(path.resolve("alike"), 0, HistoryTags.of(7), 0, 7, 0);

@@ -8,7 +8,7 @@ Found by a model tester that had not written the code, in the fix that has a fre
 
 **Fix.** A freeze gets a new id while an unfreeze of its account is pending in the same folder.
 
-Left: an unfreeze that waits from another folder cannot be seen there, so a freeze that is repeated while the first is unfinished is still its rerun.
+An unfreeze that waits from another folder cannot be seen there. Funds [declines it](unfreeze-passes-an-absent-partition.md) at the freeze's rerun.
 
 **Test.** `PendingActionTest`.
 

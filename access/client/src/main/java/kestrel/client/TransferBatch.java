@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,6 +31,10 @@ public final class TransferBatch {
     public TransferBatch(String id, List<Call.Transfers.Row> rows) {
         if (id.isEmpty() || id.length() > Call.Transfers.MAX_TEXT_CHARS) {
             throw new IllegalArgumentException("a batch id has 1 to " + Call.Transfers.MAX_TEXT_CHARS + " characters");
+        }
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(id)) {
+            // It would be sent with a question mark, and so be another batch's id.
+            throw new IllegalArgumentException("a batch id must not have half of a surrogate pair");
         }
         this.id = id;
         this.rows = rows;

@@ -16,6 +16,7 @@ import kestrel.client.Markets;
 import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
+import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -45,8 +46,6 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private static final int OPERATIONS_PER_TURN = 96;
 
     private static final long MISTAKES_NANOS = 1_000_000_000;
-    /** A quiet client is still told its cursor this often, or the logs would be trimmed past it. */
-    private static final long CURSOR_NANOS = 5_000_000_000L;
 
     private final WebSocket socket;
     private final Shift shift;
@@ -188,7 +187,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         cursor = reached;
         if (!notices.isEmpty()) {
             sendReports();
-        } else if (reports.size() == 0 && shift.nanos() - toldCursorNanos >= CURSOR_NANOS) {
+        } else if (reports.size() == 0 && shift.nanos() - toldCursorNanos >= Tuning.CURSOR_NANOS) {
             startMessage();
         }
     }

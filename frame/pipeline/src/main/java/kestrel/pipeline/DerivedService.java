@@ -72,7 +72,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         // A process may hold dozens of logs, whose spares together must stay a small part of its budget.
         int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 256 / segmentBytes);
         options = new LogOptions(segmentBytes, (int) tuning.get(Setting.CACHE_BYTES), spares, false);
-        long grace = index < wiring.shards() ? tuning.nanos(Setting.RESUME_GRACE_MS) : 0;
+        long grace = index < wiring.shards() ? tuning.shardLogNanos() : 0;
         store = new Store<>(host, name, options, grace, archive, this);
         if (index < wiring.shards()) {
             store.schedule.useShardLimit();

@@ -120,7 +120,7 @@ public final class Inspector implements Agent {
     }
 
     /** Follows a log. The ledger can be read from {@link Cursor#START}, archive included. See {@link Wiring}. */
-    public Upstream open(StreamSpec stream, List<String> copies, Cursor from) {
+    public Upstream open(StreamSpec stream, List<String> copies, @Nullable Cursor from) {
         return upstreams.open(stream, copies, from);
     }
 

@@ -8,6 +8,12 @@ import kestrel.protocol.Words;
 /** The settings that differ from their defaults. */
 public record Tuning(Map<Setting, Long> overrides) {
     public static final Tuning DEFAULT = new Tuning(Map.of());
+    /** A quiet WebSocket is told its cursor this often, or the logs would be trimmed past it. */
+    public static final long CURSOR_NANOS = 5_000_000_000L;
+
+    /** Its age when the client leaves, with a second for the cursor's way there. */
+    private static final long CURSOR_AGE_NANOS = CURSOR_NANOS + 1_000_000_000L;
+
     private static final long MAX_BUFFER_BYTES = 1 << 30;
     private static final long MAX_VALUE = 1L << 42;
 
@@ -42,6 +48,12 @@ public record Tuning(Map<Setting, Long> overrides) {
 
     public long get(Setting setting) {
         return overrides.getOrDefault(setting, setting.standard);
+    }
+
+    /** How long shards' logs are kept. A grace that is shorter than a cursor's age is of no use to clients, and gets no margin. */
+    public long shardLogNanos() {
+        long grace = nanos(Setting.RESUME_GRACE_MS);
+        return grace < CURSOR_AGE_NANOS ? grace : grace + CURSOR_AGE_NANOS;
     }
 
     /** A setting in milliseconds or microseconds, as nanoseconds. */

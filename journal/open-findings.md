@@ -32,6 +32,18 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | `mass-expiry` | 772168526 | 1, 1 | 0 |
 | `abandoned-reads` | 133723151 | 2, 1 | 1, with a stall of 167 ms in the generator |
 
+## Suspected by reading, and not staged
+
+| Part | Suspicion |
+|---|---|
+| Matching's room | With several partitions, a dead twin's last count can have resting orders refused until it is replaced. A key's orders in one process can count against its share of another |
+| Disk budget | With a snapshot of over a quarter of the budget, the grace can bring on `disk_full` |
+| Archive | Replacing a file whose first entry is unreadable is a look and then a rename, which another member can come between. `down` knows only of gaps that the routine check has reached |
+| A venue that 0.4.0 restored | Its archive has no history's tag, so one that holds only later positions passes for a gap, with that warning |
+| FIX | A Logon at its key's very last room for slices can displace the session's holder, and then be refused. The second hash of an order's name is missing for orders of earlier releases |
+| Cluster file | `process remove` from an older file writes back a process of the first file that was removed elsewhere |
+| Receipts | After a failover, one key can take eight ninths of the receipts that are left, for a minute |
+
 ## Explained, and not fixed
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).

@@ -205,3 +205,5 @@ All were found by reading, and none was seen to fail.
 | `DoorMemoryTest`, a long list; `MarketDataTest`, books that outgrow their memory | They counted on every order resting, but orders are refused while a shard looks dead | They send until enough rest |
 | The same `MarketDataTest` | Its feed would end for another reason if the transfer lane took over 2 s to answer | It waits for the lane first |
 | `MarketFeedHistoryTest` | Its server took one connection at a time, and the feed dials again after 0.5 s | It serves them side by side |
+
+Another model checked the change to `DoorMemoryTest.readsOfManyStreams…`. With 100 lists it no longer showed that a list gives its place back. As that model advised, it now makes three such rounds.

@@ -17,3 +17,5 @@
 The engine closes a socket at once, but takes note of that only in its next turn. Probably another session dials in between and gets the same descriptor, so the first counts as connected for good.
 
 **No fix in the venue.** Only a close without a Logout avoids it, and that would give no engine a reason. The manual names the initiator that works.
+
+**Cost.** None, as the venue has not changed.

@@ -9,7 +9,7 @@ It exited with 0, the deposit was back, and the withdrawal was gone.
 
 **Fix.** `ArchiveCopies` reads all archives side by side. Where they differ, it follows the entry that begins a history, and refuses unless exactly one does. Names and order no longer count.
 An archive that has dropped its history's first entry never shows that place, so a restored venue's archive now has its history's tag in each file, and a tag that the replay does not lead to is refused.
-A `history-N` with no funds log has no tag to show, so its name stands in; a model tester of the fix saw that by reading. At first the name also overruled files, and another tester had a sound `history-0` refused.
+A `history-N` with no funds log has no tag to show, so its name stands in; a model tester of the fix saw that by reading. At first the name also overruled files, and another tester had a sound `history-0` refused. A third had one with no funds log refused, so that name now counts for nothing (`ArchivedLogsTest.aFolderOfTheFirstHistoryNeedsNoFundsLog`).
 The undone part of the old archive is no longer reported as a gap.
 
 Two restores of one history are refused, where the later folder used to win: it may have been a trial.

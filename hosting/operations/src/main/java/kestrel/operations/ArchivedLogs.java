@@ -179,8 +179,8 @@ final class ArchivedLogs {
         Stream<Map.Entry<String, Integer>> byName = archives.keySet().stream()
                 .filter(name ->
                         copies.values().stream().noneMatch(log -> log.tags().containsKey(name)))
-                .map(name -> Map.entry(name, HistoryTags.ofFiled(HistoryFolders.historyOf(Path.of(name)))))
-                .filter(named -> named.getValue() != HistoryTags.NONE);
+                .filter(name -> HistoryFolders.historyOf(Path.of(name)) > 0)
+                .map(name -> Map.entry(name, HistoryTags.ofFiled(HistoryFolders.historyOf(Path.of(name)))));
         List<Map.Entry<String, Integer>> tags = Stream.concat(
                         copies.values().stream().flatMap(log -> log.tags().entrySet().stream()), byName)
                 .toList();

@@ -110,6 +110,20 @@ class ArchivedLogsTest {
     }
 
     @Test
+    void aFolderOfTheFirstHistoryNeedsNoFundsLog(@TempDir Path path) {
+        Map<String, Disk> named = Map.of(
+                "a/history-0",
+                archive(path.resolve("a"), 0, HistoryTags.NONE, 0, 0),
+                "b/history-0",
+                new FolderDisk(path.resolve("b")));
+
+        assertThat(new ArchivedLogs(named, CLUSTER)
+                        .reach(List.of(Cursor.START), 0, 0, History.UNKNOWN)
+                        .stamp())
+                .isEqualTo(2 * STAMP);
+    }
+
+    @Test
     void aFoldersNameDoesNotOverruleItsFiles(@TempDir Path path) {
         Map<String, Disk> named = Map.of("history-0", archive(path, 0, HistoryTags.NONE, 0, 0));
 

@@ -161,7 +161,10 @@ class DoorMemoryTest {
         openDoor(256 * MIB);
         readOnFiveStreams("balances", "'account':" + account, 300);
         // Each stream alone passes the bound on lists. Funds sends them one at a time, and none may wait for 10 s.
-        readOnFiveStreams("orders", "'account':" + account + ",'pair':'" + quiet + "'", 20);
+        // The rounds together need more places than the key has, so each must be given back.
+        for (int round = 0; round < 3; round++) {
+            readOnFiveStreams("orders", "'account':" + account + ",'pair':'" + quiet + "'", 20);
+        }
     }
 
     @Test

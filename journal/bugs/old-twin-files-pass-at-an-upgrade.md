@@ -1,6 +1,6 @@
 # A twin's files from before a restore passed at the first start after an upgrade
 
-Left by [the fix for old files in a restored folder](old-files-pass-in-a-restored-folder.md), whose author, a model, wrote the case.
+Found by the model that wrote [the fix for old files in a restored folder](old-files-pass-in-a-restored-folder.md), which left this case open.
 
 **How it showed.** On a venue that 0.4.0 had restored, a matching process had `log/` and `snapshots/` from before the restore when it first ran 0.5.0. They were tagged as the venue's,
 and the process fed others the undone history.

@@ -207,3 +207,6 @@ All were found by reading, and none was seen to fail.
 | `MarketFeedHistoryTest` | Its server took one connection at a time, and the feed dials again after 0.5 s | It serves them side by side |
 
 Another model checked the change to `DoorMemoryTest.readsOfManyStreams…`. With 100 lists it no longer showed that a list gives its place back. As that model advised, it now makes three such rounds.
+
+A third model read what the others had not, up to `22cb89c6`. `FreezeTest` and `DoorMemoryTest`, which lost lines after their review, are stricter.
+The checker's `DirectChecker`, `PairStage`, `ParallelChecker` and `Workspace` are as strict: they only pass on the size of a piece.

@@ -20,4 +20,7 @@ Refusing a lock that would overflow leaves the total, and the locks of reversals
 **Cost.** One table in the snapshot. The hot path has the same test for overflow as before.
 
 **Tests.** `ExtremeAmountsTest`: a seeded property test on one and two partitions, with holdings, prices and quantities at their limits, and the holding
-that is counted several times. All three fail without the fix.
+that is counted several times. All three fail without the fix. So does a fourth, in which a new leader takes postings that were left under the rules of 0.4.0.
+
+**A stuck folder.** Release 0.4.0 made 32 such trades, and two funds members stopped with "long overflow", again after `up`. This release started that folder with all 32 trades,
+exact balances and nothing unsettled. The whole holding could be withdrawn, and the audit passed, also after a restart.

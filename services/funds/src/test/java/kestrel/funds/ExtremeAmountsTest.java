@@ -14,6 +14,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Balance;
@@ -71,6 +72,39 @@ class ExtremeAmountsTest {
         assertThat(venue.settlement.lastTradeSeq(0)).isEqualTo(4);
         assertThat(((Reply.Balances) bob.ask(new Call.ReadBalances(2, 2))).rows())
                 .contains(new Balance(2, ETH, lots * LOT, 0, 0));
+    }
+
+    /** The leaders of 0.4.0 stopped at these postings, and so left them to the next release. */
+    @Test
+    void aNewReleaseTakesThePostingsThatOverflowedAnEarlierOne() {
+        FakeVenue venue = new FakeVenue(1, Limits.DEFAULT, PAIRS);
+        FakeGroup group = venue.groups.getFirst();
+        FakeClient client = FakeClient.attached(venue, 0, OPERATOR, 1);
+        group.goBackTo(Rulebook.V0_4);
+        long half = Long.MAX_VALUE / 5 * 2 / LOT;
+        long lots = 2 * half;
+        List<Row> rows = List.of(new Row(1, ETH, lots * LOT), new Row(1, BTC, 9 * lots), new Row(2, USD, 9 * lots));
+        client.ask(new Call.Transfers(1, "opening", "", 0, rows));
+
+        // The holding leaves by one lane and comes back by two, whose sums therefore reach funds later.
+        venue.settlementStopped = true;
+        long id = 0;
+        for (int round = 0; round < 4; round++) {
+            client.send(new Request().limit(1, ++id, 0, Side.SELL, TimeInForce.GTC, 1, lots));
+            client.send(new Request().limit(2, ++id, 0, Side.BUY, TimeInForce.GTC, 1, lots));
+            for (int pair = 0; pair < SHARDS; pair++) {
+                venue.run();
+                client.send(new Request().limit(1, ++id, pair, Side.BUY, TimeInForce.GTC, 1, half));
+                client.send(new Request().limit(2, ++id, pair, Side.SELL, TimeInForce.GTC, 1, half));
+            }
+            venue.run();
+        }
+        venue.settle();
+        group.failOver();
+
+        venue.assertConsistent();
+        assertThat(venue.settlement.lastTradeSeq(1)).isEqualTo(4);
+        assertThat(venue.balance(1, ETH)).isEqualTo(new Balance(1, ETH, lots * LOT, 0, 0));
     }
 
     @ParameterizedTest

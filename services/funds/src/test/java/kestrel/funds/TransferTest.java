@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
@@ -42,6 +43,15 @@ class TransferTest extends Story {
         assertThat(client.ask(whole)).isEqualTo(new Reply.Transferred(2, 8, 3, failures));
         assertThat(client.ask(whole)).isEqualTo(new Reply.Transferred(2, 8, 8, failures));
         assertThat(venue.balance(ANN, USD).available()).isEqualTo(1010);
+    }
+
+    /** That is how a trade is reversed whose fees have been taken out. */
+    @Test
+    void theFeeAccountTakesADepositAndGivesItBack() {
+        Reply moved = new Reply.Transferred(1, 1, 0, List.of());
+        assertThat(transfer("in", new Row(Listing.FEE_ACCOUNT, USD, 5))).isEqualTo(moved);
+        assertThat(venue.balance(Listing.FEE_ACCOUNT, USD).available()).isEqualTo(5);
+        assertThat(transfer("out", new Row(Listing.FEE_ACCOUNT, USD, -5))).isEqualTo(moved);
     }
 
     @Test

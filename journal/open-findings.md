@@ -42,7 +42,6 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | A venue that 0.4.0 restored | Its archive has no history's tag, so one that holds only later positions passes for a gap, with that warning |
 | FIX | A Logon at its key's very last room for slices can displace the session's holder, and then be refused. The second hash of an order's name is missing for orders of earlier releases |
 | Cluster file | `process remove` from an older file writes back a process of the first file that was removed elsewhere |
-| Receipts | After a failover, one key can take eight ninths of the receipts that are left, for a minute |
 
 ## Explained, and not fixed
 

@@ -96,7 +96,7 @@ final class Admission {
         return revoked;
     }
 
-    /** What is wrong with the request whatever the balances and books hold, or null. */
+    /** What is wrong with the request whatever the balances and books hold, or null. A copy keeps its first answer. */
     @Nullable
     Reason fault(Envelope sender, Request request) {
         if (!sender.allows(Key.Access.TRADE, request.account)) {
@@ -116,7 +116,10 @@ final class Admission {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
         Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
-        return fault != null || request.isPlain() ? fault : TermsCheck.faultInOptions(request);
+        if (fault == null && !request.isPlain()) {
+            fault = TermsCheck.faultInOptions(request);
+        }
+        return fault != null && receipts.cameBeforeItsPair(request) ? Reason.REPEATED : fault;
     }
 
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */

@@ -72,10 +72,19 @@ final class RepeatCheck {
         if (receipt == null) {
             return request.resent && isTooOld(request) ? Reason.TOO_OLD : null;
         }
-        boolean same = receipt.isOf(request) || (state.isListed(request.pair) && receipt.isOf(beforeListing(request)));
         // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
         // there.
-        return same && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
+        return isCopy(request, receipt) && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
+    }
+
+    /** Whether an earlier copy was rejected as {@code unknown_pair}, and so before its terms were looked at. */
+    boolean cameBeforeItsPair(Request request) {
+        Receipt receipt = request.options.once() ? receipts.lookUp(request.account, request.clientOrderId) : null;
+        return receipt != null && receipt.wasRejectedAs(Reason.UNKNOWN_PAIR) && isCopy(request, receipt);
+    }
+
+    private boolean isCopy(Request request, Receipt receipt) {
+        return receipt.isOf(request) || (state.isListed(request.pair) && receipt.isOf(beforeListing(request)));
     }
 
     /** Whether an earlier copy could have been taken although there is no receipt: forgotten, or lost with its history. */

@@ -121,6 +121,28 @@ class OnceTest extends Story {
     }
 
     @Test
+    void thatRejectionAlsoStandsForAnOrderWhoseTermsOrOptionsAreBad() {
+        int next = venue.listing.pairs().size();
+        RequestOptions badTime = ONCE.withExpiry(-1);
+        assertThat(answers(
+                        buy(1, next, 0, 5).with(ONCE),
+                        UnlistedPair.disguise(buy(2, next, 10, 5).with(badTime), "NEW")))
+                .containsOnly("unknown_pair");
+        client.ask(new Call.Operate(
+                1, 1, new ListPair(new Pair(0, "NEW", FakeVenue.BTC, FakeVenue.USD, 1, 1, 0, 0, 1000, 0))));
+
+        assertThat(answers(buy(1, next, 0, 5).with(ONCE), buy(2, next, 10, 5).with(badTime)))
+                .containsOnly("repeated");
+        assertThat(List.of(fate(1), fate(2))).extracting(Fate::reason).containsOnly(Reason.UNKNOWN_PAIR);
+        assertThat(answers(
+                        buy(1, next, 0, 5),
+                        buy(1, next, 0, 6).with(ONCE),
+                        buy(3, next, 0, 5).with(ONCE)))
+                .as("these are no copies")
+                .containsOnly("bad_price");
+    }
+
+    @Test
     void aPairThatOnlyTheDoorLacksIsNotRejected() {
         String name = Objects.requireNonNull(group.machine().venue())
                 .listing()
@@ -203,6 +225,19 @@ class OnceTest extends Story {
     void aKeyThatHasUsedItsShareLeavesRoomForOthers() {
         answers(buy(1, BTC_USD, 1, 1).with(ONCE));
         assertThat(cancelUntilRefused(2)).as("one key can use most of the room").isGreaterThan(256 * 192 / 48 * 3 / 4);
+
+        FakeClient bob = FakeClient.attached(venue, 0, new Key("bob", "", Key.Access.TRADE, BOB, BOB), 5);
+        long number = bob.send(sell(1, BTC_USD, 9, 1).with(ONCE));
+        venue.run();
+        assertThat(bob.answer(number)).isEqualTo("locked 1");
+    }
+
+    @Test
+    void itDoesSoAlthoughANewLeaderGivesItAShareOfWhatIsLeft() {
+        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
+        long refusedId = cancelUntilRefused(2);
+        failOver();
+        cancelUntilRefused(refusedId);
 
         FakeClient bob = FakeClient.attached(venue, 0, new Key("bob", "", Key.Access.TRADE, BOB, BOB), 5);
         long number = bob.send(sell(1, BTC_USD, 9, 1).with(ONCE));

@@ -83,8 +83,11 @@ public final class Receipt {
 
     /** Whether it was rejected because another request had its id. */
     public boolean isOfDuplicate() {
-        return byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal()
-                && byteOf(kind, 0) == Reason.DUPLICATE_ID.ordinal();
+        return wasRejectedAs(Reason.DUPLICATE_ID);
+    }
+
+    public boolean wasRejectedAs(Reason reason) {
+        return byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal() && byteOf(kind, 0) == reason.ordinal();
     }
 
     /** The kind of a mark. A stray one is for an id above that of the request which named it. */

@@ -9,7 +9,7 @@ import java.util.SequencedSet;
 /**
  * Bounds how often one key's WebSockets on a thread have the same question open in funds. Those beyond the bound take turns. Other
  * questions never wait for them, so reads that are stuck on a dead shard hold up only reads that would be stuck too. Lists of orders, which are large, are also
- * bounded for the key.
+ * bounded for the key, in each funds partition by itself, since one that is away keeps its places.
  */
 final class ReadTurns {
     /** Funds sends a key one list at a time anyway. */
@@ -37,22 +37,25 @@ final class ReadTurns {
         void onTurn();
     }
 
+    private record Places(String keyId, int partition) {}
+
     private static final class Askers {
         final SequencedSet<Reader> waiting = new LinkedHashSet<>(0);
         int open;
     }
 
     private final Map<Question, Askers> questions = new HashMap<>();
-    private final Map<String, Integer> listsOfKeys = new HashMap<>();
+    private final Map<Places, Integer> listsOfKeys = new HashMap<>();
     private boolean isTurn;
 
-    /** Whether a socket with so many lists under way may start one more. It never depends on another socket for its first few. */
-    boolean hasPlaceForList(String keyId, int ofSocket) {
-        return ofSocket < LISTS_OF_ANY_SOCKET || listsOfKeys.getOrDefault(keyId, 0) < Limits.OPEN_CALLS;
+    /** Whether a socket with so many lists under way in the partition may start one more. It never depends on another socket for its first few. */
+    boolean hasPlaceForList(String keyId, int partition, int ofSocket) {
+        return ofSocket < LISTS_OF_ANY_SOCKET
+                || listsOfKeys.getOrDefault(new Places(keyId, partition), 0) < Limits.OPEN_CALLS;
     }
 
-    void countLists(String keyId, int more) {
-        listsOfKeys.merge(keyId, more, (before, change) -> before + change == 0 ? null : before + change);
+    void countLists(String keyId, int partition, int more) {
+        listsOfKeys.merge(new Places(keyId, partition), more, (before, change) -> before + change == 0 ? null : before + change);
     }
 
     /** After a false, the reader is told of its turn. */

@@ -1,6 +1,7 @@
 package kestrel.web;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +41,11 @@ final class StreamCalls {
     private final Owner owner;
     private final Map<ReadTurns.Question, Line> lines = new LinkedHashMap<>(0);
     private final ArrayDeque<Reply> replies = new ArrayDeque<>(1);
+    /** By partition, those that are open, and not put off by funds. */
+    private final Map<Integer, Integer> lists = new HashMap<>(0);
+
     private int open;
     private int unstarted;
-    /** Open, and not put off by funds. */
-    private int lists;
     /** Those that took their answers' memory at their start. */
     private int openWithShare;
 
@@ -135,9 +137,13 @@ final class StreamCalls {
         }
     }
 
-    private void countLists(int more) {
-        lists += more;
-        shift.readTurns.countLists(keyId, more);
+    private boolean hasPlaceForList(int partition) {
+        return shift.readTurns.hasPlaceForList(keyId, partition, lists.getOrDefault(partition, 0));
+    }
+
+    private void countLists(int partition, int more) {
+        lists.merge(partition, more, Integer::sum);
+        shift.readTurns.countLists(keyId, partition, more);
         if (more < 0 && socket.isOpen()) {
             owner.awaitEndOfTurn();
         }
@@ -194,15 +200,16 @@ final class StreamCalls {
 
         void start() {
             boolean isList = question.operation() == Operation.ORDERS;
+            int partition = client.markets().listing().partitionOf(question.account());
             while (!reads.isEmpty()
                     && socket.isWritable()
-                    && (!isList || shift.readTurns.hasPlaceForList(keyId, lists))
+                    && (!isList || hasPlaceForList(partition))
                     && shift.readTurns.tryStart(question, this)) {
                 Fields fields = take();
                 AnswerShare share = new AnswerShare(shift.memory, keyId);
                 if (isList) {
-                    countLists(1);
-                    share.holdPlace(() -> countLists(-1));
+                    countLists(partition, 1);
+                    share.holdPlace(() -> countLists(partition, -1));
                 }
                 await(
                         question.operation(),

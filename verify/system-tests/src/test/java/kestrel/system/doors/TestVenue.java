@@ -56,12 +56,16 @@ final class TestVenue implements AutoCloseable {
     }
 
     TestVenue(boolean tls, Tuning tuning) {
+        this(tls, tuning, 1);
+    }
+
+    TestVenue(boolean tls, Tuning tuning, int partitions) {
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
         plan.matching = 2;
         plan.spares = 0;
         plan.tls = tls;
         plan.tuning = tuning.with(Setting.DISK_RESERVE_BYTES, 0);
-        scratch = new ScratchCluster(plan, LISTING);
+        scratch = new ScratchCluster(plan, new Listing(partitions, SHARDS, LISTING.assets(), LISTING.pairs()));
         cluster().up(PATIENCE);
         operator = BlockingClient.connect(
                 folder().clientOptions(folder().operator(), 1).accounts(Accounts.none()), PATIENCE, _ -> {});

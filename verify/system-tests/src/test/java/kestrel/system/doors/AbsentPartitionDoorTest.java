@@ -1,0 +1,41 @@
+package kestrel.system.doors;
+
+import static java.util.stream.Collectors.joining;
+import static kestrel.system.doors.Jsons.assertHas;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import kestrel.doors.Doors;
+import kestrel.pipeline.spec.Tuning;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Even accounts are in partition 0, and odd ones in partition 1. */
+@Timeout(300)
+class AbsentPartitionDoorTest {
+    private static final int LISTS = 200;
+
+    @Test
+    void listsThatWaitForOnePartitionHoldUpNoneOfTheOthers() throws InterruptedException {
+        try (TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
+                WebClient web = venue.web(0, venue.folder().trader())) {
+            venue.fund(3);
+            // Two of them share a thread, and there pass the key's bound together.
+            List<WebClient.Socket> streams = new ArrayList<>();
+            for (int i = 0; i <= Doors.THREADS; i++) {
+                streams.add(web.stream("accounts=none"));
+            }
+            venue.cluster().processes().stop(List.of("funds-0", "funds-1", "funds-2"));
+
+            for (int i = 0; i < streams.size(); i++) {
+                String stuck = IntStream.rangeClosed(i * LISTS + 1, (i + 1) * LISTS)
+                        .mapToObj(each -> "{'op':'orders','account':" + 2 * each + "},")
+                        .collect(joining());
+                streams.get(i).send("[" + stuck + "{'op':'orders','account':3,'id':77}]");
+                // The others end only when their time has run out.
+                assertHas(streams.get(i).next("reply"), "{'id':77}");
+            }
+        }
+    }
+}

@@ -8,6 +8,6 @@
 
 **Fix.** `listing` first makes the round trip to funds that an unknown pair or key does.
 
-**Cost.** That round trip, shared by all who ask together. With one partition, `listing` is `not_ready` during an election. With several it is still given while the first is out of reach, so a gateway that is cut from all of them can give an old one until its lease ends.
+**Cost.** That round trip, shared by all who ask together. With one partition, `listing` is `not_ready` during an election. With several it was still given while the first was out of reach, which was [another bug](cut-gateway-gives-an-old-listing.md).
 
 **Test.** `DoorMemoryTest.theListingWaitsForChangesThatTheGatewayHasYetToHearOf`.

@@ -49,6 +49,7 @@ public final class Doors implements AutoCloseable {
     private final Site site;
     private final MemoryBudget memory;
     private final Consumer<Consumer<Boolean>> confirmVenue;
+    private final Consumer<Consumer<Boolean>> confirmDoneChanges;
     private final BooleanSupplier holdsLease;
     private final IntPredicate isCutFrom;
     private final Consumer<Throwable> onFailure;
@@ -64,18 +65,21 @@ public final class Doors implements AutoCloseable {
 
     /**
      * {@code confirmVenue} answers true once {@link #onVenue} has had every version that funds had, and false if funds is
-     * out of reach. {@code onFailure} hears what stopped one of the threads. {@code onThread} runs on each as it starts.
+     * out of reach. {@code confirmDoneChanges} is the same for the operators' changes that are done, which any partition can show.
+     * {@code onFailure} hears what stopped one of the threads. {@code onThread} runs on each as it starts.
      */
     public Doors(
             Site site,
             MemoryBudget memory,
             Consumer<Consumer<Boolean>> confirmVenue,
+            Consumer<Consumer<Boolean>> confirmDoneChanges,
             BooleanSupplier holdsLease,
             IntPredicate isCutFrom,
             Consumer<Throwable> onFailure,
             Consumer<EventLoop> onThread) {
         this.onThread = onThread;
         this.confirmVenue = confirmVenue;
+        this.confirmDoneChanges = confirmDoneChanges;
         this.holdsLease = holdsLease;
         this.isCutFrom = isCutFrom;
         this.site = site;
@@ -145,13 +149,13 @@ public final class Doors implements AutoCloseable {
 
     /** For a key that the directory turned down: whether that is final, or the gateway may only have been behind. */
     public CompletableFuture<Boolean> isSurelyBad(String keyId, String secret, DoorLoop on) {
-        return catchUp(on).thenApply(fresh -> fresh && directory().logIn(keyId, secret) == null);
+        return ask(confirmVenue, on).thenApply(fresh -> fresh && directory().logIn(keyId, secret) == null);
     }
 
     /** Whether these markets list every pair that funds has now. It is false if funds cannot be asked. */
     public CompletableFuture<Boolean> hasWholeListing(Markets markets, DoorLoop on) {
         Listing known = markets.listing();
-        return catchUp(on)
+        return ask(confirmVenue, on)
                 .thenApply(fresh -> fresh
                         && directory().venue().listing().pairs().size()
                                 == known.pairs().size()
@@ -159,10 +163,14 @@ public final class Doors implements AutoCloseable {
                                 == known.assets().size());
     }
 
-    /** Whether the directory then has every change that funds has now. It is false if the first partition cannot be asked. */
+    /** Whether the directory then has every operator's change that is done. It is false if no partition can be asked. */
     public CompletableFuture<Boolean> catchUp(DoorLoop on) {
+        return ask(confirmDoneChanges, on);
+    }
+
+    private static CompletableFuture<Boolean> ask(Consumer<Consumer<Boolean>> question, DoorLoop on) {
         CompletableFuture<Boolean> current = new CompletableFuture<>();
-        confirmVenue.accept(fresh -> on.post(() -> current.complete(fresh)));
+        question.accept(fresh -> on.post(() -> current.complete(fresh)));
         return current;
     }
 

@@ -81,6 +81,15 @@ public final class Gateway implements Agent {
         }
     }
 
+    /** See {@link Freshness#confirmDoneChanges}. The listener hears of any newer venue first. */
+    public void confirmDoneChanges(Consumer<Boolean> answer) {
+        if (services == null) {
+            answer.accept(false);
+        } else {
+            services.freshness.confirmDoneChanges(answer);
+        }
+    }
+
     /** Whether the keys that the listener has heard of may be acted on. Safe from any thread. */
     public boolean holdsLease() {
         return lease.isHeldNow();

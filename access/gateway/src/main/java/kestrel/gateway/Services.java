@@ -39,9 +39,9 @@ final class Services implements Agent {
                 backend,
                 venue.listing().shards(),
                 stopwatch,
-                new Probe(backend, forwarder, this::anyPartition),
+                new Probe(backend, forwarder, () -> reachedPartition(0)),
                 memory.catchUpBytes());
-        freshness = new Freshness(backend, forwarder);
+        freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new Reach(backend, ledger() + 1, this::reachedLogs);
         backend.answerOtherGateways(
                 () -> lease.isHeld() && !sick && forwarder.unreachablePartitions() == 0 ? reachedLogs() : new BitSet());
@@ -92,8 +92,9 @@ final class Services implements Agent {
         return reached;
     }
 
-    private int anyPartition() {
-        return IntStream.range(0, venue.listing().partitions())
+    /** The first partition, if none is reached from that one on. */
+    private int reachedPartition(int least) {
+        return IntStream.range(least, venue.listing().partitions())
                 .filter(backend::reachesFunds)
                 .findFirst()
                 .orElse(0);

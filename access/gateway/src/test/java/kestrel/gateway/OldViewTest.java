@@ -5,6 +5,8 @@ import static kestrel.gateway.Rig.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.client.ClientOptions;
 import kestrel.protocol.Key;
@@ -118,6 +120,35 @@ class OldViewTest {
         rig.backends[0].venueHeld = false;
         user.finish();
         assertThat(user.story()).containsExactly("1 accepted", "1 resting");
+    }
+
+    @Test
+    void anotherPartitionConfirmsTheChangesThatAreDoneButNoMore() {
+        rig.backends[0].absentPartition = 0;
+
+        assertThat(answerOf(rig.gateways[0]::confirmDoneChanges)).isTrue();
+        assertThat(answerOf(rig.gateways[0]::confirmVenue)).isFalse();
+    }
+
+    @Test
+    void aLeaseAloneConfirmsNoChanges() {
+        rig.backends[0].fundsCut = true;
+        assertThat(answerOf(rig.gateways[0]::confirmDoneChanges)).isFalse();
+        assertThat(rig.gateways[0].holdsLease()).isTrue();
+    }
+
+    @Test
+    void norDoesAPartitionThatSeemsToBeReachedAndSaysNothing() {
+        rig.backends[0].absentPartition = 0;
+        rig.backends[0].repliesHeld = true;
+        assertThat(answerOf(rig.gateways[0]::confirmDoneChanges)).isFalse();
+    }
+
+    private boolean answerOf(Consumer<Consumer<Boolean>> question) {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        question.accept(answer::complete);
+        rig.await(answer::isDone);
+        return answer.join();
     }
 
     private FakeBackend restartGateway() {

@@ -246,13 +246,10 @@ final class Calls {
         };
     }
 
-    /**
-     * A gateway that was paused may lack a change that its client has heard of. Without the first partition nothing changes, and the
-     * others' accounts still need the listing.
-     */
+    /** A gateway that was paused or is cut off may lack a change that its client has heard of. */
     private static CompletableFuture<Body> listing(Shift shift) {
         return shift.loop.doors().catchUp(shift.loop).thenApply(current -> {
-            if (!current && shift.markets().listing().partitions() == 1) {
+            if (!current) {
                 throw HttpError.outOfTouch();
             }
             return Calls::writeListing;

@@ -25,6 +25,7 @@ public final class GatewayDoors {
                 new GatewaySite(folder, name),
                 node.clientMemory(),
                 answer -> gateway.post(() -> node.confirmVenue(answer)),
+                answer -> gateway.post(() -> node.confirmDoneChanges(answer)),
                 node::holdsLease,
                 node::isCutFrom,
                 failure -> gateway.post(() -> {

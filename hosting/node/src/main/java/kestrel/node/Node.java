@@ -144,6 +144,13 @@ public final class Node implements Agent {
         }
     }
 
+    /** See {@link Gateway#confirmDoneChanges}. Other roles never answer. */
+    public void confirmDoneChanges(Consumer<Boolean> answer) {
+        if (role instanceof Gateway gateway) {
+            gateway.confirmDoneChanges(answer);
+        }
+    }
+
     /** See {@link Gateway#memory}. Only a gateway has one. */
     public MemoryBudget clientMemory() {
         return ((Gateway) role).memory();

@@ -38,4 +38,15 @@ class AbsentPartitionDoorTest {
             }
         }
     }
+
+    @Test
+    void theListingIsGivenWithoutTheFirstPartition() throws InterruptedException {
+        try (TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
+                WebClient web = venue.web(0, venue.folder().trader())) {
+            venue.cluster().processes().stop(List.of("funds-0", "funds-1", "funds-2"));
+
+            // A busy host may leave the other without a leader for a moment.
+            TestVenue.await(() -> web.get("/v1/listing").status() == 200);
+        }
+    }
 }

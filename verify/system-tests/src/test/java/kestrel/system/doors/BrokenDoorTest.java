@@ -103,6 +103,7 @@ class BrokenDoorTest {
                 new GatewaySite(folder, "gateway-0"),
                 new MemoryBudget(1 << 30, false),
                 _ -> {},
+                _ -> {},
                 () -> true,
                 _ -> false,
                 onFailure,

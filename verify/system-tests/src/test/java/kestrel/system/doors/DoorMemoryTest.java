@@ -186,6 +186,19 @@ class DoorMemoryTest {
     }
 
     @Test
+    void aGatewayThatCanAskNoneOfSeveralPartitionsGivesNoListing() throws IOException {
+        Doors doors = openDoor(256 * MIB);
+        Venue known = doors.directory().venue();
+        doors.onVenue(new Venue(known.version() + 1, known.listing().withSplit(0), known.keys(), known.placement()));
+        confirmVenue = answer -> answer.accept(false);
+        try {
+            web(reader).get("/v1/listing").is(503, "{'error':'not_ready'}");
+        } finally {
+            confirmVenue = answer -> answer.accept(true);
+        }
+    }
+
+    @Test
     void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
         openDoor(16 * MIB);
         try (Socket _ = send("GET /slow HTTP/1.1\r\n" + key + "\r\n")) {
@@ -241,6 +254,7 @@ class DoorMemoryTest {
         Doors doors = new Doors(
                 new GatewaySite(venue.folder(), "gateway-0"),
                 new MemoryBudget(heapBytes, false),
+                answer -> confirmVenue.accept(answer),
                 answer -> confirmVenue.accept(answer),
                 () -> true,
                 _ -> false,

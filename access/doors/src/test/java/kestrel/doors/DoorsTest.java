@@ -18,7 +18,14 @@ class DoorsTest {
     private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final Doors doors = new Doors(
-            new Nowhere(), new MemoryBudget(1 << 30, false), _ -> {}, _ -> {}, () -> true, _ -> false, _ -> {}, loop -> {
+            new Nowhere(),
+            new MemoryBudget(1 << 30, false),
+            _ -> {},
+            _ -> {},
+            () -> true,
+            _ -> false,
+            _ -> {},
+            loop -> {
                 loops.add(loop);
                 threads.add(Thread.currentThread());
             });

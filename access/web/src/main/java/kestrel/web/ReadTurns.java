@@ -55,7 +55,8 @@ final class ReadTurns {
     }
 
     void countLists(String keyId, int partition, int more) {
-        listsOfKeys.merge(new Places(keyId, partition), more, (before, change) -> before + change == 0 ? null : before + change);
+        listsOfKeys.merge(
+                new Places(keyId, partition), more, (before, change) -> before + change == 0 ? null : before + change);
     }
 
     /** After a false, the reader is told of its turn. */

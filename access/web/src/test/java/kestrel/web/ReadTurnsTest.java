@@ -36,24 +36,28 @@ class ReadTurnsTest {
     @Test
     void listsOfManyAccountsAreBoundedForTheKeyButEverySocketHasAFew() {
         turns.countLists("busy", 0, Limits.OPEN_CALLS);
-        assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET)).isFalse();
+        assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET))
+                .isFalse();
         assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET - 1))
                 .isTrue();
         assertThat(turns.hasPlaceForList("other", 0, ReadTurns.LISTS_OF_ANY_SOCKET))
                 .isTrue();
 
         turns.countLists("busy", 0, -1);
-        assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET)).isTrue();
+        assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET))
+                .isTrue();
     }
 
     @Test
     void eachPartitionHasPlacesOfItsOwn() {
         turns.countLists("busy", 1, Limits.OPEN_CALLS);
-        assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET)).isTrue();
+        assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET))
+                .isTrue();
 
         turns.countLists("busy", 0, 1);
         turns.countLists("busy", 0, -1);
-        assertThat(turns.hasPlaceForList("busy", 1, ReadTurns.LISTS_OF_ANY_SOCKET)).isFalse();
+        assertThat(turns.hasPlaceForList("busy", 1, ReadTurns.LISTS_OF_ANY_SOCKET))
+                .isFalse();
     }
 
     private static Question list(String keyId, long account) {

@@ -110,6 +110,11 @@ final class Execution {
                 && type != ExecTypeValues.Rejected;
     }
 
+    /** For a report that has been read. */
+    boolean isPossResend() {
+        return (flags & POSS_RESEND) != 0;
+    }
+
     static char openStatus(OrderState state) {
         return state.filled() == 0
                 ? OrdStatusValues.New
@@ -210,7 +215,7 @@ final class Execution {
         Pair market = markets.pair(pair);
         Step tick = markets.tickSize(pair);
         Step lot = markets.lotSize(pair);
-        if ((flags & POSS_RESEND) != 0) {
+        if (isPossResend()) {
             wire.put(FIX44Tags.PossResend, 'Y');
         }
         wire.put(FIX44Tags.OrderID, orderId);

@@ -26,6 +26,7 @@ final class Executions {
     private final MessageStore store;
     private final OrderTable orders;
     private final Rejects rejects;
+    private final Reversals reversals;
     private final boolean dropCopy;
     private final Execution execution = new Execution();
 
@@ -36,10 +37,11 @@ final class Executions {
     private boolean announced;
     private long lastReport;
 
-    Executions(MessageStore store, Rejects rejects, boolean dropCopy) {
+    Executions(MessageStore store, Rejects rejects, Reversals reversals, boolean dropCopy) {
         this.store = store;
         this.orders = store.orders;
         this.rejects = rejects;
+        this.reversals = reversals;
         this.dropCopy = dropCopy;
     }
 
@@ -77,7 +79,7 @@ final class Executions {
         }
         if (row == NONE && side != null && wasPlacedInGap(event, cause)) {
             OrderState state = requireNonNull(event.order);
-            orders.putOrder(event.account, event.clientOrderId, event.pair, side, state);
+            orders.putOrder(event.account, event.clientOrderId, event.pair, side, state, 0);
             orders.putAlias(event.account, state.label(), event.clientOrderId);
             row = orders.find(event.account, event.clientOrderId, event.pair);
         }
@@ -126,7 +128,7 @@ final class Executions {
         startFill(event, fill.side(), after.label().isEmpty() ? labelled(after, Ids.textOf(id)) : after).reason =
                 Execution.MISSED;
         send(event);
-        orders.putOrder(account, id, event.pair, fill.side(), after);
+        orders.putOrder(account, id, event.pair, fill.side(), after, 0);
         if (after.filled() == after.total()) {
             orders.removeOrder(account, id, event.pair);
         }
@@ -220,7 +222,8 @@ final class Executions {
         if (changed
                 && (held || (dropCopy && (state.filled() > 0 || state.label().isEmpty())))) {
             // A replace does not give a plain order a label.
-            orders.putOrder(account, id, event.pair, side, state.label().isEmpty() ? state : named);
+            OrderState kept = state.label().isEmpty() ? state : named;
+            orders.putOrder(account, id, event.pair, side, kept, event.event == Event.FILL ? event.tradeSeq : 0);
         }
         if (cause != null && position != NO_REPORT) {
             lastReport = position;
@@ -271,10 +274,11 @@ final class Executions {
     }
 
     private long send(Report event) {
+        execution.setCause(event);
+        reversals.onReport(execution);
         if (event.missed == null && store.predatesReports(event.shard, event.position)) {
             return NO_REPORT;
         }
-        execution.setCause(event);
         return store.send(execution);
     }
 }

@@ -45,7 +45,7 @@ final class GapRepair {
     void onGap() {
         if (!store.tableState().isGap()) {
             store.send(StatusMessages.news(
-                    "gap", "the logs no longer reach back to the last report; only the fills since then follow"));
+                    StatusMessages.GAP, "the logs no longer reach back to the last report; only the fills since then follow"));
         }
         store.setTableState(TableState.GAP);
         // A gap in each shard comes at once, and needs only one repair.
@@ -105,10 +105,11 @@ final class GapRepair {
                 update(order);
             }
         });
+        orders.forgetFirstTrades();
         store.sent.dropDecidedBy(done.sentMark, logon.accounts());
         if (store.tableState().isGap()) {
             store.send(
-                    StatusMessages.news("gap_closed", "every fill has been sent; ask for the status of open orders"));
+                    StatusMessages.news(StatusMessages.GAP_CLOSED, "every fill has been sent; ask for the status of open orders"));
         }
         store.setTableState(TableState.EXACT);
     }

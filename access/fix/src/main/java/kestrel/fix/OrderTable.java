@@ -60,8 +60,11 @@ final class OrderTable {
     /** Once the order has another name: a check on the text whose hash its id is. Otherwise zero. */
     private static final int FIRST_NAME = 7;
 
-    /** One if the order is known not to be post only. */
-    private static final int MAY_TAKE = 8;
+    /**
+     * The lowest bit is set if the order is known not to be post only. The rest are the {@code trade_seq} of the first fill since
+     * which the session has followed it without a gap, or zero.
+     */
+    private static final int SEEN = 8;
 
     private static final int FIELDS = 9;
 
@@ -189,8 +192,11 @@ final class OrderTable {
                 label(row), rows.get(row, PRICE), rows.get(row, TOTAL), rows.get(row, FILLED), rows.get(row, VALUE));
     }
 
-    void putOrder(long account, long id, int pair, Side side, OrderState state) {
-        putOrder(account, id, pair, side, state, 0, false);
+    /** {@code tradeSeq} is that of the fill in the shard's log which has changed the order, or zero. */
+    void putOrder(long account, long id, int pair, Side side, OrderState state, long tradeSeq) {
+        int old = find(account, id, pair);
+        long firstTrade = old == NONE || firstTrade(old) == 0 ? tradeSeq : firstTrade(old);
+        putOrder(account, id, pair, side, state, 0, false, firstTrade);
     }
 
     void putPlaced(Request order, OrderState state) {
@@ -202,11 +208,29 @@ final class OrderTable {
                 order.side,
                 state,
                 0,
-                order.tif != TimeInForce.POST_ONLY);
+                order.tif != TimeInForce.POST_ONLY,
+0);
     }
 
     boolean mayTake(int row) {
-        return rows.get(row, MAY_TAKE) != 0;
+        return (rows.get(row, SEEN) & 1) != 0;
+    }
+
+    /** Whether a trade under the order's id is known to be this order's, and not that of an earlier one. */
+    boolean hasHadTrade(int row, long tradeSeq) {
+        return firstTrade(row) != 0 && firstTrade(row) <= tradeSeq;
+    }
+
+    /** For the end of a gap, in which any id may have passed to another order. */
+    void forgetFirstTrades() {
+        slots().filter(row -> firstTrade(row) != 0).forEach(row -> {
+            rows.set(row, SEEN, rows.get(row, SEEN) & 1);
+            log(row);
+        });
+    }
+
+    private long firstTrade(int row) {
+        return rows.get(row, SEEN) >>> 1;
     }
 
     /** Takes the venue's word for an order, and keeps a value that only this table has. */
@@ -218,12 +242,12 @@ final class OrderTable {
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(account, id, order.pair(), order.side(), state, position, false);
+        putOrder(account, id, order.pair(), order.side(), state, position, false, 0);
         putAlias(account, state.label(), id);
     }
 
     private void putOrder(
-            long account, long id, int pair, Side side, OrderState state, long listedAt, boolean placedToTake) {
+            long account, long id, int pair, Side side, OrderState state, long listedAt, boolean placedToTake, long firstTrade) {
         int old = find(account, id, pair);
         String oldLabel = old == NONE || !hasAliases ? "" : label(old);
         boolean renamed = old != NONE && hasAliases && !oldLabel.equals(state.label());
@@ -241,7 +265,7 @@ final class OrderTable {
         rows.set(row, VALUE, state.filledValue());
         rows.set(row, LISTED_AT, listedAt);
         rows.set(row, FIRST_NAME, firstName);
-        rows.set(row, MAY_TAKE, mayTake ? 1 : 0);
+        rows.set(row, SEEN, firstTrade << 1 | (mayTake ? 1 : 0));
         putLabel(account, key, state.label());
         log(row);
         if (renamed) {

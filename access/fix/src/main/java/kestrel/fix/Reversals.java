@@ -4,19 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static kestrel.state.RecordTable.NONE;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import kestrel.client.Report;
-import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.OrderState;
-import kestrel.protocol.Side;
-import kestrel.protocol.funds.Fate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports a reversed trade as a trade cancel. Its order may have ended long ago, so the tape is searched for the fill.
@@ -26,44 +22,31 @@ final class Reversals {
     /** How far a gateway's clock may have been behind the venue's. */
     private static final long CLOCK_MARGIN_MILLIS = Logon.MAX_SKEW_MICROS / 1000;
 
-    /** For funds' word on an order. The session's other reports wait that long too. */
+    /** For funds' and the ledger's word on an order. The session's other reports wait that long too. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final VenueSession venue;
     private final SessionContext context;
     private final MessageStore store;
     /** In order. All wait while the first does. */
-    private final ArrayDeque<Found> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Inquiry> waiting = new ArrayDeque<>();
 
     private final List<Runnable> sequels = new ArrayList<>();
     private final boolean dropCopy;
     private final Execution execution = new Execution();
 
-    /** What is known of a reversal's order, and of its fill. */
-    private static final class Found {
-        final Report reversal;
-        OrderState order = new OrderState("", 0, 0, 0, 0);
-        /** Calculated says that an order is over, and not how. */
-        char status = OrdStatusValues.Calculated;
-
-        boolean hasOrder;
-        /** As funds has said. */
-        boolean hasEnded;
-
-        /** The tape shows its end, or a later order with its id, so what goes by the id now may be another. */
-        boolean isClosed;
-
-        boolean isOwn;
-        boolean hasFill;
+    private static final class Inquiry {
+        final ReversedOrder order;
         long firstMillis = Long.MAX_VALUE;
+        boolean isOwn;
+        boolean awaitsFunds;
+        boolean isOver;
 
-        Found(Report reversal) {
-            this.reversal = reversal;
-        }
+        @Nullable
+        FillCount count;
 
-        /** An id is free again once its order has ended. Only an order that can have had the fill is taken for this one. */
-        boolean mayBe(Side side, OrderState state) {
-            return side == reversal.side && state.filled() >= reversal.quantity;
+        Inquiry(Report reversal) {
+            order = new ReversedOrder(reversal);
         }
     }
 
@@ -81,88 +64,111 @@ final class Reversals {
     /** Runs the sequel once every reversal so far has been reported. */
     void afterAll(Runnable sequel) {
         sequels.add(sequel);
-        tellWhile(found -> found.hasOrder);
+        advance();
     }
 
-    /** Waits for funds no longer. */
+    /** Waits for funds and the ledger no longer. */
     void tellAll() {
-        tellWhile(_ -> true);
+        waiting.forEach(inquiry -> inquiry.isOver = true);
+        advance();
+    }
+
+    /** Takes the report of each event, since an order goes on while its trade cancel waits. */
+    void onReport(Execution report) {
+        if (!waiting.isEmpty()) {
+            waiting.forEach(inquiry -> inquiry.order.onReport(report));
+        }
     }
 
     void onReversal(Report reversal) {
-        Found found = search(reversal);
-        if (!dropCopy && !found.hasFill && reachesTrade(found)) {
+        Inquiry inquiry = search(reversal);
+        ReversedOrder order = inquiry.order;
+        if (!dropCopy && !order.hasFill() && reachesTrade(inquiry)) {
             return;
         }
-        waiting.add(found);
-        if (!recall(found)) {
-            venue.then(
-                    venue.within(PATIENCE, venue.client().fateOfRepeat(reversal.account, reversal.clientOrderId)),
-                    answer -> {
-                        if (!recall(found) && answer.value() != null) {
-                            adopt(found, answer.value());
-                        }
-                        found.hasOrder = true;
-                        tellWhile(each -> each.hasOrder);
-                    });
+        int row = exactRow(reversal);
+        if (row == NONE) {
+            order.loseTrack();
+        } else if (order.isUnknown() && store.orders.hasHadTrade(row, reversal.tradeSeq)) {
+            order.follow(store.orders.state(row));
+            inquiry.isOwn = true;
         }
-        tellWhile(each -> each.hasOrder);
+        waiting.add(inquiry);
+        if (order.isUnknown()) {
+            askFunds(inquiry);
+        }
+        advance();
+        if (!inquiry.isOver) {
+            venue.then(venue.pause(PATIENCE), _ -> giveUp(inquiry));
+        }
     }
 
     /** A tape starts with its session, unless funds dropped an earlier one, or a restore did. */
-    private boolean reachesTrade(Found found) {
-        long tradeMicros = found.reversal.tradeTimeMicros;
+    private boolean reachesTrade(Inquiry inquiry) {
+        long tradeMicros = inquiry.order.reversal.tradeTimeMicros;
         return (store.tape.start() == 0
                         && !store.tape.mayBeForgotten()
                         && context.markets().listing().historyAt(tradeMicros) == store.history())
-                || TimeUnit.MICROSECONDS.toMillis(tradeMicros) - CLOCK_MARGIN_MILLIS > found.firstMillis;
+                || TimeUnit.MICROSECONDS.toMillis(tradeMicros) - CLOCK_MARGIN_MILLIS > inquiry.firstMillis;
     }
 
-    /** Takes what the session knows of the order now, and returns whether that is enough. */
-    private boolean recall(Found found) {
-        if (found.isClosed) {
-            return true;
-        }
-        Report reversal = found.reversal;
-        int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
-        EndedOrders.Ended ended = store.ended.find(reversal.account, reversal.clientOrderId);
-        if (row != NONE && found.mayBe(store.orders.side(row), store.orders.state(row))) {
-            found.isOwn = true;
-            found.order = store.orders.state(row);
-            found.status = found.hasEnded ? found.status : Execution.openStatus(found.order);
-            if (store.tableState() != TableState.EXACT) {
-                // Only funds knows whether it ended in the gap.
-                return found.hasOrder && found.hasEnded;
+    /** Of the open order that has the id, or {@code NONE} if there is none or it may have ended unannounced. */
+    private int exactRow(Report reversal) {
+        return store.tableState() == TableState.EXACT
+                ? store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair)
+                : NONE;
+    }
+
+    private void askFunds(Inquiry inquiry) {
+        Report reversal = inquiry.order.reversal;
+        inquiry.awaitsFunds = true;
+        venue.then(Answer.ofRead(venue.client().fate(reversal.account, reversal.clientOrderId)), answer -> {
+            inquiry.awaitsFunds = false;
+            if (answer.value() != null) {
+                inquiry.order.onFate(answer.value());
             }
-        } else if (ended != null && ended.pair() == reversal.pair && found.mayBe(ended.side(), ended.state())) {
-            found.order = ended.state();
-            found.status = ended.status();
-        } else {
-            return found.hasOrder;
-        }
-        found.hasOrder = true;
-        return true;
+            advance();
+        });
     }
 
-    private static void adopt(Found found, Fate fate) {
-        boolean isOrder = fate.action() == Action.NEW && fate.reason() == null && fate.state() != Fate.State.ACCEPTED;
-        boolean isIts = isOrder && fate.pair() == found.reversal.pair && found.mayBe(fate.side(), fate.order());
-        if (fate.outcome() != null || (isOrder && !isIts)) {
-            found.hasEnded = true;
-            found.status = Execution.isFinal(found.status) ? found.status : OrdStatusValues.Calculated;
-        }
-        if (isIts) {
-            if (fate.outcome() != null) {
-                found.status = Execution.finalStatus(fate.outcome());
-            } else if (fate.state() == Fate.State.OPEN) {
-                found.status = OrdStatusValues.PartiallyFilled;
-                found.order = fate.order();
+    private void askLedger(Inquiry inquiry, ReversedOrder.Candidate candidate) {
+        ReversedOrder order = inquiry.order;
+        inquiry.count = new FillCount(venue, order.reversal, lots -> {
+            inquiry.count = null;
+            if (lots == null) {
+                giveUp(inquiry);
+                return;
             }
-        }
+            order.weigh(candidate, lots);
+            int row = exactRow(order.reversal);
+            if (order.isUnknown()) {
+                askFunds(inquiry);
+            } else if (order.isOpen() && row != NONE) {
+                // Funds may be ahead of the session's reports, or behind them by now.
+                order.follow(store.orders.state(row));
+                inquiry.isOwn = true;
+            }
+            advance();
+        });
+        inquiry.count.start();
     }
 
-    private void tellWhile(Predicate<Found> isReady) {
-        while (!waiting.isEmpty() && isReady.test(waiting.element())) {
+    private void giveUp(Inquiry inquiry) {
+        inquiry.isOver = true;
+        advance();
+    }
+
+    /** Only the first asks the ledger, which serves few at once. */
+    private void advance() {
+        while (!waiting.isEmpty()) {
+            Inquiry first = waiting.element();
+            ReversedOrder.Candidate candidate = first.order.candidate();
+            if (!first.isOver && (candidate != null || (first.awaitsFunds && first.order.isUnknown()))) {
+                if (candidate != null && first.count == null) {
+                    askLedger(first, candidate);
+                }
+                return;
+            }
             tell(waiting.remove());
         }
         while (waiting.isEmpty() && !sequels.isEmpty()) {
@@ -170,27 +176,33 @@ final class Reversals {
         }
     }
 
-    private void tell(Found found) {
-        recall(found);
-        Report reversal = found.reversal;
-        OrderState order = found.order;
+    private void tell(Inquiry inquiry) {
+        inquiry.isOver = true;
+        if (inquiry.count != null) {
+            inquiry.count.abandon();
+        }
+        ReversedOrder order = inquiry.order;
+        Report reversal = order.reversal;
+        OrderState state = order.state();
         execution.start(
                 ExecTypeValues.TradeCancel,
                 reversal.account,
                 reversal.clientOrderId,
                 reversal.pair,
                 requireNonNull(reversal.side),
-                order.label().isEmpty() ? Executions.labelled(order, Ids.textOf(reversal.clientOrderId)) : order);
-        execution.status = found.status;
-        execution.reason = dropCopy || found.hasFill || found.isOwn ? "reversed" : "reversed own=unknown";
+                state.label().isEmpty() ? Executions.labelled(state, Ids.textOf(reversal.clientOrderId)) : state);
+        execution.status = order.status();
+        execution.reason = "reversed"
+                + (order.isUnknown() ? " order=unknown" : "")
+                + (dropCopy || order.hasFill() || inquiry.isOwn ? "" : " own=unknown");
         execution.setTrade(reversal);
         execution.tradeTimeMicros = reversal.tradeTimeMicros;
         execution.setCause(reversal);
         store.send(execution);
     }
 
-    private Found search(Report reversal) {
-        Found found = new Found(reversal.copy());
+    private Inquiry search(Report reversal) {
+        Inquiry inquiry = new Inquiry(reversal.copy());
         Tape tape = store.tape;
         Decoder in = new Decoder();
         for (long at = tape.start(); at < tape.end(); ) {
@@ -201,36 +213,14 @@ final class Reversals {
             }
             in.varint();
             long madeMillis = in.varint();
-            found.firstMillis = Math.min(found.firstMillis, madeMillis);
+            inquiry.firstMillis = Math.min(inquiry.firstMillis, madeMillis);
             if (kind == TapeRecord.EXECUTION) {
                 execution.read(in, madeMillis);
-                note(reversal, found);
+                inquiry.order.onReport(execution);
+            } else if (inquiry.order.isOpen() && StatusMessages.tellsOfLostReports(in)) {
+                inquiry.order.loseTrack();
             }
         }
-        return found;
-    }
-
-    private void note(Report reversal, Found found) {
-        if (!execution.isOfEvent()
-                || execution.account != reversal.account
-                || execution.orderId != reversal.clientOrderId
-                || execution.pair != reversal.pair
-                || execution.pairSeq < reversal.pairSeq) {
-            return;
-        }
-        found.hasFill |= execution.type == ExecTypeValues.Trade && execution.tradeSeq == reversal.tradeSeq;
-        if (found.isClosed) {
-            return;
-        }
-        // The trade's own request may have had earlier fills, and has placed no other order.
-        if (execution.pairSeq > reversal.pairSeq
-                && (execution.type == ExecTypeValues.New || !found.mayBe(execution.side, execution.order))) {
-            found.isClosed = true;
-        } else {
-            found.order = execution.order;
-            found.isClosed = Execution.isFinal(execution.status);
-            found.status = found.isClosed ? execution.status : OrdStatusValues.Calculated;
-        }
-        found.hasOrder = found.isClosed;
+        return inquiry;
     }
 }

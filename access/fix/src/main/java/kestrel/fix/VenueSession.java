@@ -78,7 +78,7 @@ final class VenueSession implements ReportListener {
         reversals = new Reversals(this, context, store, logon.isDropCopy());
         fenceQuestions = new FenceQuestions(store, confirmations);
         rejects = new Rejects(context, store, new Inquiries(this));
-        executions = new Executions(store, rejects, logon.isDropCopy());
+        executions = new Executions(store, rejects, reversals, logon.isDropCopy());
         statusRequests = new StatusRequests(this, logon, store, rejects, context);
         repair = new GapRepair(this, context, logon, store);
         entry = new OrderEntry(this, context, logon, store, rejects, statusRequests, clock);
@@ -337,7 +337,7 @@ final class VenueSession implements ReportListener {
     /** A gap is never silent. */
     private void tellOfLostReports() {
         store.send(StatusMessages.news(
-                "cursor_expired", "reports since the last session are gone; reconcile from order status and trades"));
+                StatusMessages.CURSOR_EXPIRED, "reports since the last session are gone; reconcile from order status and trades"));
     }
 
     private void catchUp() {

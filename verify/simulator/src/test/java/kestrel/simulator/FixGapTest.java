@@ -66,6 +66,25 @@ class FixGapTest extends FixScene {
                 .matches(report -> ScriptedFirm.has(report, "39=B|151=0"));
     }
 
+    @Test
+    void aTradeCancelIsNotAboutAnOrderThatTookItsIdInTheGap() {
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        fromDesk(new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 10, 5));
+        bobSells(1, 10);
+        copy.expectOnly("150=0", "150=F");
+        copy.logOut();
+        fromDesk(new Request().cancel(1, 8, 0, 7));
+        fromDesk(new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 11, 50));
+        bobSells(1, 11);
+        outlastLogs();
+        copy.logOn(1, "|9002=1").expectOnly("148=gap", "150=F|58=missed", "148=gap_closed");
+
+        reverse(1);
+        copy.expectOnly("150=H|39=B|38=|44=|151=0|58=reversed");
+        reverse(2);
+        copy.expectOnly("150=H|39=1|38=50|14=1|151=49|58=reversed");
+    }
+
     private void outlastLogs() {
         for (long id = 1; id <= 300; id++) {
             fromDesk(new Request().limit(4, id, 0, Side.BUY, TimeInForce.IOC, 1, 1));

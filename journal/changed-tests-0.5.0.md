@@ -171,7 +171,7 @@ It found no limit, seed or assertion that was loosened to let a fault of the pro
 |---|---|---|
 | `LostMemberTest`, a successor on another machine | Its address is `0.0.0.0`, not a multicast one | As strict. `ThisMachine` takes both for another machine's, and a connection to either fails at once. Neither shows a host that is silent |
 | `ResentTest`, copies after a mass cancel | They must be refused, where a key's higher id or later date had them placed | Another rule, with reason: they required the bug. Placing is still required by one stream's dates, and after the window. It costs refusals of orders that were in fact later |
-| `FixMemoryTest` | Its copies are true ones. The bound on one session's names moved to `TargetNamesTest` | As strict for the gateway's budget. A little weaker for the bound: no test now requires that a session stays logged on through 25,000 copies |
+| `FixMemoryTest` | Its copies are true ones. The bound on one session's names moved to `TargetNamesTest` | As strict for the gateway's budget. A little weaker for the bound: no test then required that a session stays logged on through 25,000 copies. **Restored** since, as `aSessionKeepsOnlyTheLatestNamesOfCopies` |
 | `FixNamesTest`, Pending New | The gateways are cut from the shards | As strict. The status now waits for the decision, and would otherwise follow the order's own report |
 | `FixAbsentPartitionTest`, a read that needs the shards | The twins are paused too | As strict. Without that the read is now answered, which `AbsentPartitionReadTest` requires |
 | `WholeCopiesTest`, an unmounted archive | `down` must fail, and stop everything, where it had to succeed | Stricter |

@@ -169,7 +169,7 @@ final class Admission {
         boolean isFixReplace = request.action == Action.REPLACE && request.options.once() && request.sequence != 0;
         request.tif = isFixReplace && request.tif == TimeInForce.POST_ONLY ? request.tif : TimeInForce.GTC;
         int target = state.subjectOf(request);
-        if (state.receipts.isMisnamed(request)
+        if (state.isMisnamed(request)
                 || (isFixReplace
                         && request.statesSide
                         && target != NONE

@@ -31,6 +31,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.Split;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Fill;
@@ -323,6 +324,21 @@ public final class FundsState {
 
     public OpenOrder describe(int order) {
         return orders.describe(order, notes);
+    }
+
+    /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
+    boolean isMisnamed(Request request) {
+        if (request.nameCheck == 0 || !request.options.once()) {
+            return false;
+        }
+        int check = receipts.nameCheckOf(request.account, request.target);
+        if (check != 0) {
+            return check != request.nameCheck;
+        }
+        // An order of an earlier release has no check, but its label is its first name until it is replaced.
+        int order = orders.find(request.account, request.target);
+        return order != NONE
+                && TextIds.onlySharesHash(describe(order).state().label(), request.target, request.nameCheck);
     }
 
     void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {

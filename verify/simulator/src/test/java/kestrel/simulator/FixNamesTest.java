@@ -9,6 +9,7 @@ import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,20 @@ class FixNamesTest extends FixScene {
         second.send(cancel("c", other, 1)).expectOnly("35=9|39=8|102=1|58=bad_id*");
         second.send(replace("d", other, 1, "12")).expectOnly("35=9|58=bad_id*");
         second.send(cancel("e", one, 1)).expectOnly("150=4|44=11");
+    }
+
+    /** Earlier releases gave an order its text as a label, and no second hash. */
+    @Test
+    void norAnOrderWithoutASecondHashWhileItHasItsFirstLabel() {
+        String one = "ORD-9024f72a73d94";
+        long id = TextIds.narrow(TextIds.hash(one));
+        fromDesk(new Request()
+                .limit(1, id, 0, Side.BUY, TimeInForce.GTC, 10, 10)
+                .with(RequestOptions.NONE.withOnce().withLabel(one)));
+
+        ann.send(cancel("c", "ORD-e426138201430", 1)).expectOnly("35=9|58=bad_id*");
+        ann.send(replace("d", one, 1, "11")).expectOnly("150=5");
+        ann.send(cancel("e", one, 1)).expectOnly("150=4|44=11");
     }
 
     @Test

@@ -107,13 +107,12 @@ public final class Receipts {
         receipts.set(receipt, FILLED_VALUE, check);
     }
 
-    /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
-    public boolean isMisnamed(Request request) {
-        int receipt = request.nameCheck != 0 && request.options.once() ? find(request.account, request.target) : NONE;
-        long check = receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND))
-                ? receipts.get(receipt, FILLED_VALUE)
+    /** The {@link Request#nameCheck} of an open order, or zero. */
+    public int nameCheckOf(long account, long clientOrderId) {
+        int receipt = find(account, clientOrderId);
+        return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND))
+                ? (int) receipts.get(receipt, FILLED_VALUE)
                 : 0;
-        return check != 0 && check != request.nameCheck;
     }
 
     public void noteOrigin(int receipt, int origin) {

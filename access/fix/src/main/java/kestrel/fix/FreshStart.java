@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.client.AccountOrders;
 import kestrel.client.Client;
+import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
+import kestrel.client.Report;
+import kestrel.client.ReportListener;
 import kestrel.fix.wire.Kestrel;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
@@ -32,10 +37,24 @@ final class FreshStart {
 
     private static final int MAX_PAUSES = 5;
 
+    /** A client that is not ready by then may need the very room that is being kept for it. */
+    private static final Duration HAND_OVER = Duration.ofMillis(500);
+
+    /** A scout's calls tell of its failure, and a placeholder's does not matter. */
+    private static final ReportListener DEAF = new ReportListener() {
+        @Override
+        public void onReport(Report report) {}
+
+        @Override
+        public void onFailure(ClientException failure) {}
+    };
+
     private final SessionContext context;
     private final DoorThread thread;
     private final Logon logon;
     private @Nullable Client scout;
+    /** A scout that is done. It stays subscribed, so that no other Logon takes its room while the session is taken over. */
+    private @Nullable Client placeholder;
     /** What {@link #prepare} has found, until it is applied. */
     private @Nullable Found found;
 
@@ -83,9 +102,18 @@ final class FreshStart {
     /** Changes nothing, and runs the sequel once a gateway has had room to follow the Logon's accounts. */
     void findRoom(Runnable sequel) {
         sendScout(_ -> {
-            stop();
+            keepRoom();
             sequel.run();
         });
+    }
+
+    /** For a client that has just been made, and subscribes to the Logon's accounts. */
+    void handRoomTo(Client successor) {
+        Client held = placeholder;
+        if (held != null) {
+            context.then(successor.whenReady().handle((_, _) -> held), Client::endSession);
+            context.after(HAND_OVER, held::endSession);
+        }
     }
 
     /** See {@link Client#crowding}. */
@@ -96,9 +124,18 @@ final class FreshStart {
 
     private void sendScout(Consumer<Client> whenReady) {
         ClientOptions options = thread.clientOptions(logon.login()).accounts(logon.accounts());
-        Client client = thread.connect(options.callTimeout(Session.CALL_TIMEOUT), _ -> {});
+        Client client = thread.connect(options.callTimeout(Session.CALL_TIMEOUT), DEAF);
         scout = client;
+        handRoomTo(client);
         context.then(client.whenReady(), _ -> whenReady.accept(client));
+    }
+
+    private void keepRoom() {
+        if (placeholder != null) {
+            placeholder.endSession();
+        }
+        placeholder = scout;
+        scout = null;
     }
 
     /** Gives the store its table, and the cursor to go on from. */
@@ -140,10 +177,9 @@ final class FreshStart {
     }
 
     void stop() {
-        if (scout != null) {
-            scout.endSession();
-            scout = null;
-        }
+        Stream.of(scout, placeholder).filter(Objects::nonNull).forEach(Client::endSession);
+        scout = null;
+        placeholder = null;
     }
 
     /** An order with a label is tracked by its shard. One without may be too, and then its row agrees with that. */
@@ -214,7 +250,7 @@ final class FreshStart {
             }
             context.learn(client.markets());
             found = new Found(present, listing.pages);
-            stop();
+            keepRoom();
             sequel.run();
         }
 

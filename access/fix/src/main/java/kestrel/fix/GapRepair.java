@@ -45,7 +45,8 @@ final class GapRepair {
     void onGap() {
         if (!store.tableState().isGap()) {
             store.send(StatusMessages.news(
-                    StatusMessages.GAP, "the logs no longer reach back to the last report; only the fills since then follow"));
+                    StatusMessages.GAP,
+                    "the logs no longer reach back to the last report; only the fills since then follow"));
         }
         store.setTableState(TableState.GAP);
         // A gap in each shard comes at once, and needs only one repair.
@@ -108,8 +109,8 @@ final class GapRepair {
         orders.forgetFirstTrades();
         store.sent.dropDecidedBy(done.sentMark, logon.accounts());
         if (store.tableState().isGap()) {
-            store.send(
-                    StatusMessages.news(StatusMessages.GAP_CLOSED, "every fill has been sent; ask for the status of open orders"));
+            store.send(StatusMessages.news(
+                    StatusMessages.GAP_CLOSED, "every fill has been sent; ask for the status of open orders"));
         }
         store.setTableState(TableState.EXACT);
     }

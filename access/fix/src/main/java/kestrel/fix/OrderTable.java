@@ -209,7 +209,7 @@ final class OrderTable {
                 state,
                 0,
                 order.tif != TimeInForce.POST_ONLY,
-0);
+                0);
     }
 
     boolean mayTake(int row) {
@@ -247,7 +247,14 @@ final class OrderTable {
     }
 
     private void putOrder(
-            long account, long id, int pair, Side side, OrderState state, long listedAt, boolean placedToTake, long firstTrade) {
+            long account,
+            long id,
+            int pair,
+            Side side,
+            OrderState state,
+            long listedAt,
+            boolean placedToTake,
+            long firstTrade) {
         int old = find(account, id, pair);
         String oldLabel = old == NONE || !hasAliases ? "" : label(old);
         boolean renamed = old != NONE && hasAliases && !oldLabel.equals(state.label());

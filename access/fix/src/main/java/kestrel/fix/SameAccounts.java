@@ -16,8 +16,13 @@ final class SameAccounts {
 
     private SameAccounts() {}
 
+    /** Whether they also take the same room on a gateway. */
+    static boolean isSpelledAlike(Accounts one, Accounts other) {
+        return one.slices().size() == other.slices().size() && haveSameSlices(one, other);
+    }
+
     static boolean test(Accounts one, Accounts other) {
-        if (Set.copyOf(one.slices()).equals(Set.copyOf(other.slices()))) {
+        if (haveSameSlices(one, other)) {
             return true;
         }
         List<Accounts.Slice> slices =
@@ -39,6 +44,10 @@ final class SameAccounts {
             before = last;
         }
         return true;
+    }
+
+    private static boolean haveSameSlices(Accounts one, Accounts other) {
+        return Set.copyOf(one.slices()).equals(Set.copyOf(other.slices()));
     }
 
     /** Of the slices that span the account, or more than {@link #MAX_TRIED}. */

@@ -425,8 +425,8 @@ final class Session implements SessionContext, Inbound.Listener {
             turnAway(SHORT_OF_MEMORY);
         } else if (logon.isDropCopy() && fresh.isNeeded(copy, history())) {
             fresh.prepare(copy, takeOver);
-        } else if (!copy.isNew() && !SameAccounts.test(copy.accounts(), logon.accounts())) {
-            // For the same accounts, the connection that has the session makes room by going.
+        } else if (!copy.isNew() && !SameAccounts.isSpelledAlike(copy.accounts(), logon.accounts())) {
+            // For the same slices, the connection that has the session makes room by going.
             fresh.findRoom(takeOver);
         } else {
             takeOver.run();

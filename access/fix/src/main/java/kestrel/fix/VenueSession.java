@@ -92,7 +92,8 @@ final class VenueSession implements ReportListener {
             skipToPresent(() -> connect(rank));
             return;
         }
-        if (!SameAccounts.test(store.accounts(), logon.accounts()) && store.changeAccounts(logon.accounts())) {
+        if (!SameAccounts.isSpelledAlike(store.accounts(), logon.accounts())
+                && store.changeAccounts(logon.accounts())) {
             tellOfLostReports();
         }
         connect(rank);
@@ -308,6 +309,7 @@ final class VenueSession implements ReportListener {
                 .needsOnly(Accounts.none())
                 .callTimeout(Session.CALL_TIMEOUT);
         client = thread.connect(options, this);
+        fresh.handRoomTo(client);
         proxy = client.actFor(fenceQuestions::ask);
         onHeard();
         caughtUp = false;
@@ -337,7 +339,8 @@ final class VenueSession implements ReportListener {
     /** A gap is never silent. */
     private void tellOfLostReports() {
         store.send(StatusMessages.news(
-                StatusMessages.CURSOR_EXPIRED, "reports since the last session are gone; reconcile from order status and trades"));
+                StatusMessages.CURSOR_EXPIRED,
+                "reports since the last session are gone; reconcile from order status and trades"));
     }
 
     private void catchUp() {

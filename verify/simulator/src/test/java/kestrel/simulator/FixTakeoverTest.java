@@ -110,6 +110,36 @@ class FixTakeoverTest extends FixScene {
         ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
     }
 
+    @Test
+    void norDoesOneWhoseSpellingOfTheSameAccountsHasNoRoom() {
+        firm("CROWD").logOn(0, withModuli(2, 16));
+        firm("THRONG").logOn(1, withModuli(2, 16));
+        ScriptedFirm holder = firm("HOLDER").logOn(0, "|9002=1");
+
+        holder.standby().dial(1, "|141=Y|9002=1-2%17=1").expect("35=5|58=too_many_connections*");
+        holder.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    /** The rival comes at each point of the Logon in turn, and wants the same last modulus for another. */
+    @Test
+    void norDoesOneThatRacesForTheLastRoom() {
+        firm("CROWD").logOn(0, withModuli(2, 15));
+        firm("THRONG").logOn(1, withModuli(2, 15));
+        firm("LAST").logOn(1, withModuli(16, 16));
+        for (int step = 0; step < 24; step++) {
+            ScriptedFirm holder = firm("HOLDER" + step).logOn(0, "|9002=1");
+            ScriptedFirm rival = firm("RIVAL" + step);
+            ScriptedFirm standby = holder.standby().dial(0, "|141=Y" + withModuli(17, 17));
+            world.runFor(Duration.ofNanos(step * 250_000L));
+            rival.dial(0, withModuli(18, 18));
+
+            boolean isIn = ScriptedFirm.has(standby.next(), "35=A");
+            (isIn ? standby : holder).send(buy("a" + step, 1, 1, 10)).expectOnly("150=0");
+            List.of(holder, standby, rival).forEach(ScriptedFirm::hangUp);
+            run(1500);
+        }
+    }
+
     private static String withModuli(int first, int last) {
         return IntStream.rangeClosed(first, last)
                 .mapToObj(each -> "1-40%" + each + "=1")

@@ -129,6 +129,7 @@ final class Executions {
                 Execution.MISSED;
         send(event);
         orders.putOrder(account, id, event.pair, fill.side(), after, 0);
+        orders.doubtTerms(orders.find(account, id, event.pair));
         if (after.filled() == after.total()) {
             orders.removeOrder(account, id, event.pair);
         }
@@ -175,11 +176,20 @@ final class Executions {
         }
         // Without a row it was placed in the gap, and has had no fill.
         OrderState before = row == NONE ? UNTOUCHED : orders.state(row);
+        long lots = event.event == Event.FILL ? event.quantity : 0;
+        if (store.tableState().isGap() && told != null && told.filled() != before.filled() + lots) {
+            // The row has counted the fills of an earlier order with the id.
+            return told;
+        }
+        boolean endsLater = event.event == Event.DONE && (cause == null || cause.action != Action.NEW);
         if (event.makerTotal != 0) {
             before = new OrderState("", event.price, event.makerTotal, before.filled(), before.filledValue());
+        } else if (endsLater && store.tableState().isGap() && row != NONE && !orders.hasCurrentTerms(row)) {
+            // It may have been replaced in the gap, and a plain order's end does not give its terms.
+            OrderState terms = told == null ? UNTOUCHED : told;
+            before = new OrderState("", terms.price(), terms.total(), before.filled(), before.filledValue());
         }
         boolean amended = cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED;
-        long lots = event.event == Event.FILL ? event.quantity : 0;
         return new OrderState(
                 "",
                 cause != null && amended ? cause.price : before.price(),

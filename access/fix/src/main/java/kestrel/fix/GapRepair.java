@@ -49,6 +49,7 @@ final class GapRepair {
                     "the logs no longer reach back to the last report; only the fills since then follow"));
         }
         store.setTableState(TableState.GAP);
+        orders.doubtTerms();
         // A gap in each shard comes at once, and needs only one repair.
         if (attempt == null || attempt.listing) {
             start();

@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -83,6 +84,9 @@ final class OrderTable {
     private final RecordTable rows;
     /** Of the orders whose label is not their own number. */
     private final RecordTable labels;
+
+    /** The rows that have been written since a gap last hid their orders' events. Not on the tape. */
+    private final BitSet current = new BitSet();
 
     private int orders;
     private int twins;
@@ -229,6 +233,20 @@ final class OrderTable {
         });
     }
 
+    /** While the table has a gap: whether the order's price and total are from after it. */
+    boolean hasCurrentTerms(int row) {
+        return current.get(row);
+    }
+
+    /** Any order may have been replaced unannounced. */
+    void doubtTerms() {
+        current.clear();
+    }
+
+    void doubtTerms(int row) {
+        current.clear(row);
+    }
+
     private long firstTrade(int row) {
         return rows.get(row, SEEN) >>> 1;
     }
@@ -265,6 +283,7 @@ final class OrderTable {
         }
         long key = old != NONE ? rows.keyB(old) : find(account, id) == NONE ? id : twinKey(id, pair);
         int row = put(account, key, id);
+        current.set(row);
         rows.set(row, MARKET, (pair + 1L) << 1 | (side == Side.SELL ? 1 : 0));
         rows.set(row, PRICE, state.price());
         rows.set(row, TOTAL, state.total());

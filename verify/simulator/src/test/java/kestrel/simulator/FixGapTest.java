@@ -85,6 +85,34 @@ class FixGapTest extends FixScene {
         copy.expectOnly("150=H|39=1|38=50|14=1|151=49|58=reversed");
     }
 
+    @Test
+    void aDropCopyDoesNotGiveAnOrderTheTermsOrFillsThatItsIdHadBeforeTheGap() {
+        RequestOptions once = RequestOptions.NONE.withOnce();
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        fromDesk(new Request().limit(1, 5, 0, Side.BUY, TimeInForce.GTC, 10, 10));
+        fromDesk(new Request().limit(1, 6, 0, Side.BUY, TimeInForce.GTC, 4, 7));
+        bobSells(3, 10);
+        copy.expectOnly("150=0", "150=0", "150=F");
+        copy.logOut();
+        fromDesk(new Request().cancel(1, 7, 0, 5));
+        fromDesk(new Request().limit(1, 5, 0, Side.BUY, TimeInForce.GTC, 20, 9).with(once));
+        fromDesk(new Request().replace(1, 8, 0, 6, 5, 11));
+        outlastLogs();
+        // The gap is not repaired until this has been answered.
+        cluster.holders("shard-1").forEach(twin -> twin.host.pause(Duration.ofMillis(1800)));
+        fromDesk(new Request().cancel(3, 1, 1, 77));
+        copy.logOn(1, "|9002=1").expect("35=B|148=gap");
+
+        fromDesk(new Request().cancel(1, 9, 0, 6));
+        copy.expect("150=4|37=6|38=|44=|14=0|151=0");
+        fromDesk(new Request().limit(2, 1, 0, Side.SELL, TimeInForce.IOC, 20, 2));
+        copy.expect("150=F|37=5|38=9|44=20|14=2|151=7|6=20");
+        fromDesk(new Request().limit(1, 10, 0, Side.BUY, TimeInForce.GTC, 3, 2));
+        fromDesk(new Request().cancel(1, 11, 0, 10));
+        copy.expect("150=0");
+        copy.expect("150=4|37=10|38=2|44=3");
+    }
+
     private void outlastLogs() {
         for (long id = 1; id <= 300; id++) {
             fromDesk(new Request().limit(4, id, 0, Side.BUY, TimeInForce.IOC, 1, 1));

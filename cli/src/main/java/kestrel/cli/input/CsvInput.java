@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,7 +20,6 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.Declined;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** One pass over a CSV file as people save it, with typed cells. Every error names its line and column. */
@@ -34,11 +35,6 @@ final class CsvInput {
             "((grand|sub)[ ._-]?)?(totals?|totale|totaal|totaux|sum|summe|somme|suma|gesamt|count|average)( .*|:)?",
             Pattern.CASE_INSENSITIVE);
 
-    private static final String WHOLE_PART = "[+-]?([0-9]*|[0-9]{1,3}([.\\h][0-9]{3})+)";
-    private static final Pattern DECIMAL_COMMA = Pattern.compile(WHOLE_PART + ",[0-9]+");
-    /** A last zero may have been dropped. */
-    private static final Pattern CENTS = Pattern.compile(WHOLE_PART + ",[0-9]{1,2}");
-
     private record Layout(char separator, long headerLine, List<String> names) {}
 
     private final Path file;
@@ -47,15 +43,12 @@ final class CsvInput {
     private final int[] places;
     private final NumberStyle style;
     private final Amount amount = new Amount();
+    /** By the place of an ignored column. */
+    private final Map<Integer, Spills> spills = new TreeMap<>();
+
     private int numberColumn;
     private Rows.Row row;
     private boolean hasShortRows;
-
-    // Whether every amount, with the ignored cell after it, reads as one number in that style.
-    private boolean allGrouped = true;
-    private boolean allCents = true;
-
-    private @Nullable CommandException spill;
 
     private CsvInput(Path file, Header header, Layout layout) {
         this.file = file;
@@ -64,6 +57,12 @@ final class CsvInput {
         row = new Rows.Row(layout.headerLine(), layout.names());
         places = header.all().stream().mapToInt(layout.names()::indexOf).toArray();
         style = new NumberStyle(layout.separator(), problem -> badValue(numberColumn, problem));
+        for (int place = 1; layout.separator() == ',' && place < layout.names().size(); place++) {
+            if (header.all().contains(layout.names().get(place - 1))
+                    && !header.all().contains(layout.names().get(place))) {
+                spills.put(place, new Spills());
+            }
+        }
     }
 
     /** Hands over each row. A fault may show only at the end, so the caller must not act on any row before then. */
@@ -147,7 +146,10 @@ final class CsvInput {
     }
 
     private String cell(int column) {
-        int place = places[column];
+        return cellAt(places[column]);
+    }
+
+    private String cellAt(int place) {
         return place >= 0 && place < row.cells().size() ? row.cells().get(place) : "";
     }
 
@@ -171,15 +173,14 @@ final class CsvInput {
         if (row.cells().size() < layout.names().size() && !in.isLineBreak()) {
             throw fault(row.line(), row.cells().size(), "is missing, so the file looks cut off");
         }
-        if (spill != null && (hasShortRows || allGrouped || allCents)) {
-            throw spill;
-        }
+        spills.values().forEach(column -> column.check(hasShortRows));
         style.checkNoDoubtRemains();
     }
 
     private void take(Consumer<CsvInput> eachRow) {
         try {
             checkNoStrayCells();
+            spills.forEach((place, column) -> column.noteCell(cellAt(place)));
             eachRow.accept(this);
         } catch (Declined e) {
             throw new CommandException(file + ": line " + row.line() + ": " + e.getMessage(), e);
@@ -234,23 +235,18 @@ final class CsvInput {
         hasShortRows |= row.cells().size() < names.size();
     }
 
-    /** In a row that leaves out its last cell, 1,250.50 or 12,50 fills both its own column and one that is ignored. */
     private void noteSpill(int column) {
         int next = places[column] + 1;
-        if (layout.separator() != ','
-                || next >= row.cells().size()
-                || header.all().contains(layout.names().get(next))) {
-            return;
-        }
-        String joined = cell(column) + "," + row.cells().get(next);
-        boolean grouped = NumberStyle.isCommaGrouped(joined);
-        allGrouped &= grouped;
-        allCents &= CENTS.matcher(joined).matches();
-        if (spill == null && (grouped || DECIMAL_COMMA.matcher(joined).matches())) {
-            spill = fault(
-                    column,
-                    quote(joined) + " could be one number or two cells; write the number without a comma, and give"
-                            + " every row as many cells as the header; for two cells, end the first with decimals, as in 5.0");
+        Spills neighbour = spills.get(next);
+        if (neighbour != null) {
+            neighbour.noteAmount(
+                    cell(column),
+                    cellAt(next),
+                    () -> fault(
+                            column,
+                            quote(cell(column) + "," + cellAt(next))
+                                    + " could be one number or two cells; write the number without a comma, and give"
+                                    + " every row as many cells as the header; for two cells, end the first with decimals, as in 5.0"));
         }
     }
 

@@ -28,6 +28,7 @@ class InputFilesTest {
     private static final Listing LISTING = ListingFiles.small(4);
     private static final List<Row> TRANSFERS = List.of(new Row(1, 1, 1234_5000_0000L), new Row(2, 0, 1_1250_0000L));
     private static final String TRANSFER_HEADER = "account,asset,amount\n";
+    private static final String NOTED = "account,asset,amount,note\n";
     private static final String PAIR_HEADER = "pair,base,quote,tick_size,lot_size";
     private static final String ORDER_HEADER =
             "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id,max_spend\n";
@@ -79,6 +80,31 @@ class InputFilesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1,USD,5,100234\n2,USD,7,rent\n",
+                "1,USD,5,100234\n2,USD,7,\n",
+                "1,USD,5,999\n2,USD,7,1000\n",
+                "1,USD,5,2\n2,USD,7,0.75\n",
+                "1,USD,5.0,50\n2,USD,7,rent\n"
+            })
+    void notesThatAreNoPartOfAnAmountAreIgnored(String rows) throws IOException {
+        assertThat(transfers(NOTED + rows)).containsExactly(new Row(1, 1, 5_0000_0000L), new Row(2, 1, 7_0000_0000L));
+    }
+
+    @Test
+    void theNotesOfRowsWithoutTheAmountShowAStrayCommaToo() {
+        String text = ORDER_HEADER.strip() + """
+                ,note
+                0,1,new,1,BTC-USD,buy,market,ioc,,1,,1,250
+                0,1,new,2,BTC-USD,buy,market,ioc,,1,,12,50
+                0,1,cancel,3,BTC-USD,,,,,,1,,late
+                """;
+        assertThatThrownBy(() -> OrderFile.read(file(text), LISTING, _ -> {}))
+                .hasMessageContaining("(max_spend): '12,50' could be one number");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"60,500,2,", "60,500,2"})
     void aCommaInAPriceRefusesTheFile(String terms) {
         assertThatThrownBy(() -> orders("0,1,new,1,BTC-USD,sell,limit,gtc," + terms + "\n"))
@@ -103,6 +129,12 @@ class InputFilesTest {
                 Arguments.of("account,asset,amount,note\n1,USD,12,5\n2,USD,7\n", "'12,5' could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,1.250,5\n2,USD,7\n", "could be one number"),
                 Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,1.250,00\n", "could be one number"),
+                Arguments.of(NOTED + "1,USD,7,rent\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
+                Arguments.of(NOTED + "1,USD,12,5\n2,USD,7.25,\n", "line 2, column 3 (amount): '12,5' could be"),
+                Arguments.of(NOTED + "1,USD,7,100234\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
+                Arguments.of(NOTED + "1,USD,7,1002\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
+                Arguments.of(NOTED + "1,USD,1,250.50\n2,USD,7,rent\n", "'1,250.50' could be one number"),
+                Arguments.of(NOTED + "1,USD,1,250\n2,USD,7,100234\n", "'1,250' could be one number"),
                 Arguments.of("account\tasset\tamount\n1\tUSD\t1.500\n", "'1.500' could mean 1500"),
                 Arguments.of("account|asset|amount\n1|USD|1.500\n", "'1.500' could mean 1500"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,-5\n", "is not positive"),

@@ -39,7 +39,6 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | Matching's room | With several partitions, a dead twin's last count can have resting orders refused until it is replaced. A key's orders in one process can count against its share of another |
 | Disk budget | With a snapshot of over a quarter of the budget, the grace can bring on `disk_full` |
 | Archive | Replacing a file whose first entry is unreadable is a look and then a rename, which another member can come between. `down` knows only of gaps that the routine check has reached |
-| A venue that 0.4.0 restored | Its archive has no history's tag, so one that holds only later positions passes for a gap, with that warning |
 | FIX | A Logon can displace the session's holder and then be refused, if another client takes the key's last connection or slice, or the holder's own modulus, [in the moment that it is free](bugs/fix-logon-loses-its-room-after-the-takeover.md) |
 | Cluster file | `process remove` from an older file writes back a process of the first file that was removed elsewhere |
 

@@ -8,7 +8,7 @@ Found by a model tester that had not written the code, in the fix for [the order
 
 **Fix.** Gaps are judged once the replay knows its last history, and an archive with the tag of an earlier one shows none.
 
-A venue that 0.4.0 restored has no tag in its archive, so there an archive whose entries contradict the replay is refused. One that holds only later positions cannot be told from a gap, and the command says what it leaves out.
+A venue that 0.4.0 restored has no tag in its archive, so there an archive whose entries contradict the replay is refused. So is [one that holds only later positions](untagged-archive-passed-for-a-gap.md).
 
 **Tests.** `ArchivedLogsTest.aHistoryThatEndedBeforeTheBackupIsNoGap` and `anUntaggedHistoryThatPartedBeforeTheBackupIsRefused`.
 

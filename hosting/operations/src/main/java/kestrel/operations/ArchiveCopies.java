@@ -69,23 +69,38 @@ final class ArchiveCopies {
         return tags;
     }
 
-    /** Whether they hold more than can be read up to a position, leaving out what a restore undid. */
-    boolean hasMoreAfter(Cursor cursor, Set<Integer> endedTags) {
+    /**
+     * Whether they hold more than can be read up to a position, leaving out what a restore undid.
+     *
+     * @param stamp of the entry that ends there, or zero
+     */
+    boolean hasMoreAfter(Cursor cursor, long stamp, Set<Integer> endedTags) {
         long end = cursor.position();
         List<Copy> longer = copies.stream()
                 .filter(copy -> copy.partsAt > end && !endedTags.contains(copy.tag))
                 .filter(copy -> copy.files.starts().higher(end) != null || copy.files.fileEnd(end) > end)
                 .toList();
-        // Without tags, a history that parted before the backup shows only in this way.
+        // Without tags, a history that parted before the backup shows only in these ways.
         for (Copy copy : longer) {
             if (tags().size() > 1
-                    && copy.files.prove(cursor, Long.MAX_VALUE, READ_BYTES, new Block(0)) == Proof.FALSE) {
+                    && (copy.files.prove(cursor, Long.MAX_VALUE, READ_BYTES, new Block(0)) == Proof.FALSE
+                            || beginsTooEarly(copy.files, end, stamp))) {
                 throw new CommandException(
                         copy.name + " is the archive of another history than the backup's; leave it out, by"
                                 + " naming the others with --archive");
             }
         }
         return !longer.isEmpty();
+    }
+
+    /** Stamps rise along a log, so files that lie wholly after an entry of their own history have later ones. */
+    private static boolean beginsTooEarly(Segments files, long end, long stamp) {
+        Cursor first =
+                files.starts().first() > end ? files.startCursor(files.starts().first()) : null;
+        Block block = new Block(0);
+        return first != null
+                && files.readAfter(first, Long.MAX_VALUE, READ_BYTES, block)
+                && new Entry().read(block, first.position()).stamp() < stamp;
     }
 
     /** Call it before going on from any other cursor than the last entry's end. */

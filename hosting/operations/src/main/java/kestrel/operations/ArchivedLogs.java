@@ -50,6 +50,9 @@ final class ArchivedLogs {
         private final long firstStamp;
         private Cursor end;
         private long stamp;
+        /** Of the last entry that was read, which after a forced recovery can be earlier than the backup. */
+        private long endStamp;
+
         private long workStamp;
         private long reliesOnAll;
         private long reliesOnFirst;
@@ -81,6 +84,7 @@ final class ArchivedLogs {
         /** Returns the partition that forks at the entry, or {@link SliceReader#NO_FORK}. */
         private int add(long entryStamp, Decoder payload, Cursor after, int transferLane) {
             end = after;
+            endStamp = entryStamp;
             batch.read(payload, taken);
             if (IntStream.range(0, batch.laneLimit())
                     .anyMatch(lane -> batch.slice(lane).hasRemaining())) {
@@ -153,8 +157,8 @@ final class ArchivedLogs {
         stretches.values().forEach(one -> histories.addAll(one.restores.keySet()));
         requireEveryHistoryReached(tagsOf(histories));
         Set<Integer> ended = tagsOf(histories.headSet(histories.last()));
-        stretches.forEach(
-                (partition, one) -> one.hasGap = reading(() -> copies(partition).hasMoreAfter(one.end, ended)));
+        stretches.forEach((partition, one) ->
+                one.hasGap = reading(() -> copies(partition).hasMoreAfter(one.end, one.endStamp, ended)));
         long reached =
                 stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         long beforeRestore = beforeUnsharedRestore(stretches);

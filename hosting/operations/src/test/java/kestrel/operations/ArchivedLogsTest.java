@@ -34,6 +34,8 @@ class ArchivedLogsTest {
     private static final long STAMP = 1 << 20;
     /** The first entry of a restore by a release that did not mark it. */
     private static final long UNMARKED = -1;
+    /** The same, long after the old history's last entry. */
+    private static final long UNMARKED_LATER = -2;
 
     @Test
     void entriesThatHaveGoneSinceTheyWereCountedFailTheReplay(@TempDir Path archive) {
@@ -98,6 +100,17 @@ class ArchivedLogsTest {
 
         assertThatThrownBy(() -> both.reach(List.of(backup), 3 * STAMP, 0, History.UNKNOWN))
                 .hasMessageStartingWith("old is the archive of another history");
+    }
+
+    @Test
+    void anUntaggedHistoryThatHoldsOnlyLaterPositionsIsToldFromAGap(@TempDir Path path) {
+        Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, new long[200]);
+        Disk early = archive(path.resolve("early"), 0, HistoryTags.NONE, 0, 0, 0);
+        Disk restored = archive(path.resolve("restored"), 0, HistoryTags.NONE, 0, UNMARKED_LATER, 0);
+        dropFirstFile(old);
+
+        assertRefused(old, restored, "is the archive of another history");
+        assertThat(reach(1, old, early).stretches().values()).allMatch(ArchivedLogs.Stretch::stopsShort);
     }
 
     @Test
@@ -196,19 +209,21 @@ class ArchivedLogsTest {
         archive.delete(new Segments(new Folder(archive, "funds-0", CLUSTER)).path(0));
     }
 
-    /** @param begun for each entry, the history that it begins, or zero, or {@link #UNMARKED} */
+    /** @param begun for each entry, the history that it begins, or zero, or {@link #UNMARKED} or {@link #UNMARKED_LATER} */
     private static Disk archive(Path path, int partition, int tag, long... begun) {
         Disk disk = new FolderDisk(path);
         Tuning small = Tuning.DEFAULT.with(Setting.FUNDS_SEGMENT_BYTES, 1024);
         long end;
         try (LogFiles files =
                 new LogFiles(new Folder(disk, "funds-" + partition, CLUSTER, tag), Cursor.START, small, true)) {
+            long pause = 0;
             for (int entry = 1; entry <= begun.length; entry++) {
+                pause += begun[entry - 1] == UNMARKED_LATER ? 1000 * STAMP : 0;
                 BatchWriter batch = new BatchWriter(1);
                 if (begun[entry - 1] > 0) {
                     batch.beginHistory(begun[entry - 1]);
                 }
-                long stamp = entry * STAMP + (begun[entry - 1] == UNMARKED ? 1 : 0);
+                long stamp = pause + entry * STAMP + (begun[entry - 1] == UNMARKED ? 1 : 0);
                 files.log.append(stamp, new Decoder().wrap(batch.finish(0, 0)));
             }
             end = files.log.end();

@@ -38,9 +38,8 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 |---|---|
 | Matching's room | With several partitions, a dead twin's last count can have resting orders refused until it is replaced. A key's orders in one process can count against its share of another |
 | Disk budget | With a snapshot of over a quarter of the budget, the grace can bring on `disk_full` |
-| Archive | Replacing a file whose first entry is unreadable is a look and then a rename, which another member can come between. `down` knows only of gaps that the routine check has reached |
+| A bucket | Members that replace the funds log's last object at once, because its first entry is damaged, can leave the shorter. Its writer stores the rest next, so a gap needs that member to die then too |
 | FIX | A Logon can displace the session's holder and then be refused, if another client takes the key's last connection or slice, or the holder's own modulus, [in the moment that it is free](bugs/fix-logon-loses-its-room-after-the-takeover.md) |
-| Cluster file | `process remove` from an older file writes back a process of the first file that was removed elsewhere |
 
 ## Explained, and not fixed
 
@@ -60,6 +59,9 @@ A funds follower counts entries against its budget before it has written them, a
 
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.
 With 200 connections and `--outage 12`, `chaos lose-gateway` gave 101 (seed 783554641), and `kill-gateway`, where the gateway comes back, gave 202 (seed 298410847).
+
+**`process remove` from an older cluster file** keeps a process of the first file that was removed on another host, and `up` then starts it. That file would do so without the removal, which is why the runbook has it copied.
+Staged with a gateway: the venue traded and passed `audit`, and the removal of the last live gateway was still refused.
 
 **Recovery with conflicting tails** was suspected, by reading, of waiting for ever. A pull that fails from the log's end is tried next from the commit, where all logs agree, and what conflicts
 is then cut. 1,500 seeds of such tails all recovered, and `ConflictingTailsTest` keeps 50.

@@ -10,7 +10,7 @@ longer one may by then have trimmed its log, so the rest was only on the other t
 **Fix.** There the look and the rename now happen under a lock on `renaming.lock` in that folder. A twin that finds it held waits for up to 2 s, and then tries again later.
 The first version did not wait, so two members that stored at once could pass for a failing archive, and fail an audit or a stop; a model tester of the fix pointed that out.
 
-**Left.** Replacing a file whose first entry cannot be read is still a look and a rename, on any file system. For that to cost a copy, both twins must mend the same file at the same moment; the archive's scrubber then finds the gap.
+**Left.** Replacing a file whose first entry cannot be read is still a look and a rename. [A later fix](mended-archive-file-was-replaced-by-a-shorter.md) covers the case in which that could leave a gap.
 
 **Cost.** Storage with neither hard links nor locks can no longer hold the archive, and says so. A twin that is paused with the lock holds up the other's archiving.
 

@@ -62,19 +62,30 @@ public final class ArchiveTail {
         } else if (from.position() == end || mayGrow(stored, from, log.starts().floor(from.position()), scratch)) {
             grow(stored, log, from, end, scratch);
         } else if (log.readAfter(from, end, scratch.capacity(), scratch)) {
-            // Of copies that begin this file at once, one wins and all grow that one. A second file would hide its end.
-            archive.patch(from, scratch);
-            archive.keep(from);
+            if (stored.starts().contains(from.position())) {
+                // Its header is damaged. A new file could take the place of one that another copy has mended and grown.
+                SegmentRepair.write(stored, from.position(), scratch, scratch.end());
+            } else {
+                // Of copies that begin this file at once, one wins and all grow that one. A second file would hide its
+                // end.
+                archive.patch(from, scratch);
+                archive.keep(from);
+            }
             Segments begun = new Segments(folder);
             grow(begun, log, begun.scan(from, end, scratch), end, scratch);
         }
     }
 
+    /** The files as they are now, which {@link #read} then goes by. */
+    public Segments list() {
+        listed = archive.segments();
+        return listed;
+    }
+
     /** Fills a block with entries from a position, if any can be read. The caller checks the chain before them. */
     public boolean read(long position, long limit, int wantedBytes, Block into) {
         if (listed == null || !listed.read(position, limit, wantedBytes, into) || into.isEmpty()) {
-            listed = archive.segments();
-            return position < limit && listed.read(position, limit, wantedBytes, into) && !into.isEmpty();
+            return position < limit && list().read(position, limit, wantedBytes, into) && !into.isEmpty();
         }
         return true;
     }

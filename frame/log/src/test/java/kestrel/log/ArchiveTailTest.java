@@ -3,15 +3,20 @@ package kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import kestrel.platform.Disk;
 import kestrel.simworld.Halt;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source has entries of 64 bytes, in segments of 512. */
 class ArchiveTailTest {
@@ -67,6 +72,28 @@ class ArchiveTailTest {
                             member("b", Cursor.START, 448),
                             member("c", Cursor.START, 512)));
             assertThat(readableFrom(0)).as("seed %d", seed).isEqualTo(512);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {22, Segments.HEADER_BYTES + 6})
+    void aMemberThatIsPausedWhileItWritesOverADamagedStartKeepsAnothersLongerEnd(int damaged) {
+        for (int pause = 0; pause < 60; pause++) {
+            disk.wipe();
+            extend(0, Cursor.START, 128);
+            disk.flipBit(new Segments(folder).path(0), damaged, 0);
+            AtomicInteger calls = new AtomicInteger(pause);
+            InvocationHandler otherGetsIn = (_, method, arguments) -> {
+                if (calls.getAndDecrement() == 0) {
+                    extend(1, Cursor.START, 512);
+                }
+                return method.invoke(disk, arguments);
+            };
+
+            member("a", Cursor.START, 192).accept((Disk)
+                    Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, otherGetsIn));
+
+            assertThat(readableFrom(0)).as("call %d", pause).isEqualTo(calls.get() < 0 ? 512 : 192);
         }
     }
 

@@ -36,6 +36,9 @@ final class LogShipper {
     /** Less than {@code down} waits before it kills. */
     private static final long STOP_NANOS = 15_000_000_000L;
 
+    /** A long archive cannot be read whole, since the group is a member short meanwhile. */
+    private static final long CHECK_NANOS = 2_000_000_000L;
+
     private static final int STOP_TRIES = 5;
 
     /** A visit costs a sync of the data folder, which the log's own can wait behind. */
@@ -182,7 +185,15 @@ final class LogShipper {
                 return;
             }
         }
-        finished = next() >= settled;
+        finished = next() >= settled && passesPartingCheck(log, deadline);
+    }
+
+    private boolean passesPartingCheck(Log log, long deadlineNanos) {
+        long untilNanos = Math.min(deadlineNanos, host.platform().nanos() + CHECK_NANOS);
+        return backups.isEmpty()
+                || shipped == null
+                || new PartingCheck(host, archive, log.segments())
+                        .passes(backups.getLast(), shipped.position(), untilNanos);
     }
 
     /** Whether a restore from the last backup may lack entries if the process ends now. */

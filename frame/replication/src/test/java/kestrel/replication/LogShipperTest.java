@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.log.ArchiveTail;
+import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -23,6 +24,7 @@ import kestrel.protocol.Encoder;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogShipperTest {
@@ -105,6 +107,27 @@ class LogShipperTest {
         assertThat(verify(trio, shipping)).contains("cannot be read");
         trio.runSeconds(5);
         assertThat(isUnfinished(trio, shipping)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aStopMendsOrTellsOfAGapThatTheRoutineCheckHasNotReached(boolean fileIsGone, boolean logHasIt) {
+        Trio trio = new Trio();
+        SimDisk storage = trio.host("a").disk("archive");
+        Shipping shipping = ship(trio, storage);
+        String file = storage.files("funds-0").getFirst();
+        if (fileIsGone) {
+            storage.delete(file);
+        } else {
+            storage.flipBit(file, Segments.HEADER_BYTES + 5, 0);
+        }
+        if (!logHasIt) {
+            trio.host("a").disk().flipBit(shipping.log().segments().path(0), Segments.HEADER_BYTES + 5, 0);
+        }
+
+        assertThat(isUnfinished(trio, shipping)).isEqualTo(!logHasIt);
+        assertThat(new Segments(new Folder(storage, "funds-0", 1)).readAfter(Cursor.START, 512, 512, new Block(0)))
+                .isEqualTo(logHasIt);
     }
 
     private static boolean isUnfinished(Trio trio, Shipping shipping) {

@@ -8,7 +8,7 @@ from venue import Venue, kestrel, verdict
 COMMIT = "3f75e8fb"
 
 
-def earlier_venue(folder):
+def earlier_venue(folder, **settings):
     """Uses the release that is built in $RELEASES/0.4.0, or else builds it from this repository's history."""
     root = Path(os.environ.get("RELEASES", folder)) / "0.4.0"
     if not root.exists():
@@ -19,7 +19,7 @@ def earlier_venue(folder):
         subprocess.run(["tar", "-x", "-C", root], input=sources.stdout, check=True)
     launcher = str(root / "kestrel")
     kestrel("--help", launcher=launcher, limit=240)
-    return Venue(folder / "k", launcher).create("--matching", 2, "--gateways", 1)
+    return Venue(folder / "k", launcher).create("--matching", 2, "--gateways", 1, **settings)
 
 
 def upgrade(venue):

@@ -3,7 +3,9 @@ package kestrel.history;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 import kestrel.log.Block;
+import kestrel.log.Cursor;
 import kestrel.log.Entry;
+import kestrel.log.Proof;
 import kestrel.log.Segments;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class LogFiles {
     }
 
     private final Block block = new Block(0);
+    private final Block proof = new Block(0);
     private final Entry entry = new Entry();
     private @Nullable Segments own;
     private Supplier<@Nullable Segments> archive = () -> null;
@@ -46,16 +49,25 @@ final class LogFiles {
             OptionalInt chain = !block.isEmpty() && block.end() == position
                     ? OptionalInt.of(block.chainAt(position))
                     : OptionalInt.empty();
-            if (!load(own, position, chain, wantedBytes) && !load(archived, position, chain, wantedBytes)) {
+            if (!load(own, position, chain, wantedBytes) && !loadArchived(position, chain, wantedBytes)) {
                 // The segment may have moved there since the archive was listed.
                 archived = archive.get();
-                if (!load(archived, position, chain, wantedBytes)) {
+                if (!loadArchived(position, chain, wantedBytes)) {
                     block.clear();
                     throw new Unreadable(position);
                 }
             }
         }
         return entry.read(block, position);
+    }
+
+    /** A venue that 0.4.0 restored can share its archive with the undone history, so what the log contradicts is not taken. */
+    private boolean loadArchived(long position, OptionalInt chain, int wantedBytes) {
+        return load(archived, position, chain, wantedBytes)
+                && (own == null
+                        || own.fileEnd(position) <= position
+                        || own.prove(new Cursor(position, block.chainAt(position)), end, BULK_BYTES, proof)
+                                != Proof.FALSE);
     }
 
     private boolean load(@Nullable Segments from, long position, OptionalInt chain, int wantedBytes) {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import kestrel.log.Archive;
+import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -99,6 +102,39 @@ class LedgerSearchTest {
         indexAll();
         writeLedger(2);
         index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
+        indexAll();
+        requireRightAnswers();
+    }
+
+    @Test
+    void anArchiveOfAnotherHistoryGivesNothingWhereTheLogHasEntries() {
+        writeLedger(1);
+        indexAll();
+        writeLedger(2);
+        Segments undone = new Segments(new Folder(disk, "ledger1", 7));
+        files.open(new Segments(new Folder(disk, "ledger2", 7)), () -> undone, files.end());
+        index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
+        indexAll();
+        requireRightAnswers();
+    }
+
+    @Test
+    void damageInTheLogIsReadFromTheArchive() {
+        writeLedger(1);
+        Folder own = new Folder(disk, "ledger1", 7);
+        Segments log = new Segments(own);
+        Folder copy = new Folder(disk, "copy", 7);
+        for (long start : log.starts()) {
+            assertThat(new Archive(copy, "twin")
+                            .store(
+                                    log,
+                                    start,
+                                    Objects.requireNonNullElse(log.starts().higher(start), files.end()),
+                                    new Block(SEGMENT_BYTES)))
+                    .isTrue();
+        }
+        disk.flipBit(log.path(0), SEGMENT_BYTES / 2, 0);
+        files.open(log, () -> new Segments(copy), files.end());
         indexAll();
         requireRightAnswers();
     }

@@ -87,6 +87,11 @@ final class Admission {
         return true;
     }
 
+    /** Whether it is marked once, and a copy of it has been decided, on any session. */
+    boolean isRepeat(Request request) {
+        return receipts.repeat(request) == Reason.REPEATED;
+    }
+
     /** For a request that has waited since its key's rights were checked. Answers it if they have gone. */
     boolean rejectIfRevoked(Attachment from, Request request) {
         boolean revoked = state.restrictions.isRevoked(from.caller.keyTag());

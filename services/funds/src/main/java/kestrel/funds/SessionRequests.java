@@ -278,6 +278,10 @@ public final class SessionRequests {
         if (fault == null && fences.stops(from.slot(), request.account) && !request.cancels()) {
             fault = Reason.TIMER_FIRED;
         }
+        // Resends are free.
+        if (fault == null && from.throttle.hasLimit() && admission.isRepeat(request)) {
+            fault = Reason.REPEATED;
+        }
         request.pastRate = fault == null && !from.throttle.admits(request);
         if (request.pastRate && admission.reserveFor(request) == NONE) {
             fault = Reason.RATE_LIMITED;

@@ -52,6 +52,10 @@ public final class Throttle {
         perSecond = requestsPerSecond;
     }
 
+    boolean hasLimit() {
+        return perSecond != 0;
+    }
+
     /** Counts the request if it is within the limit. */
     boolean admits(Request request) {
         return perSecond == 0 || admits(request.cancels() ? Kind.CANCEL : Kind.ORDER);

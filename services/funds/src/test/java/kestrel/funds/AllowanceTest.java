@@ -59,6 +59,15 @@ class AllowanceTest extends Story {
     }
 
     @Test
+    void aCopyOfARequestMarkedOnceIsFree() {
+        FakeClient limited = attached(new Allowance(2, 0), 1);
+        RequestOptions once = RequestOptions.NONE.withOnce();
+        assertThat(Stream.of(1, 1, 1, 2, 3)
+                        .map(id -> send(limited, buy(id, BTC_USD, 1, 1).with(once))))
+                .containsExactly("locked 1", "repeated", "repeated", "locked 1", "rate_limited");
+    }
+
+    @Test
     void anOperatorsCallsCountToo() {
         Key desk = new Key("desk", "", Key.Access.OPERATE, ANN, BOB, new Allowance(2, 0), false);
         FakeClient limited = FakeClient.attached(venue, 0, desk, 1);

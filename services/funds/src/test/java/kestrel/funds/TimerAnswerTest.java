@@ -125,6 +125,44 @@ class TimerAnswerTest extends Story {
     }
 
     @Test
+    void aLateCopyOfAStopLeavesALaterTimerRunning() {
+        answers(buy(1, BTC_USD, 1, 1));
+        set(200, 11);
+        set(0, 12);
+        set(200, 13);
+        assertThat(set(0, 12)).isEqualTo(RUNNING);
+        passMillis(1000);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aLateCopyOfAStartOrRenewalLeavesAStoppedTimerStopped() {
+        answers(buy(1, BTC_USD, 1, 1));
+        set(200, 11);
+        set(200, 12);
+        set(0, 13);
+        assertThat(List.of(set(200, 11), set(200, 12))).containsExactly(NOT_RUNNING, RUNNING);
+        passMillis(1000);
+        assertThat(openIds()).containsExactly(1L);
+
+        passMillis(120_000);
+        set(200, 11);
+        passMillis(1000);
+        assertThat(openIds()).as("the token is free again").isEmpty();
+    }
+
+    @Test
+    void aCopyThatFollowsAFiringIsToldOfItAndStartsTheTimer() {
+        set(200, 11);
+        set(200, 12);
+        passMillis(1000);
+        assertThat(set(200, 12)).isEqualTo(NOT_RUNNING);
+        answers(buy(1, BTC_USD, 1, 1));
+        passMillis(1000);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
     void aCallThatOnlyRenewsStartsNoTimer() {
         AccountCall.CancelAfter renewal = new AccountCall.CancelAfter(1, ANN, 0, 200, 0, 0, true, 0);
         set(200, 11);

@@ -51,6 +51,7 @@ public final class DisconnectTimers {
     private final CancelTimers timers;
     private final TimerAnswers answers;
     private final TimerOrder order = new TimerOrder();
+    private final TimerCopies copies = new TimerCopies();
     private final Recorder recorder;
     private final Removals removals;
     private final RequestQueues queues;
@@ -120,6 +121,10 @@ public final class DisconnectTimers {
         if (changes && order.isOvertaken(keyTag, call.name(), call.account(), askedNanos)) {
             return new Reply.Failed(call.callId(), Reason.STALE);
         }
+        Reply firstAnswer = changes ? copies.answerTo(keyTag, call, clock.now()) : null;
+        if (firstAnswer != null) {
+            return firstAnswer;
+        }
         if (changes && state.isPaused()) {
             return new Reply.Failed(call.callId(), Reason.SHARD_RECOVERING);
         }
@@ -158,6 +163,7 @@ public final class DisconnectTimers {
                 untoldStarts.putLast(timer, context.stampFloor());
             }
         }
+        copies.onTaken(keyTag, call, answer, clock.now());
         return new AccountReply.TimerSet(call.callId(), answer);
     }
 
@@ -189,6 +195,7 @@ public final class DisconnectTimers {
                 if (sent < Removals.MAX_AT_ONCE) {
                     sessions.fence(timers.keyTag(timer), state.fences.setterOf(timer), account);
                     order.note(timers.keyTag(timer), timers.name(timer), account, clock.now());
+                    copies.onFired(timers.keyTag(timer), timers.name(timer), account);
                     stop(timer);
                 } else if (timers.timeoutMillis(timer) != CancelTimers.FIRING) {
                     markFiring(timer);

@@ -17,7 +17,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class TimerAnswers {
     /** Twice the time for which the library resends a call. */
-    private static final long KEPT_NANOS = 120_000_000_000L;
+    static final long KEPT_NANOS = 120_000_000_000L;
 
     /** Turns a timer's name into that of its answer. */
     private static final long OF_ANSWER = 0x9E37_79B9_7F4A_7C15L;

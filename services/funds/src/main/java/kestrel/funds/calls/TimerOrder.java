@@ -29,7 +29,7 @@ final class TimerOrder {
         latestNanos.put(keyOf(keyTag, name, account), nowNanos);
     }
 
-    private static long keyOf(long keyTag, long name, long account) {
+    static long keyOf(long keyTag, long name, long account) {
         return account * 0x9E37_79B9_7F4A_7C15L + (keyTag ^ name);
     }
 }

@@ -228,6 +228,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void onSynced(long id) {
+        // A client may leave once it has synced, and a quiet one would otherwise keep the cursor that it came with.
+        sendStatus();
         synced = new GatewayMessage.Synced(id);
         sendSynced();
     }

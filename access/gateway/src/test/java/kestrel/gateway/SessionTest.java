@@ -20,6 +20,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
@@ -214,6 +215,16 @@ class SessionTest {
         assertThat(fills).isNotDone();
         rig.backends[0].reportsHeld = false;
         assertThat(maker.get(fills)).hasSize(1);
+    }
+
+    @Test
+    void aQuietClientsCursorHasPassedWhatItsSyncWaitedFor() {
+        Rig.User quiet = rig.connect(Rig.optionsFor(0).accounts(Accounts.range(1, 1)));
+        rig.venue.match(buy(2, 1, 0));
+
+        ReportCursor synced = quiet.get(
+                quiet.client.sync().thenApply(_ -> quiet.client.cursor().copy()));
+        assertThat(synced.position(0)).isEqualTo(rig.venue.logs.getFirst().end);
     }
 
     @Test

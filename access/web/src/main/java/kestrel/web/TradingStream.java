@@ -16,7 +16,6 @@ import kestrel.client.Markets;
 import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
-import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -55,6 +54,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private final Proxy proxy;
     private final Backlog backlog;
     private final StreamCalls calls;
+    private final ToldCursor toldCursor;
 
     /** By tag, the pairs that requests on their way have named, and that this gateway does not list. */
     private final Map<Long, String> unlisted = new HashMap<>(0);
@@ -69,7 +69,6 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private @Nullable ReportCursor cursor;
 
     private boolean turnPending;
-    private long toldCursorNanos;
     private int largestReportsBytes;
     private int mistakes;
     private long mistakesSinceNanos;
@@ -80,7 +79,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         shift = socket.shift;
         Runnable turn = this::endTurn;
         endTurn = () -> socket.attempt(turn);
-        toldCursorNanos = shift.nanos();
+        toldCursor = new ToldCursor(shift.nanos());
         client = shift.loop.connect(options, this);
         proxy = client.actFor(question -> socket.attempt(() -> {
             sendReports();
@@ -187,7 +186,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         cursor = reached;
         if (!notices.isEmpty()) {
             sendReports();
-        } else if (reports.size() == 0 && shift.nanos() - toldCursorNanos >= Tuning.CURSOR_NANOS) {
+        } else if (reports.size() == 0 && toldCursor.isOutdatedBy(reached, shift.nanos())) {
             startMessage();
         }
     }
@@ -390,9 +389,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     private Json withCursor(Json message) {
-        toldCursorNanos = shift.nanos();
-        return shift.cursors
-                .write(cursor == null ? client.cursor() : cursor, message)
-                .endObject();
+        ReportCursor reached = cursor == null ? client.cursor() : cursor;
+        toldCursor.onTold(reached, shift.nanos());
+        return shift.cursors.write(reached, message).endObject();
     }
 }

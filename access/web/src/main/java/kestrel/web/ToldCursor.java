@@ -1,0 +1,37 @@
+package kestrel.web;
+
+import kestrel.pipeline.spec.Tuning;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.client.ReportCursor;
+
+/** How old the cursor is that a stream last told its peer. A resumed stream's first is as old as the one that it came with. */
+final class ToldCursor {
+    private static final long MOST_STAMPS_BEHIND = Stamp.at(Tuning.CURSOR_NANOS / 1000);
+
+    private long toldNanos;
+    private long[] stamps = {};
+
+    ToldCursor(long nowNanos) {
+        toldNanos = nowNanos;
+    }
+
+    void onTold(ReportCursor told, long nowNanos) {
+        toldNanos = nowNanos;
+        if (stamps.length == 0) {
+            stamps = new long[told.transferLane() + 1];
+        }
+        for (int log = 0; log < stamps.length; log++) {
+            stamps[log] = told.stamp(log);
+        }
+    }
+
+    /** Whether the peer must be told of this one, although there is nothing to report. */
+    boolean isOutdatedBy(ReportCursor reached, long nowNanos) {
+        for (int log = 0; log < stamps.length; log++) {
+            if (reached.stamp(log) - stamps[log] >= MOST_STAMPS_BEHIND) {
+                return true;
+            }
+        }
+        return nowNanos - toldNanos >= Tuning.CURSOR_NANOS;
+    }
+}

@@ -1,22 +1,26 @@
 #!/usr/bin/env python3
-"""A FIX session whose open orders have filled its key's room for stored messages cannot log on again, even once they are cancelled.
+"""A FIX session whose open orders have filled its key's room for stored messages stays stuck, even once they are cancelled.
 
 The disk budget is 48 MiB, and the client confirms at once. `control` has the default budget.
 """
 import sys
 
-from fixlab import Cluster, Session, conclude, order
+from fixlab import Cluster, NotStaged, Session, conclude, order
 
 SMALL = dict(disk_budget_bytes=48 << 20, segment_bytes=1 << 20, shard_replay_bytes=1 << 20, funds_segment_bytes=1 << 20,
              snapshot_replay_bytes=1 << 20, snapshot_pinned_bytes=2 << 20, snapshot_interval_ms=3000)
 ORDERS, BATCH = 80_000, 500
 
 
-def hears(session, count, kinds):
-    while count and (message := session.take(15)):
+def hear(session, count, kinds):
+    """Returns how many such reports came before silence."""
+    heard = 0
+    while heard < count and (message := session.take(12)):
         session.serve(message)
-        count -= message.get(150) in kinds
-    return count == 0
+        if message.get(148) == "gap":
+            raise NotStaged("the session met a gap")
+        heard += message.get(150) in kinds
+    return heard
 
 
 def scenario():
@@ -25,14 +29,17 @@ def scenario():
         session.log_on(0, "9002=1")
         while placed < ORDERS:
             session.write(*(session.make("D", order(f"order-{placed + n}-" + "x" * 30, 1, "buy", 1, 1)) for n in range(BATCH)))
-            if not hears(session, BATCH, ("0", "8")):
+            if hear(session, BATCH, ("0", "8")) < BATCH:
                 break
             placed += BATCH
         session.link.close()
         cluster.http("mass-cancels", dict(account=1, client_order_id=1))
-        session.connect(1, "9002=1")
-        heard = hears(session, 1000, ("4",))
-    return heard, f"expected the cancels of {placed} orders; got {'them' if heard else 'silence'}"
+        heard = 0
+        for gateway in 1, 0, 1:
+            session.connect(gateway, "9002=1")
+            heard += hear(session, placed - heard, ("4",))
+            session.link.close()
+    return heard == placed, f"expected the cancels of {placed} orders; got {heard} in three Logons"
 
 
 conclude(scenario, 330)

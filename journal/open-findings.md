@@ -52,9 +52,6 @@ for that key, and a few ordinary clients left it. A key's copies have fixed pric
 
 On 4-core machines the planned warm-up ends early, so a member's [first time as leader](failover.md#the-runs) can take over 2 s to clear a backlog.
 
-A funds follower counts entries against its budget before it has written them, and can be 8 MiB behind. With a budget smaller than that, a slow disk under one follower has orders refused
-(`sim --seed 30783897677 --fix` at `5ff07acd`, with 384 KiB).
-
 ## Explained, and not bugs
 
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.

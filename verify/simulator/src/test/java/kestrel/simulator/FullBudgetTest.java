@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A shard stays away, so the funds log cannot be trimmed, while clients go on sending what is refused. */
+/** A small disk budget, and clients that never stop sending. */
 @Tag("slow")
 class FullBudgetTest {
     private static final long BUDGET_BYTES = 1 << 20;
@@ -49,6 +49,7 @@ class FullBudgetTest {
     private long refusals;
     private @Nullable Outcome outcomeOfCancel;
 
+    /** A shard stays away, so the funds log cannot be trimmed. */
     @Test
     void refusalsStayWithinTheBudgetAndCancelsStillWork() {
         within(20, () -> cluster.isLive() && senders.stream().allMatch(sender -> sender.client.isReady()));
@@ -83,6 +84,27 @@ class FullBudgetTest {
         assertThat(outcomeOfCancel)
                 .as("no timer took the order while its renewal waited")
                 .isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aFollowerWhoseDiskFallsBehindHasNothingRefused() {
+        within(20, () -> cluster.isLive() && senders.stream().allMatch(sender -> sender.client.isReady()));
+        Machine follower = cluster.machines.stream()
+                .filter(machine -> machine.isFunds() && !machine.leads())
+                .findFirst()
+                .orElseThrow();
+        Runnable cure = Illness.SLOW_DISK.inflict(world, cluster, follower);
+        senders.forEach(Sender::flood);
+        world.runFor(Duration.ofSeconds(40));
+        assertThat(refusals).as(cluster::describe).isZero();
+
+        cure.run();
+        long end = cluster.logs.end(ServiceNames.funds(0));
+        assertThat(end).isGreaterThan(BUDGET_BYTES);
+        within(10, () -> new Copy(ServiceNames.funds(0), follower)
+                .status()
+                .filter(status -> status.settled() >= end)
+                .isPresent());
     }
 
     private static Blueprint blueprint(World world) {

@@ -5,6 +5,7 @@ import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A follower that finds a gap asks for a resend, which starts a new round.
  */
 final class FollowerFeed {
-    private static final long WINDOW_BYTES = 8 << 20;
+    private static final long MOST_WINDOW_BYTES = 8 << 20;
     private static final long RETRY_NANOS = 50_000_000;
 
     final int member;
@@ -26,6 +27,7 @@ final class FollowerFeed {
     private final ReplicatedLog log;
     private final Store<?> store;
     private final long termStart;
+    private final long windowBytes;
     private final Block fromDisk = new Block(0);
 
     private int generation;
@@ -51,6 +53,8 @@ final class FollowerFeed {
         member = peer.index();
         link = peer.link();
         termStart = log.log.end();
+        // What the follower has yet to write counts against its budget, and a slow disk must have no order refused.
+        windowBytes = Math.min(MOST_WINDOW_BYTES, group.host.tuning().get(Setting.DISK_BUDGET_BYTES) / 16);
         countedAt = nowNanos;
         heardAt = nowNanos;
         generation = -1;
@@ -108,7 +112,7 @@ final class FollowerFeed {
             restart(log.commitCursor());
             windowStart = next;
         }
-        Block block = next < log.log.end() && next - windowStart < WINDOW_BYTES ? nextBlock(nowNanos) : null;
+        Block block = next < log.log.end() && next - windowStart < windowBytes ? nextBlock(nowNanos) : null;
         // A follower that knows the leader's sync works out the commit itself.
         boolean news = sharedDurable > toldDurable || log.commit() > Math.max(toldCommit, toldDurable);
         if (block != null || news || nowNanos - sentAt >= group.heartbeatNanos()) {

@@ -65,6 +65,7 @@ public final class Host {
     private boolean lookingForMount;
     private int loads;
     private long diskBytes;
+    private long nextSnapshotBytes;
     private long snapshotStallNanos;
     private long untakenStallNanos;
     private boolean shortOfDisk;
@@ -175,25 +176,29 @@ public final class Host {
     }
 
     public DiskUse assessDisk(Disk disk) {
-        long nextSnapshotBytes = sources.values().stream()
-                .mapToLong(source -> source.store().newestSnapshotBytes())
-                .max()
-                .orElse(0);
+        measureDisk();
         long graceBytes = sources.values().stream()
                 .mapToLong(source -> source.store().retention.graceBytes())
                 .sum();
         DiskUse use = new DiskUse(
-                measureDisk(), graceBytes, nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
+                diskBytes, graceBytes, nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
         roomForRefusals = use.roomForRefusals();
         return use;
     }
 
     public long measureDisk() {
         diskBytes = 0;
+        nextSnapshotBytes = 0;
         for (Source source : sources.values()) {
             diskBytes += source.store().diskBytes();
+            nextSnapshotBytes = Math.max(nextSnapshotBytes, source.store().newestSnapshotBytes());
         }
         return diskBytes;
+    }
+
+    /** As last measured. */
+    boolean isPastItsShareOfDisk() {
+        return DiskUse.isPastItsShare(diskBytes, nextSnapshotBytes, tuning());
     }
 
     /** Whether a gateway takes this copy's entries as they are written. */

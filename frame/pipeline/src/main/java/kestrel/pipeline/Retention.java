@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import kestrel.log.Log;
-import kestrel.pipeline.health.DiskUse;
 
 /** How much of a log others still need: its consumers by their pins, and resuming clients for a while. */
 final class Retention {
@@ -86,7 +85,7 @@ final class Retention {
         if (ends.isEmpty() || nowNanos - ends.getLast().nanos() >= graceNanos / ENDS_PER_GRACE) {
             ends.add(new End(nowNanos, end));
         }
-        if (DiskUse.isPastItsShare(host.diskBytes(), host.tuning())) {
+        if (host.isPastItsShareOfDisk()) {
             graceFrom = ends.removeFirst().position();
         }
         while (!ends.isEmpty() && nowNanos - ends.getFirst().nanos() >= graceNanos) {

@@ -52,6 +52,24 @@ class RetentionTest {
     }
 
     @Test
+    void theGraceGivesWayToALargeSnapshotToo() {
+        Tape tape = rig.tape("a", Tape.GRACED);
+        tape.stateBytes = BUDGET_BYTES * 27 / 100;
+        Upstream stream = follow(Tape.GRACED);
+        for (int entry = 1; entry <= 400; entry++) {
+            tape.record(rangeClosed(entry, entry));
+            stream.pin(Tape.CONSUMER, tape.visible());
+            for (int millis = 0; millis < 50; millis++) {
+                rig.runMillis(1);
+                assertThat(tape.isShortOfDisk(rig.world.host("a").disk()))
+                        .as(tape.status()::toString)
+                        .isFalse();
+            }
+        }
+        assertThat(tape.status().start()).isPositive();
+    }
+
+    @Test
     void whatAnOwnerLearnsWithItsConsumersHoldsFromTheFirstTrim() {
         Tape tape = rig.tape("a", "tape");
         Upstream stream = follow("tape");

@@ -42,11 +42,21 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     private static final int HEAVY_FIELDS = 8;
 
     static final class Stateless implements StateMachine {
-        @Override
-        public void save(Encoder out) {}
+        private int ballastBytes;
 
         @Override
-        public void load(Decoder in) {}
+        public void save(Encoder out) {
+            for (int i = 0; i < ballastBytes; i += Long.BYTES) {
+                out.i64(0);
+            }
+        }
+
+        @Override
+        public void load(Decoder in) {
+            while (in.hasRemaining()) {
+                in.i64();
+            }
+        }
     }
 
     private final Mesh mesh;
@@ -62,6 +72,7 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     boolean lostLog;
     boolean snapshots = true;
+    int stateBytes;
 
     boolean knowsConsumers = true;
     long neededOnceKnown = Long.MAX_VALUE;
@@ -213,7 +224,9 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
             RecordTable table = memory.newTable(HEAVY_FIELDS);
             IntStream.rangeClosed(1, HEAVY_RECORDS).forEach(key -> table.insert(key, 0));
         }
-        return new Restored<>(new Stateless(), memory, header);
+        Stateless machine = new Stateless();
+        machine.ballastBytes = stateBytes;
+        return new Restored<>(machine, memory, header);
     }
 
     @Override

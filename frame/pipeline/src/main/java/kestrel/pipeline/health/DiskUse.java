@@ -13,8 +13,10 @@ public record DiskUse(
         long heldBytes, long graceBytes, long nextSnapshotBytes, long freeBytes, long capacityBytes, Tuning tuning) {
     public static final long AMPLE = Long.MAX_VALUE;
 
-    public static boolean isPastItsShare(long bytes, Tuning tuning) {
-        return bytes > tuning.get(Setting.DISK_BUDGET_BYTES) / 16 * 12;
+    /** Its share is three quarters of the budget, or less if its next snapshot needs more than the rest. */
+    public static boolean isPastItsShare(long bytes, long nextSnapshotBytes, Tuning tuning) {
+        long sixteenth = tuning.get(Setting.DISK_BUDGET_BYTES) / 16;
+        return bytes + Math.max(4 * sixteenth, nextSnapshotBytes) > 16 * sixteenth;
     }
 
     public boolean isDeviceLow() {
@@ -23,9 +25,7 @@ public record DiskUse(
 
     /** Whether no more orders may be added to its logs. */
     public boolean isShort() {
-        return isPastItsShare(heldBytes - graceBytes, tuning)
-                || heldBytes + nextSnapshotBytes > sixteenths(16)
-                || fillsDevice();
+        return isPastItsShare(heldBytes - graceBytes, nextSnapshotBytes, tuning) || fillsDevice();
     }
 
     /** {@link #AMPLE} until refusals have gone on for a while, and then what they may still take. The rest is for cancels. */

@@ -75,6 +75,11 @@ public final class Census {
         }
     }
 
+    private boolean isLive(String process, int service) {
+        Health health = present.get(process);
+        return health != null && health.liveServices().contains(service);
+    }
+
     boolean isWhole(int service, String process) {
         Health health = present.get(process);
         return health != null && health.wholeServices().contains(service);
@@ -207,7 +212,8 @@ public final class Census {
             heaps = memory.smallest(
                     spec.members(spec.process(host.mesh().self()).partition()),
                     venue.placement().twins(),
-                    venue.listing().partitions());
+                    venue.listing().partitions(),
+                    this::isLive);
         }
     }
 }

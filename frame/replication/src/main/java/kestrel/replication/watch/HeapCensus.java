@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.state.BookHolder;
@@ -42,7 +43,9 @@ public final class HeapCensus {
         latest.put(process, use.twins());
     }
 
-    Heaps smallest(List<String> members, List<List<String>> twins, int partitions) {
+    /** @param isLive whether a process is heard from, and has caught up on a service */
+    Heaps smallest(
+            List<String> members, List<List<String>> twins, int partitions, BiPredicate<String, Integer> isLive) {
         Set<String> matching = matching(twins);
         return new Heaps(
                 smallest(members, List.of()),
@@ -51,7 +54,7 @@ public final class HeapCensus {
                 partitions,
                 matching.stream()
                         .sorted()
-                        .map(process -> bookHolder(process, twins))
+                        .map(process -> bookHolder(process, twins, isLive))
                         .toList());
     }
 
@@ -86,14 +89,26 @@ public final class HeapCensus {
                         + Math.ceilDiv(needed, MIB) + "; give it more memory, or choose another process");
     }
 
-    private BookHolder bookHolder(String process, List<List<String>> twins) {
+    private BookHolder bookHolder(String process, List<List<String>> twins, BiPredicate<String, Integer> isLive) {
         Map<Integer, BookUse> held = new TreeMap<>();
         for (int shard = 0; shard < twins.size() - 2; shard++) {
             if (twins.get(shard).contains(process)) {
-                held.put(shard, new BookUse(places.getOrDefault(shard, BookPlaces.NONE), taken(process, shard)));
+                BookPlaces taken = taken(witness(process, shard, twins.get(shard), isLive), shard);
+                held.put(shard, new BookUse(places.getOrDefault(shard, BookPlaces.NONE), taken));
             }
         }
         return new BookHolder(smallest(List.of(process), twins.getLast()), held);
+    }
+
+    /** A twin that is away or behind will come to hold what a live one does, whatever it last said. */
+    private static String witness(
+            String process, int shard, List<String> holders, BiPredicate<String, Integer> isLive) {
+        return isLive.test(process, shard)
+                ? process
+                : holders.stream()
+                        .filter(holder -> isLive.test(holder, shard))
+                        .findFirst()
+                        .orElse(process);
     }
 
     private BookPlaces taken(String process, int shard) {

@@ -59,10 +59,29 @@ class HeapCensusTest {
         report("matching-2", 3000, twin(QUIET_SHARD, 1024));
 
         assertThat(census.shortfall(apart, DEEP_SHARD, "matching-2")).isPresent();
-        assertThat(census.smallest(List.of(), apart, 1).bookHolders())
+        assertThat(census.smallest(List.of(), apart, 1, (_, _) -> true).bookHolders())
                 .contains(
                         new BookHolder(3000 * MIB, Map.of(DEEP_SHARD, places(2048))),
                         new BookHolder(3000 * MIB, Map.of(QUIET_SHARD, places(1024))));
+    }
+
+    @Test
+    void aTwinThatIsNotLiveIsTakenToHoldWhatTheLiveOneDoes() {
+        report("matching-0", 3000, twin(DEEP_SHARD, 512));
+        report("matching-1", 3000, twin(DEEP_SHARD, 2));
+
+        assertThat(takenOnDeepShard(List.of("matching-1"))).containsExactly(2048L, 2048L);
+        assertThat(takenOnDeepShard(MATCHING)).containsExactly(512 * 1024L, 2048L);
+        assertThat(takenOnDeepShard(List.of())).isEqualTo(takenOnDeepShard(MATCHING));
+    }
+
+    private List<Long> takenOnDeepShard(List<String> live) {
+        return census.smallest(List.of(), TWINS, 2, (process, _) -> live.contains(process)).bookHolders().stream()
+                .map(holder -> holder.places()
+                        .getOrDefault(DEEP_SHARD, BookUse.NONE)
+                        .taken()
+                        .orders())
+                .toList();
     }
 
     private void report(String process, long heapMib, MemoryUse.Twin... twins) {

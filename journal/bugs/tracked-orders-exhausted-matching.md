@@ -16,7 +16,7 @@ how many are taken, and a shard that has none free counts as growing for every p
 Another model tester then found that with a small matching heap one key's tracked orders reached this room before the key reached its share of any table, and shut the other keys out.
 So a key now also has its share of the room, in bytes (`CapacityTest.oneKeysTrackedOrdersLeaveOthersRoomInAMatchingProcess`).
 A third found that this first held the orders of all processes against the room of one. Each process now counts only its own shards' (`ordersInOneMatchingProcessTakeNoneOfAnothersRoom`).
-What a key has been charged for in one still counts against its share of another.
+So does [a key's share](keys-share-of-one-process-counted-in-another.md).
 
 **Cost.** A process holds fewer such orders: 17 million in the default heap, where it was promised 39. Each counts for both tables, also if it uses one. The report of memory between processes has three more fields, and is sent again as a book grows or shrinks.
 

@@ -245,6 +245,7 @@ public final class FundsState {
                 if (orders.inUse(order)) {
                     orderCounts[pairOf(order).shard()]++;
                     noteCounts[pairOf(order).shard()] += orders.hasNote(order) ? 1 : 0;
+                    shares.recount(order, pairOf(order).shard(), orders.hasNote(order));
                 }
             }
         }
@@ -319,7 +320,7 @@ public final class FundsState {
     }
 
     void charge(int order, long keyTag) {
-        shares.charge(order, keyTag, orders.hasNote(order));
+        shares.charge(order, keyTag, pairOf(order).shard(), orders.hasNote(order));
     }
 
     public OpenOrder describe(int order) {
@@ -402,7 +403,7 @@ public final class FundsState {
     void end(int order, long released) {
         boolean noted = orders.hasNote(order);
         release(order, released);
-        shares.onEnded(order, noted);
+        shares.onEnded(order, pairOf(order).shard(), noted);
         if (noted) {
             notes.remove(noteOf(order));
             noteCounts[pairOf(order).shard()]--;

@@ -6,6 +6,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Keeps one key from filling the table of orders, that of their notes, or the matching processes' room. The first half of each is open to all, and
@@ -25,6 +26,9 @@ final class OrderShares {
     private final RecordTable keys;
     /** For each order's slot, that of the key to which it is charged. */
     private final LongArray owners;
+
+    /** What is charged to each key on each shard. No snapshot holds it, so a load must {@link #recount}. */
+    private final Long2LongHashMap shardBytes = new Long2LongHashMap(0);
 
     private int keyCount = LEAST_KEYS;
 
@@ -49,28 +53,62 @@ final class OrderShares {
         return !isCounted(size, limit) || allows(held(keyTag, NOTES), size, limit);
     }
 
-    /** Of a matching process, where orders and notes share one room. */
-    boolean allowsBytes(long keyTag, long bytes, long limit) {
-        return !isCounted(bytes, limit)
-                || allows(BookRoom.bytes(held(keyTag, ORDERS), held(keyTag, NOTES)), bytes, limit);
+    /** Of the matching process with these shards, where orders and notes share one room. */
+    boolean allowsBytes(long keyTag, int[] shards, long bytes, long limit) {
+        if (!isCounted(bytes, limit)) {
+            return true;
+        }
+        int key = keys.find(keyTag, 0);
+        long held = 0;
+        for (int shard : shards) {
+            held += shardBytes.get(onShard(key, shard));
+        }
+        return allows(held, bytes, limit);
     }
 
-    void charge(int order, long keyTag, boolean noted) {
+    void charge(int order, long keyTag, int shard, boolean noted) {
         int key = keys.findOrInsert(keyTag, 0);
         keys.add(key, ORDERS, 1);
         keys.add(key, NOTES, noted ? 1 : 0);
         owners.set(order, key);
+        addBytes(key, shard, noted, 1);
     }
 
-    void onEnded(int order, boolean noted) {
-        int key = keys.size() == 0 ? NONE : (int) owners.get(order);
+    void recount(int order, int shard, boolean noted) {
+        int key = ownerOf(order);
         if (key != NONE) {
+            addBytes(key, shard, noted, 1);
+        }
+    }
+
+    void onEnded(int order, int shard, boolean noted) {
+        int key = ownerOf(order);
+        if (key != NONE) {
+            addBytes(key, shard, noted, -1);
             owners.set(order, NONE);
             keys.add(key, NOTES, noted ? -1 : 0);
             if (keys.add(key, ORDERS, -1) == 0) {
                 keys.remove(key);
             }
         }
+    }
+
+    private int ownerOf(int order) {
+        return keys.size() == 0 ? NONE : (int) owners.get(order);
+    }
+
+    private void addBytes(int key, int shard, boolean noted, int orders) {
+        long at = onShard(key, shard);
+        long bytes = shardBytes.get(at) + orders * BookRoom.bytes(1, noted ? 1 : 0);
+        if (bytes == 0) {
+            shardBytes.remove(at);
+        } else {
+            shardBytes.put(at, bytes);
+        }
+    }
+
+    private static long onShard(int key, int shard) {
+        return (long) key << Integer.SIZE | shard;
     }
 
     private long held(long keyTag, int field) {

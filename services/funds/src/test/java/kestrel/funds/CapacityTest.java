@@ -225,6 +225,41 @@ class CapacityTest extends Story {
         assertThat(openIds()).hasSize(40);
     }
 
+    @Test
+    void aKeysOrdersInOneMatchingProcessTakeNoneOfItsShareOfAnother() {
+        long heap = 2 * 16 * 328;
+        List<BookHolder> apart =
+                List.of(new BookHolder(heap, Map.of(0, BookUse.NONE)), new BookHolder(heap, Map.of(1, BookUse.NONE)));
+        group.heaps = new Heaps(GIB, heap, GIB, 1, apart);
+        venue.run();
+        RequestOptions label = RequestOptions.NONE.withLabel("q");
+        for (int id = 1; id <= 16; id++) {
+            answers(buy(id, BTC_USD, 1, 1).with(label));
+        }
+        assertThat(openIds()).hasSize(14);
+        for (int key = 1; key <= 2; key++) {
+            FakeClient other = FakeClient.attached(venue, 0, new Key("k" + key, "", Key.Access.TRADE, ANN, ANN), 1);
+            for (int id = 0; id < 7; id++) {
+                other.send(buy(100 * key + id, ETH_USD, 1, 1).with(label));
+            }
+            venue.run();
+        }
+        assertThat(openIds()).hasSize(28);
+        // The second successor has loaded a snapshot.
+        failOver();
+        failOver();
+
+        assertThat(answers(buy(20, BTC_USD, 1, 1).with(label))).containsExactly("at_capacity");
+        assertThat(answers(buy(21, ETH_USD, 1, 1).with(label))).containsExactly("locked 1");
+        for (int id = 9; id <= 14; id++) {
+            answers(cancel(30 + id, BTC_USD, id));
+        }
+        for (int id = 51; id <= 58; id++) {
+            answers(buy(id, BTC_USD, 1, 1).with(label));
+        }
+        assertThat(openIds()).hasSize(29);
+    }
+
     private static BookUse emptied(long orders, long notes) {
         return new BookUse(new BookPlaces(orders, notes), BookPlaces.NONE);
     }

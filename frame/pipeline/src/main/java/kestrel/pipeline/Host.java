@@ -180,8 +180,8 @@ public final class Host {
         long graceBytes = sources.values().stream()
                 .mapToLong(source -> source.store().retention.graceBytes())
                 .sum();
-        DiskUse use = new DiskUse(
-                diskBytes, graceBytes, nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
+        DiskUse use =
+                new DiskUse(diskBytes, graceBytes, nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
         roomForRefusals = use.roomForRefusals();
         return use;
     }

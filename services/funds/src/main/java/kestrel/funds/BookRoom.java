@@ -80,7 +80,8 @@ final class BookRoom {
     boolean allowsKey(int shard, long keyTag, FundsState state) {
         return !mayBeCounted(state)
                 || holdersOf(shard)
-                        .allMatch(part -> state.shares.allowsBytes(keyTag, part.shards, part.openBytes(state), part.mostBytes));
+                        .allMatch(part ->
+                                state.shares.allowsBytes(keyTag, part.shards, part.openBytes(state), part.mostBytes));
     }
 
     private boolean mayBeCounted(FundsState state) {

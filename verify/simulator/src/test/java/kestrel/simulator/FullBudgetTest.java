@@ -101,10 +101,12 @@ class FullBudgetTest {
         cure.run();
         long end = cluster.logs.end(ServiceNames.funds(0));
         assertThat(end).isGreaterThan(BUDGET_BYTES);
-        within(10, () -> new Copy(ServiceNames.funds(0), follower)
-                .status()
-                .filter(status -> status.settled() >= end)
-                .isPresent());
+        within(
+                10,
+                () -> new Copy(ServiceNames.funds(0), follower)
+                        .status()
+                        .filter(status -> status.settled() >= end)
+                        .isPresent());
     }
 
     private static Blueprint blueprint(World world) {

@@ -50,6 +50,8 @@ for that key, and a few ordinary clients left it. A key's copies have fixed pric
 
 On 4-core machines the planned warm-up ends early, so a member's [first time as leader](failover.md#the-runs) can take over 2 s to clear a backlog.
 
+A funds follower that catches up on more log than its budget can take it faster than it trims. With a budget of 8 MiB, orders were then [refused for up to a second](bugs/slow-follower-filled-a-small-budget.md).
+
 ## Explained, and not bugs
 
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.

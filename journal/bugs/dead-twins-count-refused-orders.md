@@ -2,8 +2,8 @@
 
 **Found by** a model, by reading.
 
-**How it showed.** With two partitions and a matching process whose room was all made into places, one twin was killed while a book was full. The book was then emptied, and orders that could rest on it were still
-refused as `at_capacity`.
+**How it showed.** On real processes with two partitions, a matching process was filled, restarted with a heap of 150 MiB in place of 160, and killed. The books were then emptied, and an order that could rest was still
+refused as `at_capacity`. With the heap unchanged it did not show: counts are rounded down, so the places must exceed the room.
 
 **Cause.** With several partitions, funds learns from each twin [how many places are taken](tracked-orders-exhausted-matching.md). It kept a twin's last count until that twin returned or was replaced.
 

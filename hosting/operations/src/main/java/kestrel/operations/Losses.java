@@ -134,7 +134,7 @@ public final class Losses {
         try {
             return operation.describe(markets.listing());
         } catch (IndexOutOfBoundsException _) {
-            // It names a pair or an asset whose listing is itself lost.
+            // It names a pair or an asset whose listing no log holds.
             return operation.toString();
         }
     }
@@ -211,7 +211,7 @@ public final class Losses {
         row.put(Column.QUANTITY, quantity(pair, lots));
     }
 
-    /** A pair whose listing is itself lost has no name, and its amounts are given in ticks and lots. */
+    /** A pair whose listing no log holds has no name, and its amounts are given in ticks and lots. */
     private boolean isListed(int pair) {
         return pair < markets.listing().pairs().size();
     }

@@ -36,6 +36,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.Listing;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
@@ -95,7 +96,6 @@ public final class Salvage {
         survey = site.survey();
         wiring = survey.wiring();
         derived = new DerivedLogs(site, survey);
-        losses = new Losses(survey.listing());
         try {
             for (int partition = 0; partition < survey.listing().partitions(); partition++) {
                 prefixes.add(examine(partition));
@@ -112,6 +112,7 @@ public final class Salvage {
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::compare);
             compareLedger();
             IntStream.range(0, prefixes.size()).forEach(this::compareFeedback);
+            losses = new Losses(fullListing());
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::listLane);
             listLedger();
             IntStream.range(0, prefixes.size()).forEach(this::listFunds);
@@ -322,6 +323,25 @@ public final class Salvage {
             }
         }
         return false;
+    }
+
+    /**
+     * The survivor's listing may lack assets and pairs that the lost rows name. Their ids follow from their order, and each of
+     * these sources goes on without a gap from what is known before it. A tail past the cut may never have committed.
+     */
+    private Listing fullListing() {
+        LaterListings later = new LaterListings(survey.listing());
+        if (cut != Long.MAX_VALUE) {
+            for (Prefix.Held held : prefixes.getFirst().tail()) {
+                Decoder slice = new Decoder().wrap(held.payload());
+                if (held.stamp() <= cut && BatchReader.narrow(slice, wiring.shards())) {
+                    later.addSlice(slice);
+                }
+            }
+            derived.readLedger(cut, (stamp, entry, _) -> later.addSettled(stamp, entry));
+            derived.readLane(wiring.shards(), (_, entry, _) -> later.addSlice(entry));
+        }
+        return later.listing();
     }
 
     private void listLane(int lane) {

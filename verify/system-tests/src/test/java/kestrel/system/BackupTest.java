@@ -157,6 +157,33 @@ class BackupTest {
     }
 
     @Test
+    void aForcedRecoveryListsAmountsInAnAssetAndAPairWhoseListingIsLost() throws IOException {
+        Path gold = Files.writeString(files.resolve("gold.csv"), "account,asset,amount\n1,GOLD,2.5\n");
+        Path offer = Files.writeString(files.resolve("offer.csv"), """
+                time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id
+                0,1,new,1,GOLD-USD,sell,limit,gtc,2400,1.5,
+                """);
+        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+            cluster.upAndFund();
+            cluster.succeed("ready-to-stop", "funds-2");
+            cluster.handle.processes().stop(List.of("funds-2"));
+            cluster.succeed("asset add", "SILVER");
+            cluster.succeed("asset add", "GOLD");
+            cluster.succeed(
+                    "pair add", "GOLD-USD", "--base=GOLD", "--quote=USD", "--tick-size=0.05", "--lot-size=0.01");
+            cluster.succeed("deposit", "--batch=gold", "--file=" + gold);
+            cluster.succeed("send", "--file=" + offer);
+            cluster.succeed("trades");
+            loseDisks(cluster, List.of("funds-0", "funds-1"));
+
+            assertThat(forceRecover(cluster))
+                    .anyMatch(row -> row.matches("transfer,.*,GOLD,2.5,deposit,.*"))
+                    .anyMatch(row -> row.matches("request,.*,GOLD-USD,,2400,1.5,.*"))
+                    .anyMatch(row -> row.contains("list pair GOLD-USD: tick 0.05, lot 0.01"));
+        }
+    }
+
+    @Test
     void aForcedRecoveryTakesMembersThatKeptOnlyTheirSnapshotsForLost() {
         List<String> lost = List.of("funds-0", "funds-1");
         try (TestCluster cluster =

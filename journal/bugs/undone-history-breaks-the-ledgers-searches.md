@@ -2,7 +2,7 @@
 
 Found by a model tester that had not written the code, on real processes.
 
-**How it showed.** Release 0.4.0 restored a venue onto its old archive storage, and it was upgraded. `trades`, `statement`, `operations`, `history` and `reverse` then failed with `the log cannot be read`, although both twins' logs were whole.
+**How it showed.** Release 0.4.0 restored a venue onto its old archive storage, and it was upgraded. `trades`, `statement`, `operations`, `history` and `reverse` then failed with `the log cannot be read`, although both twins' logs were whole. Once a search ended both twins.
 No false row was seen, but nothing kept an undone trade or an old index's sums out of an answer.
 
 **Cause.** An index file is taken if the ledger has its last entry. The log had no entry at that position, so the reader went to the archive, as it does for damage. There it found the undone history's entry.

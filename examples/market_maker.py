@@ -75,15 +75,20 @@ class Maker:
         return False
 
     async def trade(self, socket):
+        # No quote goes out before the timer that would cancel it is set.
+        guarded = False
         async for text in socket:
             message = json.loads(text)
             if message["type"] in ("error", "closing") and message["status"] not in (408, 503, 504):
                 sys.exit(message["message"])
             renew = [await self.handle(report) for report in message.get("reports", [])]
             self.cursor = message.get("cursor", self.cursor)
-            if message["type"] == "ready":
-                await socket.send(json.dumps(self.operation("cancel_on_disconnect", timeout_ms=2000)))
-            if message["type"] == "ready" or any(renew):
+            timer = message["type"] if message.get("id") == "timer" else None
+            if message["type"] == "ready" or timer == "error":
+                await asyncio.sleep(0.1 if timer else 0)
+                await socket.send(json.dumps(self.operation("cancel_on_disconnect", id="timer", timeout_ms=2000)))
+            elif timer == "reply" or (guarded and any(renew)):
+                guarded = True
                 await socket.send(self.requote())
 
     async def run(self, key):

@@ -37,6 +37,37 @@ class HttpManualTest {
     }
 
     @Test
+    void theMarketMakerQuotesOnlyOnceItsTimerIsSet() throws IOException, InterruptedException {
+        Process python = new ProcessBuilder("/usr/bin/python3", "-B", "-c", """
+                        import argparse, asyncio, json
+                        from market_maker import Maker
+
+                        class Venue:
+                            sent = None
+
+                            async def send(self, text):
+                                self.sent = json.loads(text)
+                                print("quotes" if isinstance(self.sent, list) else self.sent["op"])
+
+                            async def __aiter__(self):
+                                yield json.dumps({"type": "ready"})
+                                for answer in {"type": "error", "status": 503}, {"type": "reply"}:
+                                    print(answer["type"])
+                                    yield json.dumps(answer | {"id": dict(self.sent).get("id")})
+
+                        terms = argparse.Namespace(account=1, pair="BTC-USD", price=100, edge=5, quantity=1)
+                        asyncio.run(Maker(terms).trade(Venue()))
+                        """)
+                .directory(ROOT.resolve("examples").toFile())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(python.inputReader().lines())
+                .containsExactly("cancel_on_disconnect", "error", "cancel_on_disconnect", "reply", "quotes");
+        assertThat(python.waitFor()).isZero();
+    }
+
+    @Test
     void aNewcomerReachesTheFirstTradeThatTheManualShows(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws IOException, InterruptedException {
         follow("first-trade.md", folder, "venue");

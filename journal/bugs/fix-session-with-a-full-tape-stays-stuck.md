@@ -15,4 +15,6 @@ With eight drop copies, 15,000 orders were enough for five of them.
 
 By reading, a tape goes with its key, or once it has been unused for a day and its room is needed.
 
+**Cost.** None so far, as nothing has changed.
+
 **Case.** `verify/known-issues/cases/fix-session-with-a-full-tape-stays-stuck.py`.

@@ -50,6 +50,7 @@ final class FixClient implements DoorClient {
     private final String name;
     private final Wire wire = new Wire();
     private final OpenRequests requests;
+    private final LateRejects lateRejects;
     private final FixReports reports;
     private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
     private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
@@ -73,7 +74,8 @@ final class FixClient implements DoorClient {
         addresses = entrance.addresses(Endpoints::fix);
         name = "bench-" + seat.number();
         requests = new OpenRequests(seat.listener(), _ -> {});
-        reports = new FixReports(entrance.markets, requests::tell);
+        lateRejects = new LateRejects(requests::tell);
+        reports = new FixReports(entrance.markets, lateRejects::tell);
         ticker = seat.loop().netty().scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -188,6 +190,9 @@ final class FixClient implements DoorClient {
             loggedOn = true;
             logons++;
             state = "logged on";
+            unanswered.stream()
+                    .filter(sent -> !sent.open.answered && sent.open.request.action != Action.NEW)
+                    .forEach(sent -> lateRejects.await(sent.open.request));
             whenReady.complete(true);
             syncs.keySet().forEach(this::testRequest);
         } else if (type == FIX44MsgTypes.ResendRequest) {
@@ -223,10 +228,26 @@ final class FixClient implements DoorClient {
                     sync.complete(true);
                 }
             }
-            case FIX44MsgTypes.Reject, FIX44MsgTypes.BusinessMessageReject ->
-                throw new IllegalStateException(name + " got a reject: " + message.text(FIX44Tags.Text, ""));
+            case FIX44MsgTypes.BusinessMessageReject ->
+                reports.readDenialOf(changeThatIsDenied(message), tag -> message.has(tag) ? message.value(tag) : null);
+            case FIX44MsgTypes.Reject -> throw unexpected(message);
             default -> {}
         }
+    }
+
+    /** Only a cancel or replace may be answered so, when its order's status cannot be had. */
+    private Request changeThatIsDenied(Fields reject) {
+        long seq = reject.number(FIX44Tags.RefSeqNum, 0, Long.MAX_VALUE);
+        return unanswered.stream()
+                .filter(sent -> sent.seq == seq && sent.open.request.action != Action.NEW)
+                .findFirst()
+                .orElseThrow(() -> unexpected(reject))
+                .open
+                .request;
+    }
+
+    private IllegalStateException unexpected(Fields reject) {
+        return new IllegalStateException(name + " got a reject: " + reject.text(FIX44Tags.Text, ""));
     }
 
     private void onLogout(String why) {

@@ -13,6 +13,7 @@ import kestrel.client.Report;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
+import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public final class FixReports {
         pair = markets.pair(get(FIX44Tags.Symbol).toString()).id();
         char execType = get(FIX44Tags.ExecType).charAt(0);
         if (execType == '8') {
-            deny();
+            deny(number(FIX44Tags.ClOrdID));
             return;
         }
         CharSequence execId = get(FIX44Tags.ExecID);
@@ -80,6 +81,14 @@ public final class FixReports {
         }
     }
 
+    /** Takes a BusinessMessageReject, which has neither the request's account nor its pair. */
+    void readDenialOf(Request request, IntFunction<@Nullable CharSequence> fields) {
+        message = fields;
+        account = request.account;
+        pair = request.pair;
+        deny(request.clientOrderId);
+    }
+
     private boolean fill(long order, Side side) {
         Report fill = event(Event.FILL, order, side);
         fill.price = markets.ticks(pair, get(FIX44Tags.LastPx));
@@ -106,7 +115,7 @@ public final class FixReports {
     private void readCancelReject() {
         pair = markets.pair(detail("symbol=")).id();
         if (detail("pair_seq=").isEmpty()) {
-            deny();
+            deny(number(FIX44Tags.ClOrdID));
             return;
         }
         pairSeq = Long.parseLong(detail("pair_seq="));
@@ -115,14 +124,14 @@ public final class FixReports {
     }
 
     private void accept(int lockedAsset) {
-        Report accepted = answer(Event.ACCEPTED);
+        Report accepted = answer(Event.ACCEPTED, number(FIX44Tags.ClOrdID));
         accepted.locked = units(lockedAsset, detail("locked="));
         listener.accept(accepted);
     }
 
-    private void deny() {
+    private void deny(long id) {
         Reason reason = Reason.valueOf(word());
-        Report denial = answer(reason.retryable() ? Event.REFUSED : Event.REJECTED);
+        Report denial = answer(reason.retryable() ? Event.REFUSED : Event.REJECTED, id);
         denial.reason = reason;
         listener.accept(denial);
     }
@@ -133,8 +142,8 @@ public final class FixReports {
         listener.accept(done);
     }
 
-    private Report answer(Event event) {
-        Report answer = event(event, number(FIX44Tags.ClOrdID), null);
+    private Report answer(Event event, long id) {
+        Report answer = event(event, id, null);
         answer.pairSeq = 0;
         return answer;
     }

@@ -7,7 +7,7 @@ A held stop then ended a later timer, so a dead firm's order stayed open. A held
 
 **Cause.** Funds knew only the token of a timer's last start or stop. Even that chose just the answer, and the call was still applied.
 
-**Fix.** The leader remembers for 2 minutes the calls that it has taken (`TimerCopies`). A copy that would undo a later call gets its first answer, and changes nothing.
+**Fix.** The leader remembers for 2 minutes the calls that it has taken (`TimerCopies`). A copy that would undo a later call [fails](copy-of-a-timers-call-is-told-that-it-acted.md), and changes nothing.
 
 **Still open.** A copy that is the first call after a firing starts the timer, and is told of the firing. Funds cannot tell a held copy from that of a firm which has had no answer yet, and which needs both.
 
@@ -19,6 +19,6 @@ A held stop then ended a later timer, so a dead firm's order stayed open. A held
 
 A new leader remembers nothing, and a busy one at least the last 65,536 calls. Logging them would put every renewal in the log.
 
-**Cost.** A few MiB in a busy leader. A `reference` that is used again within 2 minutes, with the same timer and timeout, may now have no effect.
+**Cost.** A few MiB in a busy leader. A `reference` that is used again within 2 minutes, with the same timer and timeout, may now get 503.
 
 **Tests.** `TimerAnswerTest.aLateCopyOfAStopLeavesALaterTimerRunning` and `aLateCopyOfAStartOrRenewalLeavesAStoppedTimerStopped`. The case `late-copy-of-cancel-after-hides-a-fired-timer` is expected to fail.

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds up the ledger's fills under the id of a reversed trade's order, from the newest back to that trade. */
 final class FillCount {
-    /** Each page counts towards the key's rate. */
-    private static final int MAX_PAGES = 32;
-
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     /**
@@ -28,15 +25,16 @@ final class FillCount {
     private final Consumer<@Nullable Lots> sequel;
     private long since;
     private long before;
-    private int pages;
+    private int rowsLeft;
     private boolean hasTrade;
     private boolean isAbandoned;
 
     /** The sequel gets null if the ledger cannot tell. */
-    FillCount(VenueSession venue, Report reversal, Consumer<@Nullable Lots> sequel) {
+    FillCount(VenueSession venue, Report reversal, int mostRows, Consumer<@Nullable Lots> sequel) {
         this.venue = venue;
         this.reversal = reversal;
         this.sequel = sequel;
+        rowsLeft = mostRows;
     }
 
     void start() {
@@ -51,7 +49,7 @@ final class FillCount {
         if (isAbandoned) {
             return;
         }
-        var call = venue.client().fills(reversal.account, AccountCall.ReadFills.MAX_ROWS, from);
+        var call = venue.client().fills(reversal.account, Math.min(rowsLeft, AccountCall.ReadFills.MAX_ROWS), from);
         venue.then(Answer.ofRead(call), answer -> {
             if (isAbandoned) {
                 return;
@@ -79,9 +77,10 @@ final class FillCount {
             }
         }
         FillsMark next = page.next();
+        rowsLeft -= page.rows().size();
         if (hasTrade) {
             sequel.accept(new Lots(since, next == null ? before : Long.MAX_VALUE));
-        } else if (next != null && ++pages < MAX_PAGES) {
+        } else if (next != null && rowsLeft > 0) {
             read(next);
         } else {
             sequel.accept(null);

@@ -25,6 +25,11 @@ final class Reversals {
     /** For funds' and the ledger's word on an order. The session's other reports wait that long too. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    private static final int MAX_FILLS = 32_000;
+
+    /** The key pays one call for 64 fills, so this takes a sixteenth of its calls for one second. */
+    private static final int FILLS_FOR_EACH_CALL_A_SECOND = 4;
+
     private final VenueSession venue;
     private final SessionContext context;
     private final MessageStore store;
@@ -133,7 +138,8 @@ final class Reversals {
 
     private void askLedger(Inquiry inquiry, ReversedOrder.Candidate candidate) {
         ReversedOrder order = inquiry.order;
-        inquiry.count = new FillCount(venue, order.reversal, lots -> {
+        long affordable = context.rate() == 0 ? MAX_FILLS : (long) context.rate() * FILLS_FOR_EACH_CALL_A_SECOND;
+        inquiry.count = new FillCount(venue, order.reversal, (int) Math.min(MAX_FILLS, affordable), lots -> {
             inquiry.count = null;
             if (lots == null) {
                 giveUp(inquiry);

@@ -333,6 +333,11 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     @Override
+    public int rate() {
+        return logon.login().key().allowance().requestsPerSecond();
+    }
+
+    @Override
     public long tapePass() {
         return thread.directory().venue().digestOfKeys();
     }

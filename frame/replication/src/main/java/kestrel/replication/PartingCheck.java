@@ -34,6 +34,10 @@ final class PartingCheck {
         try {
             // Sizes come first, since they show a missing file long before reading would.
             Segments files = archive.list();
+            // This member has missed entries, and perhaps later backups, for which the others have dropped the first files.
+            if (files.starts().floor(from) == null && files.fileEnd(Long.MAX_VALUE) > end) {
+                return true;
+            }
             for (long at = from; at < end && host.platform().nanos() < deadlineNanos; ) {
                 long next =
                         Math.min(end, Objects.requireNonNullElse(files.starts().higher(at), end));

@@ -130,6 +130,18 @@ class LogShipperTest {
                 .isEqualTo(logHasIt);
     }
 
+    @Test
+    void aMemberThatHasMissedBackupsFindsNoGapWhereTheOthersHaveDroppedFiles() {
+        Trio trio = new Trio();
+        SimDisk storage = trio.host("a").disk("archive");
+        Shipping shipping = ship(trio, storage);
+        String first = storage.files("funds-0").getFirst();
+        storage.rename(first, first.replace("0000.segment", "1000.segment"));
+        trio.host("a").disk().flipBit(shipping.log().segments().path(0), Segments.HEADER_BYTES + 5, 0);
+
+        assertThat(isUnfinished(trio, shipping)).isFalse();
+    }
+
     private static boolean isUnfinished(Trio trio, Shipping shipping) {
         trio.host("a")
                 .post(() ->

@@ -130,7 +130,7 @@ class TimerAnswerTest extends Story {
         set(200, 11);
         set(0, 12);
         set(200, 13);
-        assertThat(set(0, 12)).isEqualTo(RUNNING);
+        assertThat(set(0, 12)).isEqualTo(STALE);
         passMillis(1000);
         assertThat(openIds()).isEmpty();
     }
@@ -141,7 +141,7 @@ class TimerAnswerTest extends Story {
         set(200, 11);
         set(200, 12);
         set(0, 13);
-        assertThat(List.of(set(200, 11), set(200, 12))).containsExactly(NOT_RUNNING, RUNNING);
+        assertThat(List.of(set(200, 11), set(200, 12))).containsExactly(STALE, STALE);
         passMillis(1000);
         assertThat(openIds()).containsExactly(1L);
 
@@ -149,6 +149,14 @@ class TimerAnswerTest extends Story {
         set(200, 11);
         passMillis(1000);
         assertThat(openIds()).as("the token is free again").isEmpty();
+    }
+
+    @Test
+    void aLateCopyThatChangesNothingGetsItsFirstAnswer() {
+        set(200, 11);
+        set(0, 12);
+        set(200, 13);
+        assertThat(set(200, 11)).isEqualTo(NOT_RUNNING);
     }
 
     @Test

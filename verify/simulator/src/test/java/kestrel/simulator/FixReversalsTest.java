@@ -69,16 +69,22 @@ class FixReversalsTest extends FixScene {
         if (isAnother) {
             bidAndSell(plain(1), 1);
         }
-        fromDesk(plain(5000));
-        for (long first = 1; first <= 2500; first += 100) {
-            fromDesk(LongStream.range(first, first + 100)
-                    .mapToObj(id -> new Request().limit(20, id, 0, Side.SELL, TimeInForce.IOC, 10, 1))
-                    .toArray(Request[]::new));
-        }
+        halfFillInManyTrades();
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
 
         reverse(1);
         copy.expectOnly(isAnother ? ENDED : "150=H|39=1|14=2500|151=2500|58=reversed");
+    }
+
+    @Test
+    void theSearchLeavesASlowKeyItsRate() {
+        halfFillInManyTrades();
+        ScriptedFirm copy = limited(dropCopy(), 20).logOn(0, "|9002=1");
+        run(2000);
+
+        reverse(1);
+        reverse(2500);
+        copy.expectOnly("150=H|39=B|58=reversed order=unknown", "150=H|39=1|14=2500|151=2500|58=reversed");
     }
 
     /** A gateway searches the ledger for only two of a key's calls at once. */
@@ -113,6 +119,15 @@ class FixReversalsTest extends FixScene {
 
     private static Request plain(long quantity) {
         return new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 10, quantity);
+    }
+
+    private void halfFillInManyTrades() {
+        fromDesk(plain(5000));
+        for (long first = 1; first <= 2500; first += 100) {
+            fromDesk(LongStream.range(first, first + 100)
+                    .mapToObj(id -> new Request().limit(20, id, 0, Side.SELL, TimeInForce.IOC, 10, 1))
+                    .toArray(Request[]::new));
+        }
     }
 
     private void bidAndSell(Request bid, long lots) {

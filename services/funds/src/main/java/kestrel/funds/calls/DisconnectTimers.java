@@ -118,12 +118,10 @@ public final class DisconnectTimers {
             return new AccountReply.TimerSet(call.callId(), false);
         }
         long askedNanos = clock.now() - 1000L * Math.clamp(call.ageMicros(), 0, Integer.MAX_VALUE);
-        if (changes && order.isOvertaken(keyTag, call.name(), call.account(), askedNanos)) {
+        Boolean firstAnswer = copies.firstAnswerTo(keyTag, call, clock.now());
+        // A copy that would undo a later call fails, since its first answer would say that the timer is as it asks.
+        if (changes && (firstAnswer != null || order.isOvertaken(keyTag, call.name(), call.account(), askedNanos))) {
             return new Reply.Failed(call.callId(), Reason.STALE);
-        }
-        Reply firstAnswer = changes ? copies.answerTo(keyTag, call, clock.now()) : null;
-        if (firstAnswer != null) {
-            return firstAnswer;
         }
         if (changes && state.isPaused()) {
             return new Reply.Failed(call.callId(), Reason.SHARD_RECOVERING);
@@ -140,7 +138,7 @@ public final class DisconnectTimers {
                 && !changes
                 && untoldStarts.containsKey(timer)
                 && untoldStarts.get(timer) >= context.committedStamp();
-        boolean answer = answers.wasRunning(keyTag, call, wasRunning && !mayBeCopy);
+        boolean answer = firstAnswer != null ? firstAnswer : answers.wasRunning(keyTag, call, wasRunning && !mayBeCopy);
         if (changes && timer != NONE) {
             stop(timer);
         }

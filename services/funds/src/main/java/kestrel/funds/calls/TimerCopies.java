@@ -1,8 +1,6 @@
 package kestrel.funds.calls;
 
 import kestrel.protocol.funds.AccountCall;
-import kestrel.protocol.funds.AccountReply;
-import kestrel.protocol.funds.Reply;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -24,16 +22,16 @@ final class TimerCopies {
     /** The timers that have had no call since they fired. A copy starts those again, as its sender may have had no answer yet. */
     private final LongHashSet fired = new LongHashSet();
 
-    /** For a call that would change its timer: the answer that it has had, if it would undo a later call, or else null. */
+    /** Whether the call's first copy found the timer running. Null if there was none, or the timer has just fired. */
     @Nullable
-    Reply answerTo(long keyTag, AccountCall.CancelAfter call, long nowNanos) {
+    Boolean firstAnswerTo(long keyTag, AccountCall.CancelAfter call, long nowNanos) {
         long timer = TimerOrder.keyOf(keyTag, call.name(), call.account());
         long key = keyOf(timer, call);
         long taken = recent.getOrDefault(key, older.get(key));
         if (taken == UNKNOWN || nowNanos - taken > TimerAnswers.KEPT_NANOS || fired.contains(timer)) {
             return null;
         }
-        return new AccountReply.TimerSet(call.callId(), (taken & 1) != 0);
+        return (taken & 1) != 0;
     }
 
     void onTaken(long keyTag, AccountCall.CancelAfter call, boolean wasRunning, long nowNanos) {

@@ -18,8 +18,9 @@ def scenario():
         cluster.run("send", "--file", orders)
         orders.write_text(HEAD + "".join(f"0,2,new,{n},A-Q,sell,limit,ioc,10,1,\n" for n in range(1, 501)))
         cluster.run("send", "--file", orders)
-        cluster.run("key", "issue", "firm", "--access", "trade", "--accounts", "1-9", "--rate", 10_000 if "control" in sys.argv else 20)
-        key = "firm", tomllib.loads((cluster.dir / "credentials/firm.toml").read_text())["secret"]
+        rate = 10_000 if "control" in sys.argv else 20
+        cluster.run("key", "issue", "firm", "--access", "trade", "--accounts", "1-9", "--rate", rate)
+        key = "firm", tomllib.loads(next(cluster.dir.rglob("firm.toml")).read_text())["secret"]
         copy = Session(cluster, key=key, target="KESTREL-COPY")
         copy.log_on(0, "9002=1")
         cluster.run("reverse", "--pair", "A-Q", "--trade", 1)

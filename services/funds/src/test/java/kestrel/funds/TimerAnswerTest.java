@@ -160,6 +160,15 @@ class TimerAnswerTest extends Story {
     }
 
     @Test
+    void copiesDoNotProlongTheFirstAnswer() {
+        set(100_000, 11);
+        passMillis(70_000);
+        assertThat(set(100_000, 11)).isEqualTo(NOT_RUNNING);
+        passMillis(70_000);
+        assertThat(set(100_000, 11)).isEqualTo(RUNNING);
+    }
+
+    @Test
     void aCopyThatFollowsAFiringIsToldOfItAndStartsTheTimer() {
         set(200, 11);
         set(200, 12);

@@ -161,7 +161,9 @@ public final class DisconnectTimers {
                 untoldStarts.putLast(timer, context.stampFloor());
             }
         }
-        copies.onTaken(keyTag, call, answer, clock.now());
+        if (firstAnswer == null) {
+            copies.onTaken(keyTag, call, answer, clock.now());
+        }
         return new AccountReply.TimerSet(call.callId(), answer);
     }
 

@@ -34,7 +34,8 @@ final class PartingCheck {
         try {
             // Sizes come first, since they show a missing file long before reading would.
             Segments files = archive.list();
-            // This member has missed entries, and perhaps later backups, for which the others have dropped the first files.
+            // This member has missed entries, and perhaps later backups, for which the others have dropped the first
+            // files.
             if (files.starts().floor(from) == null && files.fileEnd(Long.MAX_VALUE) > end) {
                 return true;
             }

@@ -210,3 +210,20 @@ Another model checked the change to `DoorMemoryTest.readsOfManyStreams…`. With
 
 A third model read what the others had not, up to `22cb89c6`. `FreezeTest` and `DoorMemoryTest`, which lost lines after their review, are stricter.
 The checker's `DirectChecker`, `PairStage`, `ParallelChecker` and `Workspace` are as strict: they only pass on the size of a piece.
+
+## The fourth review
+
+A fourth model, which wrote none of them, read the changes from `22cb89c6` to `b826c071`. It ran nothing. No checker or planted bug changed, and no limit or seed was loosened.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The load generator's `FixClient` and `FixReports` | A BusinessMessageReject of a cancel or replace is its denial, where it ended the run | Another rule, with reason: [the manual](../docs/fix.md) allows it. The checker gets the denial, and still forbids a rejected cancel. One for a new order, or an old copy's `stale:`, still ends the run. **A little weaker than the manual**, which allows it only if the order is not the session's: that is not checked here. `FixAbsentPartitionTest` requires it in one case |
+| Its new `LateRejects` | The `too_late` of a cancel or replace that had no answer at a Logon is put back in its place | As strict as the manual. Nothing is dropped, the pair's other events keep their order, and a request that gets no answer still fails the run. Answers pass the held events. It does not check that the gateway asked for that request's copy |
+| `TimerAnswerTest` | It only gained lines. Two of its new tests first required a late copy's first answer, and now require `stale` | Another rule, with reason: [they required a false answer](bugs/copy-of-a-timers-call-is-told-that-it-acted.md). The answers are still exact, the checks of the orders are the same, and a new test requires the first answer of a copy that changes nothing |
+| `FixReversalsTest`, `FullBudgetTest`, `ArchivedLogsTest` | Helpers, comments and more cases | Stricter |
+| `BrokenDoorTest`, `DoorMemoryTest`, `DoorsTest`, `HeapCensusTest`, `ReadTurnsTest`; the fixtures `Tape`, `TestVenue`, `earlier.py` | New signatures and options, whose defaults are the old values | As strict |
+| The case `fix-session-with-a-full-tape-stays-stuck` | It requires every cancel within three Logons, where it required 1,000 in one. A gap counts as not staged | Stricter in what must come, and looser in when |
+| The deleted cases `fix-trade-cancel-takes-a-like-later-order-for-its-own` and `lists-stuck-on-a-partition-refuse-anothers` | `FixReversalsTest` and `AbsentPartitionDoorTest` stage the same | The first is stricter. The second requires the list to come before the stuck ones end, where the case gave it 5 s. Neither case was run again here |
+
+It found no race in the new tests. Most run on simulated time, or on none. `AbsentPartitionDoorTest` needs one list answered before the stuck ones time out, which leaves it seconds.
+The new test in `BackupTest` does not wait for `funds-2` to catch up, but a lag only adds rows to a list in which it looks for three.

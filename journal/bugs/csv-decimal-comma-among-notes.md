@@ -13,7 +13,7 @@ or numbers that are all at least two digits longer. The message has the line, an
 So has `1,2345` among notes, where 2345 may be an invoice's number. Refusing every number after a whole amount would refuse most files that have a column of codes, references or fees there, which 0.4.0 promised to read.
 The case is `decimal-comma-passes-for-a-code.py`.
 
-**What the fix broke.** A model tester then found six well-formed files that it refuses. A fee of `0` changes no amount on either reading, and now passes. Invoice numbers with one blank, and columns of money of unequal width,
+**What the fix broke.** A model tester then found six well-formed files that it refuses. A fee of `0` changes no amount on either reading, and now passes beside blanks or longer fees. `00` passed too at first, until another tester deposited `1,00,000` as 1. Invoice numbers with one blank, and columns of money of unequal width,
 stay refused: a file of decimal commas in which one row has none looks the same. Quoted cells do too, since the CSV library does not say which were quoted.
 
 **Test.** `InputFilesTest`.

@@ -52,8 +52,8 @@ final class Spills {
         if (first == null && (grouped || width > 0)) {
             first = fault.get();
         }
-        // Cents of zero change no amount, unless they make its dot a mark of thousands.
-        if (firstCents == null && width == CENTS && !joined.matches("[0-9]+,0+")) {
+        // One zero changes no amount. Two may be a group, as in 1,00,000, and a dot may mark thousands.
+        if (firstCents == null && width == CENTS && !joined.matches("[0-9]+,0")) {
             firstCents = fault.get();
         }
         if (firstThousands == null && width == THOUSANDS) {

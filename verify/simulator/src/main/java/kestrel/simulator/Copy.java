@@ -71,7 +71,8 @@ record Copy(String service, Machine machine) {
             for (long number : folder.numbers(".snapshot")) {
                 SnapshotFile.verify(folder, folder.numbered(number, ".snapshot"));
             }
-            return !status.snapshots().isEmpty() || status.start() == 0;
+            // A process does not know at once that its snapshots have been deleted.
+            return (!status.snapshots().isEmpty() && !folder.numbers(".snapshot").isEmpty()) || status.start() == 0;
         } catch (MalformedException _) {
             return false;
         }

@@ -25,4 +25,18 @@ The differences are within the runs' spread. One run of `1425c28c` had a gap of 
 
 The fixes cost the mix of APIs about 2.5 ms at the p99, and perhaps a failover a few milliseconds. Overload no longer halves the rate.
 
+## The release
+
+0.4.0 and `b826c071` alternately, three times each, with the commands above. No run had a refusal or a violation. Later commits change only the reading of CSV files and the simulator.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| 300,000 a second: p50, ms | 1.20, 1.00, 0.84 | 0.95, 1.09, 0.93 |
+| p99, ms | 4.2, 2.4, 1.8 | 2.3, 3.1, 2.1 |
+| A million a second: p50, ms | 1.65, 1.61, 1.52 | 1.58, 1.51, 1.56 |
+| p99, ms | 7.0, 4.2, 5.1 | 6.8, **35.6**, 9.5 |
+| The funds leader is killed: longest gap, ms | 28, 25, 21 | 21, 27, 26 |
+
+The p99 at a million a second may have grown: one run had a backlog of 45 ms, which is not explained. The rest is within the runs' spread. The mix of APIs was not measured again.
+
 Costs in availability and formats are in each [bug's file](bugs).

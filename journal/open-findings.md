@@ -39,6 +39,13 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | A bucket | Members that replace the funds log's last object at once, because its first entry is damaged, can leave the shorter. Its writer stores the rest next, so a gap needs that member to die then too |
 | FIX | A Logon can displace the session's holder and then be refused, if another client takes the key's last connection or slice, or the holder's own modulus, [in the moment that it is free](bugs/fix-logon-loses-its-room-after-the-takeover.md) |
 
+## Testers' leads that nobody has followed
+
+- `down` failed twice just after the second `kestrel archive` of a move to a bucket, although the bucket was whole. With a hung bucket it takes 21 s to fail.
+- An archive file that was overwritten with garbage longer than the log stays long once it is mended, and `restore` then warns of a gap that is not there.
+- A read beyond its key's rate is retried by the gateway, and ends as 504 where the manual has 429.
+- `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
+
 ## Explained, and not fixed
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).
@@ -53,6 +60,9 @@ On 4-core machines the planned warm-up ends early, so a member's [first time as 
 A funds follower that catches up on more log than its budget can take it faster than it trims. With a budget of 8 MiB, orders were then [refused for up to a second](bugs/slow-follower-filled-a-small-budget.md).
 
 ## Explained, and not bugs
+
+**The checker held up `chaos settlement-lag` for 7 minutes** at a load average of 80 to 120, with the sender far behind its schedule. Two of its account threads were busy all that time, and the cluster's notes show nothing.
+Each read is compared with all of its account's undecided effects, which is the likely cause.
 
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.
 With 200 connections and `--outage 12`, `chaos lose-gateway` gave 101 (seed 783554641), and `kill-gateway`, where the gateway comes back, gave 202 (seed 298410847).

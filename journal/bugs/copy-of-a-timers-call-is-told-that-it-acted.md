@@ -9,6 +9,9 @@ A program that used its references again after a restart got 200 for each, and h
 
 **Fix.** Such a copy fails as an overtaken call does, which the doors give as 503 or 504. One that changes nothing gets its first answer.
 
+**Still open.** A second tester found that a copy with the *same* timeout still ends the gateway's renewals, since funds sees no change in it. Funds would have to fail every copy
+that is not its timer's latest call. That was found too late to be built and attacked. The case is `copy-with-the-same-timeout-ends-renewals`.
+
 **Tests.** The three `TimerAnswerTest.aLateCopy…` fail without the fix. Two of them had required the false answer.
 
 **Cost.** A program that uses a reference again within 2 minutes can get 503 until it takes a new one.

@@ -72,7 +72,9 @@ record Copy(String service, Machine machine) {
                 SnapshotFile.verify(folder, folder.numbered(number, ".snapshot"));
             }
             // A process does not know at once that its snapshots have been deleted.
-            return (!status.snapshots().isEmpty() && !folder.numbers(".snapshot").isEmpty()) || status.start() == 0;
+            return (!status.snapshots().isEmpty()
+                            && !folder.numbers(".snapshot").isEmpty())
+                    || status.start() == 0;
         } catch (MalformedException _) {
             return false;
         }

@@ -8,6 +8,6 @@
 
 **Fix.** A copy is sound only if its disk has a snapshot too, or its log from the start. A run's end asks the same of every copy, so that check is stricter.
 
-**Test.** Those seeds, and the thousand after each, were run again.
+**Test.** Both seeds pass now. A model that did not write the change agreed that no promise was broken, and found the simulator as strict.
 
 **Cost.** A second disk is struck a little later in such runs.

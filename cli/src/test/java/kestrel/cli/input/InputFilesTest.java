@@ -136,6 +136,7 @@ class InputFilesTest {
                 Arguments.of(NOTED + "1,USD,7,100234\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
                 Arguments.of(NOTED + "1,USD,7,rent\n2,USD,1.250,00\n", "'1.250,00' could be one number"),
                 Arguments.of("account,asset,amount,note,ref\n1,USD,7,rent,a\n2,USD,1,00,000\n", "'1,00' could be"),
+                Arguments.of(NOTED + "1,USD,5,00\n2,USD,7,1500\n", "'5,00' could be one number"),
                 Arguments.of(NOTED + "1,USD,7,1002\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
                 Arguments.of(NOTED + "1,USD,1,250.50\n2,USD,7,rent\n", "'1,250.50' could be one number"),
                 Arguments.of(NOTED + "1,USD,1,250\n2,USD,7,100234\n", "'1,250' could be one number"),

@@ -67,5 +67,6 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | Bugs found by [the simulator](bugs-simulator.md), by [chaos](bugs-chaos.md), on [separate machines](bugs-machines.md) | What was wrong? |
 | [Bugs mended for 0.5.0](bugs), one file each; [the tests that changed](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |
+| [The checks of release 0.5.0](release-0.5.0.md) | Which ran, on which commit, and with what result? |
 | [Assumptions](assumptions.md) | What does the code rely on in others? |
 | [Open findings](open-findings.md) | What is not explained yet? |

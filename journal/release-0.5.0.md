@@ -18,6 +18,7 @@ At `b826c071`, with no violation.
 |---|---|---|
 | 2,000 fresh seeds, half with `--fix` | `b826c071` | Three failed. The two that were traced were [the simulator's fault](bugs/simulator-spoils-two-members-at-once.md) |
 | 1,000 seeds from 620022188440 on | After that fix | Passed |
+| A model tester's records of four kinds of client, through 44 faults in three runs, one at 300,000 a second | `b826c071` | Its checker found no violation |
 | The 78 planted bugs | `e0a50595` | All were caught |
 | The folders and backups of every release, and of this one | `b826c071` | They open whole |
 

@@ -16,7 +16,8 @@ At `b826c071`, with no violation.
 
 | Check | Commit | Result |
 |---|---|---|
-| 2,000 fresh seeds, half with `--fix` | `b826c071` | Three failed. The two that were traced were [the simulator's fault](bugs/simulator-spoils-two-members-at-once.md) |
+| 2,000 fresh seeds, half with `--fix` | `b826c071` | Three failed. Two were [the simulator's fault](bugs/simulator-spoils-two-members-at-once.md), and one is [open](bugs/deposed-leader-stays-recovering-after-a-slow-disk.md) |
+| Three seeds at 1,000 machines | `b826c071` | Passed |
 | 1,000 seeds from 620022188440 on | After that fix | Passed |
 | A model tester's records of four kinds of client, through 44 faults in three runs, one at 300,000 a second | `b826c071` | Its checker found no violation |
 | The 78 planted bugs | `e0a50595` | All were caught |

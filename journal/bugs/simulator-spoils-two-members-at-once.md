@@ -1,6 +1,6 @@
 # The simulator spoiled two members at once
 
-**Found** by the fresh seeds for the release: three of 2,000 failed. Two were traced, 620022188440 and 771047831000 with `--fix`, at `b826c071`.
+**Found** by the fresh seeds for the release: three of 2,000 failed. Two had this cause, 620022188440 and 771047831000 with `--fix`, at `b826c071`.
 
 **How it showed.** A new partition stayed down, saying that two members had lost their logs. That is the promised answer to two bad disks, in a run that was meant to have one at a time.
 

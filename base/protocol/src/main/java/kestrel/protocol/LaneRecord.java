@@ -1,8 +1,9 @@
 package kestrel.protocol;
 
 /**
- * What a lane's slice of a funds batch, and a lane's own log, are made of. Any record but a request starts with its
- * ordinal shifted left by two, with flags in the top three bits.
+ * What a lane's slice of a funds batch, and a lane's own log, are made of. Ordinals are stored, so new ones go last. Each of the
+ * first eight but a request starts with its ordinal shifted left by two, with flags in the top three bits. Any later one starts
+ * with {@link #ESCAPE} and its ordinal.
  */
 public enum LaneRecord {
     /** An accepted request. In a shard's log, its pair sequence number and then its events follow. */
@@ -19,19 +20,36 @@ public enum LaneRecord {
     /** Gives a shard that has put work off a stamp at which to go on. Only in slices: a log has other uses for the code. */
     RESUME;
 
+    static final int ESCAPE = 7 << 5;
+
+    private static final int SHORT_CODES = 8;
     private static final LaneRecord[] VALUES = values();
 
+    /** Starts a record that has no flags. */
+    Encoder start(Encoder out) {
+        return ordinal() < SHORT_CODES ? out.u8(firstByte()) : out.u8(ESCAPE).varint(ordinal());
+    }
+
+    /** Only of the first eight. */
     int firstByte() {
         return ordinal() << 2;
     }
 
-    static LaneRecord of(int firstByte) {
+    /** The kind of record that starts with a byte that the caller has taken. It takes the rest of an escaped code. */
+    static LaneRecord read(int firstByte, Decoder in) {
         if (RequestCodec.startsRequest(firstByte)) {
             return REQUEST;
         }
         int code = (firstByte >> 2) & 7;
-        if (code == 0 || code >= VALUES.length) {
+        return code != 0 ? VALUES[code] : readEscaped(firstByte, in);
+    }
+
+    private static LaneRecord readEscaped(int firstByte, Decoder in) {
+        int code = firstByte == ESCAPE ? in.count() : 0;
+        if (code < SHORT_CODES) {
             throw new MalformedException("unknown lane record " + firstByte);
+        } else if (code >= VALUES.length) {
+            throw new UnknownFormatException("a lane's record", code, VALUES.length - 1);
         }
         return VALUES[code];
     }

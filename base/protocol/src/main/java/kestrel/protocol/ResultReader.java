@@ -86,7 +86,7 @@ public final class ResultReader {
             visitedInVain = in.count();
             firstByte = states.readUpToRecord(in, request);
         }
-        LaneRecord kind = LaneRecord.of(firstByte);
+        LaneRecord kind = LaneRecord.read(firstByte, in);
         switch (kind) {
             case REQUEST -> {
                 continued = false;

@@ -6,9 +6,10 @@ public enum Rulebook {
     V0_2,
     V0_3,
     V0_4,
-    V0_5;
+    V0_5,
+    V0_6;
 
-    public static final Rulebook LATEST = V0_5;
+    public static final Rulebook LATEST = V0_6;
 
     /** As logs store it. */
     public int version() {

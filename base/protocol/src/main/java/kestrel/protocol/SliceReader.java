@@ -73,7 +73,7 @@ public final class SliceReader {
     /** As {@link #next()}, but a request goes to the caller's object. */
     public LaneRecord next(Request into) {
         int firstByte = in.u8();
-        LaneRecord kind = LaneRecord.of(firstByte);
+        LaneRecord kind = LaneRecord.read(firstByte, in);
         switch (kind) {
             case REQUEST -> codec.read(firstByte, in, into);
             case TRANSFER -> transfers.read(firstByte, in, transfer);

@@ -35,7 +35,7 @@ public final class SliceWriter {
 
     /** A shard salts its hash tables with the value that comes with its first pair. */
     public void pair(Pair pair, long salt) {
-        pair.write(output().u8(LaneRecord.PAIR.firstByte()).varint(salt));
+        pair.write(LaneRecord.PAIR.start(output()).varint(salt));
     }
 
     public void transfer(Transfer transfer) {
@@ -43,11 +43,11 @@ public final class SliceWriter {
     }
 
     public void operation(Operated operated) {
-        operated.write(output().u8(LaneRecord.OPERATION.firstByte()));
+        operated.write(LaneRecord.OPERATION.start(output()));
     }
 
     public void resume() {
-        output().u8(LaneRecord.RESUME.firstByte());
+        LaneRecord.RESUME.start(output());
     }
 
     private Encoder output() {

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * folder holds, so a release that stores anything new raises it.
  */
 final class FolderVersion {
-    static final int CURRENT = 2;
+    static final int CURRENT = 3;
 
     private static final Pattern LINE = Pattern.compile("(?m)^[ \\t]*[\"']?version[\"']?[ \\t]*=[ \\t]*([1-9])\\b");
 

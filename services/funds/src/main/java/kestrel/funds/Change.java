@@ -1,5 +1,9 @@
 package kestrel.funds;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.UnknownFormatException;
+
 /**
  * The records of a batch's body, each of which starts with its ordinal. Ordinals are stored, so new ones go last.
  * Sessions, orders, balances and batches are named by their slots.
@@ -132,10 +136,28 @@ enum Change {
 
     static final int MAX_NUMBERS = 9;
 
+    /** A first byte that is followed by how far the ordinal lies beyond it. */
+    private static final int ESCAPE = FIRST_SHARD_CODE - 1;
+
+    private static final Change[] VALUES = values();
+
     /** How many varints follow the first byte. Zero for the records that hold text. */
     final int numbers;
 
     Change(int numbers) {
         this.numbers = numbers;
+    }
+
+    Encoder start(Encoder body) {
+        return ordinal() < ESCAPE ? body.u8(ordinal()) : body.u8(ESCAPE).varint(ordinal() - ESCAPE);
+    }
+
+    /** The record that starts with a byte below {@link #FIRST_SHARD_CODE}, which the caller has taken. */
+    static Change read(int firstByte, Decoder body) {
+        long code = firstByte < ESCAPE ? firstByte : (long) ESCAPE + body.count();
+        if (code >= VALUES.length) {
+            throw new UnknownFormatException("a record of the funds log", code, VALUES.length - 1);
+        }
+        return VALUES[(int) code];
     }
 }

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
-import kestrel.protocol.MalformedException;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
@@ -19,10 +18,8 @@ public final class ChangeText {
             int code = body.u8();
             if (code >= Change.FIRST_SHARD_CODE) {
                 lines.accept("accepted " + (code - Change.FIRST_SHARD_CODE));
-            } else if (code >= Change.values().length) {
-                throw new MalformedException("unknown funds change " + code);
             } else {
-                print(Change.values()[code], body, lines);
+                print(Change.read(code, body), body, lines);
             }
         }
     }

@@ -57,13 +57,13 @@ public final class Recorder {
     }
 
     void configure(Venue venue) {
-        venue.write(body.code(Change.CONFIGURED).u8(Change.FORMAT_VERSION));
+        venue.write(Change.CONFIGURED.start(body).u8(Change.FORMAT_VERSION));
         state.configure(venue);
     }
 
     /** Goes before all else in its batch. */
     void beginRules(Listing listing) {
-        body.code(Change.RULES_BEGUN).varint(Rulebook.LATEST.version());
+        Change.RULES_BEGUN.start(body).varint(Rulebook.LATEST.version());
         for (int lane = 0; lane < listing.lanes(); lane++) {
             slice(lane).beginRules();
         }
@@ -81,7 +81,7 @@ public final class Recorder {
     }
 
     public void operate(Operated operated) {
-        body.code(Change.OPERATED);
+        Change.OPERATED.start(body);
         slice(state.listing().transferLane()).operation(operated);
         if (operated.operation() instanceof BringBack(int shard)) {
             slice(shard).operation(operated);
@@ -90,47 +90,47 @@ public final class Recorder {
     }
 
     public void endReversal(boolean carriedOut) {
-        body.code(Change.REVERSAL_ENDED).flag(carriedOut);
+        Change.REVERSAL_ENDED.start(body).flag(carriedOut);
         state.endReversal(carriedOut);
     }
 
     public void receiveRoom(int asset, long units) {
-        body.code(Change.ROOM_RECEIVED).varint(asset).varint(units);
+        Change.ROOM_RECEIVED.start(body).varint(asset).varint(units);
         state.balances.addRoom(asset, units);
     }
 
     public void endClearing(long account) {
-        body.code(Change.CLEARED).varint(account);
+        Change.CLEARED.start(body).varint(account);
         state.clearings.end(account);
     }
 
     public void decide(long keyTag, long operationId, long version) {
-        body.code(Change.DECIDED).varint(keyTag).varint(operationId).varint(version);
+        Change.DECIDED.start(body).varint(keyTag).varint(operationId).varint(version);
         state.decisions.remember(keyTag, operationId, version);
     }
 
     int attach(long keyTag, long id, long epoch) {
-        body.code(Change.ATTACHED).varint(keyTag).varint(id).varint(epoch);
+        Change.ATTACHED.start(body).varint(keyTag).varint(id).varint(epoch);
         return state.sessions.attach(keyTag, id, epoch);
     }
 
     void close(int session) {
-        body.code(Change.CLOSED).varint(session);
+        Change.CLOSED.start(body).varint(session);
         state.sessions.close(session);
     }
 
     void evict(int session) {
-        body.code(Change.EVICTED).varint(session);
+        Change.EVICTED.start(body).varint(session);
         state.sessions.evict(session);
     }
 
     void forget(int session, long upTo) {
-        body.code(Change.FORGOTTEN).varint(session).varint(upTo);
+        Change.FORGOTTEN.start(body).varint(session).varint(upTo);
         state.sessions.forget(session, upTo);
     }
 
     void charge(int order, long keyTag) {
-        body.code(Change.ORDER_CHARGED).varint(order).varint(keyTag);
+        Change.ORDER_CHARGED.start(body).varint(order).varint(keyTag);
         state.charge(order, keyTag);
     }
 
@@ -139,7 +139,7 @@ public final class Recorder {
         if (Change.FIRST_SHARD_CODE + shard <= 0xFF) {
             body.u8(Change.FIRST_SHARD_CODE + shard);
         } else {
-            body.code(Change.ACCEPTED).varint(shard);
+            Change.ACCEPTED.start(body).varint(shard);
         }
         slice(shard).request(request);
         barriers.onSending(shard, request.account);
@@ -147,20 +147,21 @@ public final class Recorder {
         noteOrigin(request);
         if (request.nameCheck != 0 && request.action == Action.NEW && request.options.once()) {
             int receipt = state.receipts.find(request.account, request.clientOrderId);
-            body.code(Change.NAME_NOTED).varint(receipt).varint(Integer.toUnsignedLong(request.nameCheck));
+            Change.NAME_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(request.nameCheck));
             state.receipts.noteName(receipt, request.nameCheck);
         }
     }
 
     void answerMassCancel(int session, long number, int removals) {
-        body.code(Change.MASS_CANCELLED).varint(session).varint(number).varint(removals);
+        Change.MASS_CANCELLED.start(body).varint(session).varint(number).varint(removals);
         state.sessions.remember(session, number, Sessions.accepted(removals));
     }
 
     /** For a request marked once that is rejected, or is a mass cancel. The kind is from {@link Receipt#kind}. */
     void keepReceipt(Request request, long kind, long total) {
         long fingerprint = Receipt.fingerprint(request);
-        body.code(Change.RECEIPT_KEPT)
+        Change.RECEIPT_KEPT
+                .start(body)
                 .varint(request.account)
                 .varint(request.clientOrderId)
                 .varint(fingerprint);
@@ -173,18 +174,19 @@ public final class Recorder {
     private void noteOrigin(Request request) {
         if (request.origin < 0 && request.options.once()) {
             int receipt = state.receipts.find(request.account, request.clientOrderId);
-            body.code(Change.ORIGIN_NOTED).varint(receipt).varint(Integer.toUnsignedLong(request.origin));
+            Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(request.origin));
             state.receipts.noteOrigin(receipt, request.origin);
         }
     }
 
     void finishRequest(int receipt, Outcome outcome) {
-        body.code(Change.REQUEST_FINISHED).varint(receipt).code(outcome);
+        Change.REQUEST_FINISHED.start(body).varint(receipt).code(outcome);
         state.receipts.finish(receipt, outcome);
     }
 
     void finishOrder(int order, Outcome outcome, long price, long total) {
-        body.code(Change.ORDER_FINISHED)
+        Change.ORDER_FINISHED
+                .start(body)
                 .varint(order)
                 .code(outcome)
                 .varint(price)
@@ -193,38 +195,39 @@ public final class Recorder {
     }
 
     void fileReceipts(int count, long seconds) {
-        body.code(Change.RECEIPTS_FILED).varint(count).varint(seconds);
+        Change.RECEIPTS_FILED.start(body).varint(count).varint(seconds);
         state.receipts.fileOldest(count, seconds);
     }
 
     void dropReceiptPage() {
-        body.code(Change.RECEIPT_PAGE_DROPPED);
+        Change.RECEIPT_PAGE_DROPPED.start(body);
         state.receipts.dropOldestPage();
     }
 
     void noteReplace(int order, Sending sending, boolean isNewest) {
-        sending.write(body.code(Change.REPLACE_NOTED).varint(order)).flag(isNewest);
+        sending.write(Change.REPLACE_NOTED.start(body).varint(order)).flag(isNewest);
         state.receipts.successors.noteReplace(order, sending, isNewest);
     }
 
     void noteMassCancel(long account, int pair, Sending sending, boolean isNewest, long date) {
-        body.code(Change.MASS_CANCEL_NOTED).varint(account).signed(pair);
+        Change.MASS_CANCEL_NOTED.start(body).varint(account).signed(pair);
         sending.write(body).flag(isNewest).varint(date);
         state.receipts.successors.noteMassCancel(account, pair, sending, isNewest, date);
     }
 
     void forgetMassCancel(int slot) {
-        body.code(Change.MASS_CANCEL_FORGOTTEN).varint(slot);
+        Change.MASS_CANCEL_FORGOTTEN.start(body).varint(slot);
         state.receipts.successors.forget(slot);
     }
 
     void serveHistory(long history, long micros) {
-        body.code(Change.HISTORY_SERVED).varint(history).varint(micros);
+        Change.HISTORY_SERVED.start(body).varint(history).varint(micros);
         state.receipts.serveHistory(history, micros);
     }
 
     void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
-        body.code(Change.FILL_NOTED)
+        Change.FILL_NOTED
+                .start(body)
                 .varint(order)
                 .varint(timeMicros)
                 .varint(tradeSeq)
@@ -234,13 +237,14 @@ public final class Recorder {
     }
 
     void rename(int order, String label) {
-        body.code(Change.RENAMED).varint(order).text(label);
+        Change.RENAMED.start(body).varint(order).text(label);
         finder.onChanging(order);
         state.rename(order, label);
     }
 
     public int startTimer(long keyTag, long name, long account, long timeoutMillis) {
-        body.code(Change.TIMER_STARTED)
+        Change.TIMER_STARTED
+                .start(body)
                 .varint(keyTag)
                 .varint(name)
                 .varint(account)
@@ -249,69 +253,69 @@ public final class Recorder {
     }
 
     public int openTape(long keyTag, long name, long writer) {
-        body.code(Change.TAPE_OPENED).varint(keyTag).varint(name).varint(writer);
+        Change.TAPE_OPENED.start(body).varint(keyTag).varint(name).varint(writer);
         return state.tapes.open(keyTag, name, writer);
     }
 
     public void appendToTape(int tape, Decoder bytes) {
-        body.code(Change.TAPE_APPENDED).varint(tape).varint(bytes.remaining());
+        Change.TAPE_APPENDED.start(body).varint(tape).varint(bytes.remaining());
         body.raw(bytes.array(), bytes.offset(), bytes.remaining());
         state.tapes.append(tape, bytes);
     }
 
     public void sealTape(int tape, long start) {
-        body.code(Change.TAPE_SEALED).varint(tape).varint(start);
+        Change.TAPE_SEALED.start(body).varint(tape).varint(start);
         state.tapes.seal(tape, start);
     }
 
     public void noteTapeUse(int tape, long micros, boolean idle) {
-        body.code(Change.TAPE_USED).varint(tape).varint(micros).varint(idle ? 1 : 0);
+        Change.TAPE_USED.start(body).varint(tape).varint(micros).varint(idle ? 1 : 0);
         state.tapes.noteUse(tape, micros, idle);
     }
 
     public void evictTape(int tape) {
-        body.code(Change.TAPE_EVICTED).varint(tape);
+        Change.TAPE_EVICTED.start(body).varint(tape);
         state.tapes.evict(tape);
     }
 
     public void removeTape(int tape) {
-        body.code(Change.TAPE_REMOVED).varint(tape);
+        Change.TAPE_REMOVED.start(body).varint(tape);
         state.tapes.remove(tape);
     }
 
     public void bindTimer(int timer, long sessionId) {
-        body.code(Change.TIMER_BOUND).varint(timer).varint(sessionId);
+        Change.TIMER_BOUND.start(body).varint(timer).varint(sessionId);
         state.fences.bind(timer, sessionId);
     }
 
     void raiseFence(int session, long account) {
-        body.code(Change.FENCE_RAISED).varint(session).varint(account);
+        Change.FENCE_RAISED.start(body).varint(session).varint(account);
         state.fences.raise(session, account);
     }
 
     void liftFence(int session) {
-        body.code(Change.FENCE_LIFTED).varint(session);
+        Change.FENCE_LIFTED.start(body).varint(session);
         state.fences.lift(session);
     }
 
     public void numberKey(int session, long keyTag) {
-        body.code(Change.KEY_NUMBERED).varint(session).varint(keyTag);
+        Change.KEY_NUMBERED.start(body).varint(session).varint(keyTag);
         state.keyNumbers.give(session, keyTag);
     }
 
     public void freeKeyNumber(int number) {
-        body.code(Change.KEY_NUMBER_FREED).varint(number);
+        Change.KEY_NUMBER_FREED.start(body).varint(number);
         state.keyNumbers.free(number);
     }
 
     public void stopTimer(int timer) {
-        body.code(Change.TIMER_STOPPED).varint(timer);
+        Change.TIMER_STOPPED.start(body).varint(timer);
         state.timers.stop(timer);
     }
 
     void deny(int session, long number, Reason reason) {
         if (!inRun(Change.DENIED, session) || number != runNextNumber || reason != runReason) {
-            body.code(Change.DENIED).varint(session).varint(number).varint(reason.ordinal());
+            Change.DENIED.start(body).varint(session).varint(number).varint(reason.ordinal());
             startRun(Change.DENIED, session);
             runReason = reason;
         }
@@ -321,31 +325,31 @@ public final class Recorder {
     }
 
     void useReserve(int order) {
-        body.code(Change.RESERVE_USED).varint(order);
+        Change.RESERVE_USED.start(body).varint(order);
         state.orders.useReserve(order);
     }
 
     void fill(int order, long price, long lots, long fee) {
-        body.code(Change.FILLED).varint(order).varint(price).varint(lots).varint(fee);
+        Change.FILLED.start(body).varint(order).varint(price).varint(lots).varint(fee);
         finder.onChanging(order);
         state.fill(order, price, lots, fee);
     }
 
     void collectFee(int shard, int asset, long units) {
-        body.code(Change.FEE_COLLECTED).varint(shard).varint(asset).varint(units);
+        Change.FEE_COLLECTED.start(body).varint(shard).varint(asset).varint(units);
         state.collectFee(shard, asset, units);
     }
 
     void release(int order, long units) {
-        body.code(Change.RELEASED).varint(order).varint(units);
+        Change.RELEASED.start(body).varint(order).varint(units);
         state.release(order, units);
     }
 
     void end(int order, long released) {
         if (released == state.usualRelease(order)) {
-            body.code(Change.ENDED).varint(order);
+            Change.ENDED.start(body).varint(order);
         } else {
-            body.code(Change.ENDED_RELEASING).varint(order).varint(released);
+            Change.ENDED_RELEASING.start(body).varint(order).varint(released);
         }
         finder.onEnding(order);
         state.end(order, released);
@@ -353,42 +357,42 @@ public final class Recorder {
 
     /** The price and total are zero if the replace failed. */
     void endReplace(int order, boolean heldLock, long price, long total) {
-        body.code(Change.REPLACE_ENDED).varint(order).flag(heldLock);
+        Change.REPLACE_ENDED.start(body).varint(order).flag(heldLock);
         body.varint(price).varint(total);
         finder.onChanging(order);
         state.endReplace(order, heldLock, price, total);
     }
 
     void endOrphanedReplace(int shard, int balance, long released) {
-        body.code(Change.ORPHANED_REPLACE_ENDED).varint(shard).varint(balance).varint(released);
+        Change.ORPHANED_REPLACE_ENDED.start(body).varint(shard).varint(balance).varint(released);
         state.endOrphanedReplace(shard, balance, released);
     }
 
     void applyResults(int shard, long stamp, int requests, int trades) {
-        body.code(Change.RESULTS_APPLIED).varint(shard).signed(stamp - resultStamp);
+        Change.RESULTS_APPLIED.start(body).varint(shard).signed(stamp - resultStamp);
         body.varint(requests).varint(trades);
         resultStamp = stamp;
         state.lanes.applyResults(shard, stamp, requests, trades);
     }
 
     void post(int shard, int balance, long units) {
-        body.code(Change.POSTED).varint(shard).varint(balance).signed(units);
+        Change.POSTED.start(body).varint(shard).varint(balance).signed(units);
         state.settle(shard, balance, units);
     }
 
     void applyLedger(int lane, int movements) {
-        body.code(Change.LEDGER_APPLIED).varint(lane).varint(movements);
+        Change.LEDGER_APPLIED.start(body).varint(lane).varint(movements);
         state.lanes.settle(lane, movements);
     }
 
     public int startChunk(String batchId, String contentHash, String keyId) {
-        body.code(Change.CHUNK_STARTED).text(batchId).text(contentHash).text(keyId);
+        Change.CHUNK_STARTED.start(body).text(batchId).text(contentHash).text(keyId);
         return state.batches.open(batchId, contentHash);
     }
 
     public void transfer(int batch, Transfer transfer) {
         if (!inRun(Change.TRANSFERRED, batch)) {
-            body.code(Change.TRANSFERRED).varint(batch);
+            Change.TRANSFERRED.start(body).varint(batch);
             startRun(Change.TRANSFERRED, batch);
         }
         extendRun();
@@ -397,17 +401,17 @@ public final class Recorder {
     }
 
     public void failTransfer(int batch, Reason reason) {
-        body.code(Change.TRANSFER_FAILED).varint(batch).varint(reason.ordinal());
+        Change.TRANSFER_FAILED.start(body).varint(batch).varint(reason.ordinal());
         state.batches.failRow(batch, reason);
     }
 
     public void passRow(int batch) {
-        body.code(Change.ROW_PASSED).varint(batch);
+        Change.ROW_PASSED.start(body).varint(batch);
         state.passRow(batch);
     }
 
     public void digestRows(int batch, long block, Digest digest, long keyTag) {
-        body.code(Change.ROWS_DIGESTED).varint(batch).varint(block);
+        Change.ROWS_DIGESTED.start(body).varint(batch).varint(block);
         body.varint(digest.high()).varint(digest.low()).varint(keyTag);
         state.batches.rows.setDigest(batch, block, digest.high(), digest.low(), keyTag);
     }

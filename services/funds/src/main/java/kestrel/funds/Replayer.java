@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the changes that a leader's {@link Recorder} wrote. It reads a group, fetches for it, and then makes them. */
 final class Replayer {
-    private static final Change[] CHANGES = Change.values();
     private static final Reason[] REASONS = Reason.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
 
@@ -76,10 +75,8 @@ final class Replayer {
             int code = in.u8();
             if (code >= Change.FIRST_SHARD_CODE) {
                 readAccepted(batch, code - Change.FIRST_SHARD_CODE);
-            } else if (code < CHANGES.length) {
-                read(CHANGES[code], in, batch);
             } else {
-                throw new MalformedException("unknown funds change " + code);
+                read(Change.read(code, in), in, batch);
             }
         }
         flush();

@@ -137,13 +137,13 @@ final class FakeGroup implements LeaderContext {
         leadership = leader.machine.lead(this);
     }
 
-    /** As {@link #failOver}, from a snapshot that lacks the arrays of the latest rules. Their tables must be empty. */
+    /** As {@link #failOver}, from a snapshot that lacks the arrays added since 0.4.0. Their tables must be empty. */
     void upgrade() {
         Copy earlier = emptyCopy(partition, limits);
         Encoder counters = new Encoder();
         Encoder saved = new Encoder();
         follower.memory.startCapture(counters).sweep((array, page, words, offset) -> {
-            if (array < Rulebook.LATEST.ordinal() << 10) {
+            if (array < Rulebook.V0_5.ordinal() << 10) {
                 earlier.memory.loadPage(array, page, Arrays.copyOfRange(words, offset, offset + LongArray.PAGE_WORDS));
             }
         });

@@ -14,7 +14,7 @@ import kestrel.protocol.UnknownFormatException;
 
 /** Each end of a new link proves that it knows the cluster's secret, without showing it. */
 final class Handshake {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
     private final ClusterSpec spec;
     private final RandomGenerator random;

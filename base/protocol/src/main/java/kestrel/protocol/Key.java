@@ -27,12 +27,19 @@ public record Key(
     public enum Access {
         READ,
         TRADE,
+        /** Trades and freezes. With all accounts, it is the venue's own. */
         OPERATE,
         /** Deposits and withdraws, and cannot trade. */
         TRANSFER;
 
+        /** For a right that does not depend on the key's accounts. */
         public boolean includes(Access wanted) {
-            return this == wanted || this == OPERATE || wanted == READ;
+            return this == wanted || wanted == READ || (this == OPERATE && wanted == TRADE);
+        }
+
+        /** Whether a key with this access and these accounts is the venue's own, which has every right. */
+        public boolean isVenues(long firstAccount, long lastAccount) {
+            return this == OPERATE && firstAccount == Listing.FEE_ACCOUNT && lastAccount == Long.MAX_VALUE;
         }
     }
 
@@ -64,7 +71,11 @@ public record Key(
     }
 
     public boolean allows(Access wanted, long account) {
-        return access.includes(wanted) && covers(account, account);
+        return (access.includes(wanted) || isVenues()) && covers(account, account);
+    }
+
+    public boolean isVenues() {
+        return access.isVenues(firstAccount, lastAccount);
     }
 
     public boolean covers(long first, long last) {

@@ -44,7 +44,9 @@ public enum Reason {
     /** A resent request whose first copy funds may have forgotten, or that a later one has superseded. This copy had no effect, and the first's is not known. */
     TOO_OLD(false),
     /** It was on its way when its account's orders were cancelled on disconnect. */
-    TIMER_FIRED(true);
+    TIMER_FIRED(true),
+    /** An order marked {@code once} that came after a cancel or replace so marked, which had not found it. */
+    OVERTAKEN(false);
 
     private final boolean retryable;
 

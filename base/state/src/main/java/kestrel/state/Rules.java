@@ -85,6 +85,11 @@ public final class Rules {
         return reach(Rulebook.V0_5);
     }
 
+    /** Funds notes which key has set each freeze. */
+    public boolean noteWhoFroze() {
+        return reach(Rulebook.V0_6);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -51,7 +51,8 @@ public final class KeyCommand {
                 required = true,
                 paramLabel = "read|trade|transfer|operate",
                 description =
-                        "Every key reads. transfer deposits and withdraws, and cannot trade. operate does everything.")
+                        "Every key reads. transfer deposits and withdraws, and cannot trade. operate trades and freezes;"
+                                + " with --accounts all it does everything.")
         Key.Access access = Key.Access.READ;
 
         @Option(

@@ -8,6 +8,7 @@ import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.CancelTimers;
 import kestrel.funds.tables.Clearings;
 import kestrel.funds.tables.Decisions;
+import kestrel.funds.tables.Freezes;
 import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
 import kestrel.funds.tables.Lanes;
@@ -34,14 +35,17 @@ import kestrel.protocol.Split;
 import kestrel.protocol.TextIds;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.ledger.PostingSink;
+import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReversalVote;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RoomStep;
+import kestrel.protocol.operate.SetFrozen;
 import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
@@ -68,6 +72,7 @@ public final class FundsState {
     public final PendingReversal reversal;
     public final RetiredKeys retiredKeys;
     public final Clearings clearings;
+    public final Freezes freezes;
     public final Reopening reopening;
     public final Restrictions restrictions;
     final OrderNotes notes;
@@ -117,6 +122,7 @@ public final class FundsState {
         reversal = new PendingReversal(memory.addedIn(Rulebook.V0_3));
         retiredKeys = new RetiredKeys(memory);
         clearings = new Clearings(memory);
+        freezes = new Freezes(memory);
         reopening = new Reopening(memory);
         restrictions = new Restrictions(retiredKeys, clearings);
         notes = new OrderNotes(memory);
@@ -253,7 +259,11 @@ public final class FundsState {
 
     void beginRules(Rulebook rulebook) {
         boolean countedAll = rules.countAllUnsettled();
+        boolean notedWhoFroze = rules.noteWhoFroze();
         rules.begin(rulebook);
+        if (!notedWhoFroze && rules.noteWhoFroze() && venue != null) {
+            freezes.inherit(venue.frozen());
+        }
         if (!countedAll && rules.countAllUnsettled() && listing != null) {
             lanes.endEarlier(listing.lanes());
             balances.keepEarlierUnsettled();
@@ -493,7 +503,8 @@ public final class FundsState {
     }
 
     /** What an operation does beyond its change to the venue. Like a transfer, it counts as settled once in the ledger. */
-    void operate(Operation operation) {
+    void operate(Operated operated) {
+        Operation operation = operated.operation();
         if (operation instanceof ReverseTrade undone) {
             endReversal(false);
             forEachOwnPosting(undone, this::moveDirectly);
@@ -507,6 +518,10 @@ public final class FundsState {
             batches.retire(move);
         } else if (operation instanceof RoomStep step && step.isAnswer()) {
             balances.addRoom(step.asset(), -step.units());
+        } else if (operation instanceof SetFrozen set && !set.frozen()) {
+            freezes.lift(set.account());
+        } else if (operation instanceof SetFrozen set && rules.noteWhoFroze()) {
+            freezes.freeze(set.account(), Envelope.keyTagOf(operated.keyId()));
         }
         lanes.move(listing().transferLane(), 1);
     }

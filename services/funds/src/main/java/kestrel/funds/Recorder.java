@@ -86,7 +86,7 @@ public final class Recorder {
         if (operated.operation() instanceof BringBack(int shard)) {
             slice(shard).operation(operated);
         }
-        state.operate(operated.operation());
+        state.operate(operated);
     }
 
     public void endReversal(boolean carriedOut) {

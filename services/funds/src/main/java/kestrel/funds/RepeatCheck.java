@@ -12,6 +12,7 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.LeaderContext;
+import kestrel.state.RecordTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,14 +125,21 @@ final class RepeatCheck {
     /**
      * The answer to a copy that could otherwise take effect after a cancel, replace or mass cancel that followed its first, or
      * null. Within the window it is a refusal, which is true even if the copy was the later one, and leaves its sender the id.
+     * An order that is not resent is held back only if a cancel or replace has missed it, and then for good.
      */
     @Nullable
     Reason holdBack(Attachment from, Request request) {
         // A paused partition refuses all, and what it noted now would not reach the one that is being split off.
-        if (!request.options.once() || !request.resent || state.isPaused()) {
+        if (!request.options.once() || state.isPaused()) {
             return null;
         }
-        Receipt mark = receipts.lookUp(-request.account, request.clientOrderId);
+        if (!request.resent) {
+            return request.action == Action.NEW && markOf(request.account, request.clientOrderId) != null
+                    ? Reason.OVERTAKEN
+                    : null;
+        }
+        Receipt mark = markOf(request.account, -request.clientOrderId);
+        mark = mark != null ? mark : markOf(request.account, request.clientOrderId);
         long markedMicros = mark == null ? context.micros() : mark.markedMicros();
         if (mark == null && precedence.isLatest(from, request)) {
             return null;
@@ -142,7 +150,7 @@ final class RepeatCheck {
         }
         // Without a date, its next copies would look ever younger.
         if (mark == null && datedMicros == 0 && hasRoomFor(from.throttle, request)) {
-            mark(from.throttle, request, request.clientOrderId);
+            mark(from.throttle, request, -request.clientOrderId);
         }
         return Reason.OVERLOADED;
     }
@@ -175,17 +183,25 @@ final class RepeatCheck {
     void onAccepted(Attachment from, Request request, int subject) {
         if (request.options.once()) {
             count(from.throttle);
-            // A target that funds does not know may have been refused, and be resent.
+            // A target that funds does not know may be on its way, or have been refused and be sent again.
             if (request.action != Action.NEW
                     && receipts.lookUp(request.account, request.target) == null
-                    && receipts.lookUp(-request.account, request.target) == null) {
+                    && state.orders.find(request.account, request.target) == RecordTable.NONE
+                    && markOf(request.account, request.target) == null) {
                 mark(from.throttle, request, request.target);
             }
         }
         precedence.onAccepted(from, request, subject);
     }
 
-    /** Holds back the copies with this id. The mark ages like any receipt, under an account that nobody can name. */
+    private @Nullable Receipt markOf(long account, long id) {
+        return receipts.lookUp(-account, id);
+    }
+
+    /**
+     * Notes that a cancel or replace has missed this id or, if it is negated, that an undated copy with it was held back. The
+     * mark ages like any receipt, under an account that nobody can name.
+     */
     private void mark(Throttle key, Request cause, long id) {
         miss.cancel(-cause.account, id, cause.pair, id);
         keep(key, miss, Receipt.kindOfMark(miss, id > cause.clientOrderId), context.micros());

@@ -101,7 +101,7 @@ final class Replayer {
                 flush();
                 SliceReader slice = slice(batch, state.listing().transferLane());
                 Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
-                state.operate(slice.operated().operation());
+                state.operate(slice.operated());
             }
             case TAPE_APPENDED -> {
                 flush();

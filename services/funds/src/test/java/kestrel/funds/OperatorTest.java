@@ -19,6 +19,7 @@ import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.Split;
 import kestrel.protocol.TimeInForce;
@@ -92,6 +93,60 @@ class OperatorTest extends Story {
         operate(new RevokeKey("desk"));
         assertThat(ask(CLIENT_TRAFFIC, new SetFrozen(ANN, false))).isEqualTo(forbidden);
         assertThat(operate(new IssueKey(CLIENT_TRAFFIC))).isEqualTo("a key named desk has been issued before");
+    }
+
+    @Test
+    void aFirmLiftsOnlyAFreezeThatNoOtherKeyHasSet() {
+        Key other = new Key("other", Key.hash("secret"), Key.Access.OPERATE, ANN, BOB);
+        operate(new IssueKey(CLIENT_TRAFFIC));
+        operate(new IssueKey(other));
+        for (List<Key> setters : List.of(
+                List.of(FakeVenue.OPERATOR),
+                List.of(FakeVenue.OPERATOR, CLIENT_TRAFFIC),
+                List.of(CLIENT_TRAFFIC, FakeVenue.OPERATOR, CLIENT_TRAFFIC),
+                List.of(CLIENT_TRAFFIC, other))) {
+            setters.forEach(key -> ask(key, new SetFrozen(ANN, true)));
+            failOver();
+            assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(ANN, false))).endsWith("only the venue can lift that");
+            assertThat(answers(buy(++lastId, BTC_USD, 1, 1))).containsExactly("account_frozen");
+            assertThat(operate(new SetFrozen(ANN, false))).isEmpty();
+        }
+        ask(CLIENT_TRAFFIC, new SetFrozen(ANN, true));
+        ask(CLIENT_TRAFFIC, new SetFrozen(ANN, true));
+        failOver();
+        assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(ANN, false))).isEmpty();
+        assertThat(answers(buy(++lastId, BTC_USD, 1, 1))).containsExactly("locked 1");
+    }
+
+    @Test
+    void aFreezeOfAnEarlierReleaseIsTheVenues() {
+        operate(new IssueKey(CLIENT_TRAFFIC));
+        group.goBackTo(Rulebook.V0_5);
+        ask(CLIENT_TRAFFIC, new SetFrozen(ANN, true));
+        failOver();
+        ask(CLIENT_TRAFFIC, new SetFrozen(ANN, true));
+        assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(ANN, false))).endsWith("only the venue can lift that");
+    }
+
+    @Test
+    void aFirmCannotFillTheVenueWithFreezes() {
+        Key wide = new Key("wide", Key.hash("secret"), Key.Access.OPERATE, 1, Long.MAX_VALUE);
+        operate(new IssueKey(wide));
+        for (int account = 1; account <= 1024; account++) {
+            assertThat(operate(wide, new SetFrozen(account, true))).isEmpty();
+        }
+        assertThat(operate(wide, new SetFrozen(5000, true))).contains("1024 accounts");
+        assertThat(operate(wide, new SetFrozen(1, true))).isEmpty();
+        assertThat(operate(new SetFrozen(5000, true))).isEmpty();
+    }
+
+    @Test
+    void aFirmsOperateKeyMovesNoMoney() {
+        FakeClient firm = new FakeClient(venue, 0, CLIENT_TRAFFIC, 1);
+        for (long units : new long[] {1, -1}) {
+            assertThat(firm.ask(new Call.Transfers(1, "own", "hash", 0, List.of(new Row(ANN, USD, units)))))
+                    .isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
+        }
     }
 
     @Test
@@ -352,7 +407,11 @@ class OperatorTest extends Story {
 
     /** Returns why it was declined, or nothing. */
     private String operate(Operation operation) {
-        return ((Reply.Decided) ask(FakeVenue.OPERATOR, operation)).whyDeclined();
+        return operate(FakeVenue.OPERATOR, operation);
+    }
+
+    private String operate(Key key, Operation operation) {
+        return ((Reply.Decided) ask(key, operation)).whyDeclined();
     }
 
     private Reply ask(Key key, Operation operation) {

@@ -256,6 +256,35 @@ class ResentTest extends Story {
     }
 
     @Test
+    void aSlowOrderNeverRestsAfterItsCancelOrReplaceWasTooLate() {
+        answers(cancel(3, BTC_USD, 1).with(ONCE), replace(4, BTC_USD, 2, 5, 1).with(ONCE));
+        skipSeconds(Fate.MAX_WINDOW_SECONDS - 2);
+        failOver();
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1).with(ONCE), buy(2, BTC_USD, 1, 1).with(ONCE)))
+                .containsOnly("overtaken");
+        assertThat(answers(buy(1, BTC_USD, 1, 1).with(ONCE), order(2, UNDATED))).containsOnly("repeated");
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void norDoesOneWhoseCopyHadBeenHeldBack() {
+        answers(massCancel(10, BTC_USD));
+        assertThat(answers(order(1, UNDATED), order(2, UNDATED))).containsOnly(HELD);
+        answers(cancel(11, BTC_USD, 1).with(ONCE));
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1).with(ONCE), buy(2, BTC_USD, 1, 1).with(ONCE)))
+                .containsExactly("overtaken", "locked 1");
+    }
+
+    @Test
+    void aCancelThatFoundItsOrderLeavesTheIdFree() {
+        answers(buy(1, BTC_USD, 1, 1));
+        answers(cancel(2, BTC_USD, 1).with(ONCE));
+        assertThat(answers(buy(1, BTC_USD, 1, 1).with(ONCE))).containsExactly("locked 1");
+    }
+
+    @Test
     void aCancelOfAnIdThatWasNeverUsedMakesNoOtherTooOld() {
         answers(cancel(2, BTC_USD, 999_999).with(ONCE));
         skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);

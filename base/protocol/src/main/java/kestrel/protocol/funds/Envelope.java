@@ -56,7 +56,15 @@ public final class Envelope {
     }
 
     public boolean allows(Key.Access wanted, long account) {
-        return access.includes(wanted) && account >= firstAccount && account <= lastAccount;
+        return has(wanted) && account >= firstAccount && account <= lastAccount;
+    }
+
+    public boolean has(Key.Access wanted) {
+        return access.includes(wanted) || isVenues();
+    }
+
+    public boolean isVenues() {
+        return access.isVenues(firstAccount, lastAccount);
     }
 
     /** Takes away every right, that of reading too. */

@@ -66,7 +66,7 @@ public interface Operation {
 
     /** Asked only about an operator's key. */
     default boolean isAllowed(Key key) {
-        return key.covers(0, Long.MAX_VALUE);
+        return key.isVenues();
     }
 
     /** Whether a funds partition does it by itself, under no key, so that it is not listed among operators' actions. */

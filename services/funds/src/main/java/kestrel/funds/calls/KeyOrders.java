@@ -14,7 +14,6 @@ import kestrel.funds.Recorder;
 import kestrel.funds.Removals;
 import kestrel.funds.Waiters;
 import kestrel.funds.tables.KeyNumbers;
-import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
 import kestrel.protocol.funds.Call;
@@ -64,7 +63,7 @@ public final class KeyOrders {
 
     /** {@code dropWaiting} keeps a key's requests that wait in funds from being decided before they are sent again. */
     public void cancel(Caller caller, Envelope sender, Call.CancelKeyOrders call, LongConsumer dropWaiting) {
-        if (sender.access != Key.Access.OPERATE || !caller.covers(0) || !caller.covers(Long.MAX_VALUE)) {
+        if (!sender.isVenues()) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
             return;
         }

@@ -40,6 +40,9 @@ public final class OperatorActions {
 
     private static final int MAX_WAITING_UNFREEZES = 1024;
 
+    /** Freezes take room in the venue, which one firm must not use up. */
+    private static final int MAX_FREEZES_OF_A_FIRM = 1024;
+
     private record Unfreeze(long keyTag, long operationId, long account) {}
 
     private final SequencedSet<Unfreeze> waitingUnfreezes = new LinkedHashSet<>();
@@ -133,6 +136,9 @@ public final class OperatorActions {
     /** Throws {@link Declined}, or leaves the action undecided, before it changes anything. */
     private long carryOut(Key key, Operation operation, Venue venue) {
         Venue next = RetiredKeys.dropOldest(venue, operation.applyTo(venue));
+        if (operation instanceof SetFrozen set && !key.isVenues()) {
+            requireFirmMay(key, set);
+        }
         if (operation instanceof SetFrozen set
                 && next.frozen().size() < venue.frozen().size()
                 && !hasHeardOfFreeze(venue, set.account())) {
@@ -143,8 +149,11 @@ public final class OperatorActions {
                     !state.retiredKeys.holds(Envelope.keyTagOf(issued)),
                     "a key named " + issued.id() + " has been issued before");
         }
-        // Adding stops earlier than changing, so a full venue can still freeze, halt and revoke.
-        boolean adds = operation instanceof IssueKey || operation instanceof ListAsset || operation instanceof ListPair;
+        // Adding stops earlier than changing, so the operator of a full venue can still freeze, halt and revoke.
+        boolean adds = !key.isVenues()
+                || operation instanceof IssueKey
+                || operation instanceof ListAsset
+                || operation instanceof ListPair;
         int limit = adds ? MAX_VENUE_BYTES * 3 / 4 : MAX_VENUE_BYTES;
         Declined.unless(
                 bytes(next) <= Math.max(limit, bytes(venue)),
@@ -169,6 +178,18 @@ public final class OperatorActions {
         recorder.operate(new Operated(
                 key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
         return next.version();
+    }
+
+    private void requireFirmMay(Key key, SetFrozen set) {
+        long keyTag = Envelope.keyTagOf(key);
+        boolean wasFrozen = state.restrictions.isFrozen(set.account());
+        Declined.unless(
+                set.frozen() || !wasFrozen || state.freezes.isSetOnlyBy(set.account(), keyTag),
+                "account " + set.account()
+                        + " was frozen by the venue or another key, and only the venue can lift that");
+        Declined.unless(
+                !set.frozen() || wasFrozen || state.freezes.countSetOnlyBy(keyTag) < MAX_FREEZES_OF_A_FIRM,
+                "this key has " + MAX_FREEZES_OF_A_FIRM + " accounts frozen, which is the most; ask the venue");
     }
 
     /** An unfreeze that waits is tried again and again, and must not undo a freeze that came after it. */

@@ -77,8 +77,7 @@ public final class TransferRequests {
 
     /** No row is decided while {@code isDisplaced}, which is asked when the chunk has its turn. */
     public void submit(Caller caller, Envelope sender, Call.Transfers call, BooleanSupplier isDisplaced) {
-        if (!sender.access.includes(Key.Access.TRANSFER)
-                || !call.rows().stream().allMatch(row -> caller.covers(row.account()))) {
+        if (!sender.has(Key.Access.TRANSFER) || !call.rows().stream().allMatch(row -> caller.covers(row.account()))) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
         } else if (chunksOf(caller.keyTag()) >= MAX_CHUNKS - chunks.size()) {
             outbox.fail(caller, call.callId(), Reason.OVERLOADED);
@@ -167,7 +166,7 @@ public final class TransferRequests {
             this.isDisplaced = isDisplaced;
             this.caller = caller;
             keyId = sender.keyId();
-            byOperator = sender.access == Key.Access.OPERATE;
+            byOperator = sender.isVenues();
             this.call = call;
         }
 

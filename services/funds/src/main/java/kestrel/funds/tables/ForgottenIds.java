@@ -89,7 +89,7 @@ public final class ForgottenIds implements Consumer<Receipt> {
         } else if (!dropped.isOfCancel() || (dropped.account < 0 && rules.traceEveryReceipt())) {
             accounts[count] = Math.abs(dropped.account);
             lookahead.addKey(accounts[count], 0);
-            ids[count++] = dropped.clientOrderId;
+            ids[count++] = Math.abs(dropped.clientOrderId);
             if (count == accounts.length) {
                 flush();
             }

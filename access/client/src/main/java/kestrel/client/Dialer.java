@@ -69,7 +69,7 @@ final class Dialer {
     private final long silenceNanos;
     private final long heartbeatNanos;
     private final Encoder out = new Encoder(64);
-    private final Decoder in = new Decoder();
+    private final Decoder in = Decoder.lenient();
     private final Homing homing;
     private final List<Line> candidates = new ArrayList<>();
     private @Nullable Line current;
@@ -359,8 +359,9 @@ final class Dialer {
             }
         }
 
-        private void onMessage(GatewayMessage message) {
+        private void onMessage(@Nullable GatewayMessage message) {
             switch (message) {
+                case null -> {}
                 case GatewayMessage.Closing(Closure closure, String detail) -> {
                     fullness = closure == Closure.TOO_MANY_CONNECTIONS ? detail : fullness;
                     if (closure.retryable()) {

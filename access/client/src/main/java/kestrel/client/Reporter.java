@@ -131,7 +131,7 @@ final class Reporter {
                     }
                 }
                 case CONTINUED -> onContinued();
-                case CAUSE -> {}
+                case CAUSE, LATER -> {}
                 case TAKER_FILL -> fill(ofRequester(Event.FILL, events.request.order()), false);
                 case MAKER_FILL -> fill(ofMaker(Event.FILL), true);
                 case RESTING -> resting();

@@ -52,6 +52,7 @@ final class StatusMessages {
                         : SecurityTradingStatusValues.ReadyToTrade;
             case POST_ONLY -> SecurityTradingStatusValues.PreOpen;
             case CANCEL_ONLY, HALTED -> SecurityTradingStatusValues.TradingHalt;
+            case OTHER -> SecurityTradingStatusValues.UnknownOrInvalid;
         };
         return new PlainMessage(FIX44MsgTypes.SecurityStatus)
                 .put(FIX44Tags.Symbol, pair.name())

@@ -315,7 +315,13 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             return;
         }
         if (logon.version() != Frames.VERSION) {
-            close(Closure.UNSUPPORTED_VERSION, "this gateway speaks version " + Frames.VERSION);
+            close(
+                    Closure.UNSUPPORTED_VERSION,
+                    "this client speaks version %d of the protocol, and the venue version %d; upgrade the %s"
+                            .formatted(
+                                    logon.version(),
+                                    Frames.VERSION,
+                                    logon.version() < Frames.VERSION ? "client" : "venue"));
             return;
         }
         Services services = door.services;

@@ -3,6 +3,7 @@ package kestrel.gateway;
 import static kestrel.gateway.Rig.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,6 +67,16 @@ class DoorTest {
                         .send(new Encoder().u8('K').varint(Frames.VERSION + 1).i64(7))
                         .closure())
                 .isEqualTo(Closure.UNSUPPORTED_VERSION);
+    }
+
+    /** Releases 0.2.0 to 0.5.0 speak version 2. */
+    @Test
+    void aClientOfAnEarlierReleaseIsToldToUpgrade() {
+        Wire wire = new Wire()
+                .send(new Encoder().u8('K').varint(2).text("key").text("secret").signed(-1));
+
+        assertThat(wire.closure()).isEqualTo(Closure.UNSUPPORTED_VERSION);
+        assertThat(new String(wire.heard.getLast(), StandardCharsets.UTF_8)).endsWith("upgrade the client");
     }
 
     @Test

@@ -48,6 +48,7 @@ final class OpenApi {
     private void complete() {
         ArrayNode reasons = schemas.withObjectProperty("Reason").putArray("enum");
         Stream.<Enum<?>>concat(Arrays.stream(Reason.values()), Arrays.stream(Outcome.values()))
+                .filter(code -> !code.name().startsWith("OTHER"))
                 .map(Words::of)
                 .distinct()
                 .forEach(reasons::add);

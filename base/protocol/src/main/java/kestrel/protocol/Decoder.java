@@ -11,6 +11,21 @@ public final class Decoder {
     private byte[] bytes = new byte[0];
     private int offset;
     private int limit;
+    private boolean lenient;
+
+    /**
+     * For a client, which must outlive the venue's upgrades: it passes over fields that it lacks, and reads codes that it
+     * lacks as {@code OTHER}. The venue's own processes stop at either.
+     */
+    public static Decoder lenient() {
+        Decoder in = new Decoder();
+        in.lenient = true;
+        return in;
+    }
+
+    public boolean isLenient() {
+        return lenient;
+    }
 
     public static Decoder of(byte[] bytes) {
         return new Decoder().wrap(bytes, 0, bytes.length);
@@ -72,6 +87,21 @@ public final class Decoder {
                     "unknown " + values.getClass().getComponentType().getSimpleName() + " code " + code);
         }
         return values[code];
+    }
+
+    /** As {@link #code}, for an enum that later releases extend, and whose last constant stands for what they add. */
+    public <E extends Enum<E>> E openCode(E[] values) {
+        return openCode(values, u8());
+    }
+
+    /** The same, for a code that the caller has taken. */
+    public <E extends Enum<E>> E openCode(E[] values, int code) {
+        int other = values.length - 1;
+        if (code >= other && !lenient) {
+            throw UnknownFormatException.ofCode(
+                    "code", code, values.getClass().getComponentType().getSimpleName());
+        }
+        return values[Math.min(code, other)];
     }
 
     public int i32() {

@@ -49,7 +49,7 @@ public enum LaneRecord {
         if (code < SHORT_CODES) {
             throw new MalformedException("unknown lane record " + firstByte);
         } else if (code >= VALUES.length) {
-            throw new UnknownFormatException("a lane's record", code, VALUES.length - 1);
+            throw UnknownFormatException.ofCode("record", code, "a lane");
         }
         return VALUES[code];
     }

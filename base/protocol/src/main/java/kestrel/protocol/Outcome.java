@@ -16,5 +16,7 @@ public enum Outcome {
     /** A market order is worth less than its pair's smallest value, at the best price. */
     BELOW_MIN_VALUE,
     /** The order has made as many trades, or passed as many of its account's own orders, as one request may. */
-    WORK_LIMIT
+    WORK_LIMIT,
+    /** What a client reads for an outcome of a later release. The venue never writes it. It stays last. */
+    OTHER
 }

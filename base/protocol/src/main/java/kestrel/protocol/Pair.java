@@ -178,10 +178,7 @@ public record Pair(
                 in.count(),
                 in.count());
         int code = in.u8();
-        if ((code & ~PROTECTED) >= PairState.values().length) {
-            throw new MalformedException("unknown state of a pair " + code);
-        }
-        return pair.withState(PairState.values()[code & ~PROTECTED])
+        return pair.withState(in.openCode(PairState.values(), code & ~PROTECTED))
                 .withProtection((code & PROTECTED) == 0 ? Protection.NONE : Protection.read(in));
     }
 }

@@ -1,5 +1,7 @@
 package kestrel.protocol;
 
+import java.util.List;
+
 /** What a pair takes. It takes cancels in every state. Ordinals are stored codes. */
 public enum PairState {
     OPEN,
@@ -8,5 +10,9 @@ public enum PairState {
     /** Orders and replaces are rejected. */
     CANCEL_ONLY,
     /** A pause: orders and replaces are refused, and may be sent again. */
-    HALTED
+    HALTED,
+    /** What a client reads for a state of a later release. The venue never writes it. It stays last. */
+    OTHER;
+
+    public static final List<PairState> KNOWN = List.of(values()).subList(0, OTHER.ordinal());
 }

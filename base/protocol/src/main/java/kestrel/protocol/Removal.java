@@ -1,6 +1,6 @@
 package kestrel.protocol;
 
-/** Why the venue takes an order off its book. Ordinals are stored codes, so new ones go last. */
+/** Why the venue takes an order off its book. Ordinals are stored codes, so new ones go before the last. */
 public enum Removal {
     MASS_CANCEL,
     /** A timer of the account was not renewed. */
@@ -9,7 +9,9 @@ public enum Removal {
     /** Made by the shard itself, before anything else with a stamp at or after the order's expiry time. */
     EXPIRY,
     /** Sent by funds at the order's expiry time, so that a quiet shard gets such a stamp. */
-    EXPIRY_TIMER;
+    EXPIRY_TIMER,
+    /** What a client reads for a cause of a later release. The venue never writes it. It stays last. */
+    OTHER;
 
     public Outcome outcome() {
         return this == EXPIRY || this == EXPIRY_TIMER ? Outcome.EXPIRED : Outcome.CANCELLED;

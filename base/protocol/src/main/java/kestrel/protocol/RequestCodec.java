@@ -229,7 +229,7 @@ public final class RequestCodec {
         }
         request.action = accepted ? Action.REMOVE : Action.MASS_CANCEL;
         if (accepted) {
-            request.removal = in.code(REMOVALS);
+            request.removal = in.openCode(REMOVALS);
             request.quantity = in.varint();
         }
     }

@@ -131,7 +131,7 @@ public final class ResultReader {
     private void readDone(int firstByte) {
         subject = SUBJECTS[firstByte >> ResultWriter.SUBJECT_SHIFT];
         side = (firstByte & ResultWriter.SELL) != 0 ? Side.SELL : Side.BUY;
-        outcome = in.code(OUTCOMES);
+        outcome = in.openCode(OUTCOMES);
         released = in.varint();
         account = subject == Subject.MAKER ? trade.makerAccount : request.account;
         clientOrderId = switch (subject) {

@@ -35,6 +35,6 @@ public record Standing(List<History> histories, boolean halted, List<Suspended> 
         return new Standing(
                 in.list(History::read),
                 in.flag(),
-                in.list(one -> new Suspended(one.count(), one.code(PairState.values()))));
+                in.list(one -> new Suspended(one.count(), one.openCode(PairState.values()))));
     }
 }

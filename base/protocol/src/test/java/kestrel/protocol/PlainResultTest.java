@@ -117,7 +117,7 @@ class PlainResultTest {
                 writer.resting(number(random, bits), number(random, bits));
             } else {
                 Subject subject = random.nextBoolean() ? Subject.REQUEST : Subject.TARGET;
-                Outcome outcome = Outcome.values()[random.nextInt(Outcome.values().length)];
+                Outcome outcome = Outcome.values()[random.nextInt(Outcome.OTHER.ordinal())];
                 writer.done(subject, request.side, outcome, number(random, bits));
             }
         }

@@ -1,7 +1,6 @@
 package kestrel.cli.operate;
 
 import java.math.BigDecimal;
-import java.util.Arrays;
 import kestrel.cli.input.PairTerms;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.output.CsvOutput;
@@ -41,7 +40,7 @@ public final class PairCommand {
     private PairCommand() {}
 
     private static PairState state(String word) {
-        return Arrays.stream(PairState.values())
+        return PairState.KNOWN.stream()
                 .filter(state -> state.name().equalsIgnoreCase(word.replace('-', '_')))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("a pair's state is one of " + STATES + ", not " + word));

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Release;
 import org.junit.jupiter.api.Test;
 
 /** Releases whose messages differ must refuse each other's links, so what is written is pinned to the links' version. */
@@ -45,6 +46,12 @@ class LinkFormatTest {
         Path kept = Path.of("src/test/resources/link-version-" + version.get(null) + ".txt");
         List<String> now = describe();
         Path found = Files.write(Path.of("target").resolve(kept.getFileName()), now);
+        if (!Files.exists(kept) && Release.NAME.endsWith("-SNAPSHOT")) {
+            // No release has this version yet. The first that does fails below, until its messages are pinned.
+            assertThat(Path.of("src/test/resources/link-version-" + (version.getInt(null) - 1) + ".txt"))
+                    .exists();
+            return;
+        }
 
         assertThat(now)
                 .as(

@@ -168,7 +168,7 @@ class HostileClientTest {
                             (int) number(999),
                             (int) number(3))),
                     new SetFees(pair, (int) number(99), (int) number(99)),
-                    new SetPairState(pair, pick(List.of(PairState.values()))),
+                    new SetPairState(pair, pick(PairState.KNOWN)),
                     new SetFrozen(number(3), random.nextInt(4) == 0),
                     new SetHalted(random.nextInt(4) == 0),
                     new SetProtection(pair, Protection.NONE),

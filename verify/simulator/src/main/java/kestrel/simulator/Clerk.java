@@ -109,7 +109,7 @@ final class Clerk {
         switch (random.nextInt(6)) {
             case 0 ->
                 forAWhile(
-                        new SetPairState(pair, Dice.pick(random, List.of(PairState.values()))),
+                        new SetPairState(pair, Dice.pick(random, PairState.KNOWN)),
                         new SetPairState(pair, PairState.OPEN));
             case 1 -> {
                 // To the checker, a freeze is a timer that may cancel the account's orders.

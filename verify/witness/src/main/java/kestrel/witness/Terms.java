@@ -64,6 +64,7 @@ public final class Terms {
             case SHORT_LOCK -> Outcome.SHORT_LOCK;
             case PRICE_COLLAR -> Outcome.PRICE_COLLAR;
             case BELOW_MIN_VALUE -> Outcome.BELOW_MIN_VALUE;
+            case OTHER -> throw new IllegalArgumentException("an outcome of a later release");
         };
     }
 
@@ -81,6 +82,7 @@ public final class Terms {
             case MASS_CANCEL -> Removal.MASS_CANCEL;
             case DISCONNECT, OPERATOR -> Removal.TIMER;
             case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
+            case OTHER -> throw new IllegalArgumentException("a removal of a later release");
         };
     }
 

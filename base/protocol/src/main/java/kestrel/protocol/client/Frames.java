@@ -4,7 +4,8 @@ import kestrel.protocol.Encoder;
 
 /** The limits of frames, and the first bytes of the two kinds that hot paths write without a message object. */
 public final class Frames {
-    public static final int VERSION = 2;
+    /** It need not rise for a new frame, record, code or tagged field, since clients pass over those that they lack. */
+    public static final int VERSION = 3;
 
     /** In either direction: a partition, then a message of {@code kestrel.protocol.funds}. */
     public static final int FUNDS = 0;

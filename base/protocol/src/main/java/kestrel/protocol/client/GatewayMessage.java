@@ -4,7 +4,6 @@ import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
-import kestrel.protocol.MalformedException;
 import kestrel.protocol.Standing;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface GatewayMessage {
     void write(Encoder out);
 
-    /** Reads the rest of a frame whose first byte is {@code type}. */
-    static GatewayMessage read(int type, Decoder in) {
+    /** Reads the rest of a frame whose first byte is {@code type}. Null for one of a later release. */
+    static @Nullable GatewayMessage read(int type, Decoder in) {
         return switch (type) {
             case Closing.TYPE -> new Closing(in.code(Closure.values()), in.text());
             case Welcome.TYPE ->
@@ -28,8 +27,8 @@ public sealed interface GatewayMessage {
             case Synced.TYPE -> new Synced(in.varint());
             case Gap.TYPE -> new Gap(in.count(), in.i64(), in.i64());
             case Missed.TYPE -> new Missed(in.count(), in.i64(), in.list(MissedFill::read));
-            case Notices.TYPE -> new Notices(in.signed(), in.i32(), in.i64(), in.list(LaneEvent::read));
-            default -> throw new MalformedException("unknown frame type " + type);
+            case Notices.TYPE -> new Notices(in.signed(), in.i32(), in.i64(), LaneEvent.readAll(in));
+            default -> null;
         };
     }
 
@@ -128,7 +127,7 @@ public sealed interface GatewayMessage {
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).signed(position).i32(chain).i64(stamp).list(events, LaneEvent::write);
+            LaneEvent.writeAll(events, out.u8(TYPE).signed(position).i32(chain).i64(stamp));
         }
     }
 

@@ -1,10 +1,12 @@
 package kestrel.protocol.client;
 
+import java.util.List;
+import java.util.Optional;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
-import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
+import org.jspecify.annotations.Nullable;
 
 /** What the transfer lane holds for clients. */
 public sealed interface LaneEvent permits Notice, ReversedFill {
@@ -23,7 +25,24 @@ public sealed interface LaneEvent permits Notice, ReversedFill {
         return this;
     }
 
-    static LaneEvent read(Decoder in) {
+    /** Each after its length, so that a client can pass over those of a later release. */
+    static void writeAll(List<LaneEvent> events, Encoder out) {
+        Encoder one = new Encoder();
+        out.list(events, (event, to) -> {
+            event.write(one.clear());
+            to.blob(one);
+        });
+    }
+
+    static List<LaneEvent> readAll(Decoder in) {
+        Decoder one = Decoder.lenient();
+        return in.list(each -> Optional.ofNullable(read(each.blob(one)))).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Null for one of a later release. */
+    static @Nullable LaneEvent read(Decoder in) {
         int type = in.u8();
         return switch (type) {
             case Notice.PairChanged.TYPE ->
@@ -31,7 +50,7 @@ public sealed interface LaneEvent permits Notice, ReversedFill {
             case Notice.Transferred.TYPE ->
                 new Notice.Transferred(in.varint(), in.varint(), in.count(), in.signed(), in.text());
             case ReversedFill.TYPE -> ReversedFill.read(in);
-            default -> throw new MalformedException("unknown notice " + type);
+            default -> null;
         };
     }
 }

@@ -72,10 +72,11 @@ public final class ReportReader {
                 makerOrder = in.varint();
                 makerTotal = in.varint();
             }
+            case LATER -> in.skip(in.count());
             case RESTING -> quantity = in.varint();
             case DONE -> {
                 subject = SUBJECTS[firstByte >> ReportRecord.SUBJECT_SHIFT];
-                outcome = in.code(OUTCOMES);
+                outcome = in.openCode(OUTCOMES);
                 if (subject == Subject.OWN_MAKER) {
                     makerAccount = request.account;
                     makerOrder = in.varint();

@@ -15,7 +15,9 @@ public enum ReportRecord {
     RESTING,
     DONE,
     /** As {@link #ACCEPTED}, for a request whose events began in an earlier frame. It is written as that, with a negative number. */
-    CONTINUED;
+    CONTINUED,
+    /** A zero byte and a blob, which starts with its kind. This release has no such kind, so its clients pass over all. */
+    LATER;
 
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;
@@ -35,6 +37,9 @@ public enum ReportRecord {
     static ReportRecord of(int firstByte) {
         if (RequestCodec.startsRequest(firstByte)) {
             return ACCEPTED;
+        }
+        if (firstByte == 0) {
+            return LATER;
         }
         int code = (firstByte >> 2) & 7;
         if (code == 0 || code >= CONTINUED.ordinal()) {

@@ -80,7 +80,7 @@ public record Fate(
         return new Fate(
                 state,
                 state == State.REJECTED ? in.code(Reason.values()) : null,
-                state == State.DONE ? in.code(Outcome.values()) : null,
+                state == State.DONE ? in.openCode(Outcome.values()) : null,
                 in.code(Action.values()),
                 (int) in.signed(),
                 in.code(Side.values()),

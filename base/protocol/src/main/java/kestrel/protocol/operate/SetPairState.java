@@ -11,7 +11,7 @@ import kestrel.protocol.Words;
 /** Changes what a pair takes. Its resting orders stay. */
 public record SetPairState(int pair, PairState state) implements Operation {
     static SetPairState read(Decoder in) {
-        return new SetPairState(in.count(), in.code(PairState.values()));
+        return new SetPairState(in.count(), in.openCode(PairState.values()));
     }
 
     @Override

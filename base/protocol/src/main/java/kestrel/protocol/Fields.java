@@ -1,0 +1,202 @@
+package kestrel.protocol;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.function.IntPredicate;
+
+/**
+ * A tagged block: the optional fields of a record whose usual part is packed. Immutable.
+ *
+ * <p>It is a length, and then the fields in rising order of tag. Each is a varint of twice its tag, plus one if it holds bytes,
+ * and then a varint or a blob. Zero and the empty blob are left out, so equal values have equal bytes. A reader can pass over
+ * a field without knowing it.
+ */
+public final class Fields {
+    public static final Fields NONE = new Fields(new byte[0]);
+
+    /** Room for a quote of 32 levels a side with the longest numbers, and half as much again. */
+    public static final int MAX_BYTES = 2048;
+
+    private static final int HOLDS_BYTES = 1;
+
+    private final byte[] bytes;
+
+    private Fields(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public boolean isEmpty() {
+        return bytes.length == 0;
+    }
+
+    /** Zero if the field is absent. */
+    public long number(Field field) {
+        Cursor at = new Cursor();
+        return at.find(field.tag(), false) ? at.value : 0;
+    }
+
+    /** Empty if the field is absent. */
+    public byte[] bytes(Field field) {
+        Cursor at = new Cursor();
+        return at.find(field.tag(), true) ? Arrays.copyOfRange(bytes, at.end - (int) at.value, at.end) : NONE.bytes;
+    }
+
+    public Fields with(Field field, long number) {
+        Encoder entry = new Encoder(2 * Encoder.MAX_VARINT_BYTES);
+        return put(
+                field.tag(),
+                number == 0 ? entry : entry.varint(2L * field.tag()).varint(number));
+    }
+
+    public Fields with(Field field, byte[] value) {
+        Encoder entry = new Encoder();
+        return put(
+                field.tag(),
+                value.length == 0
+                        ? entry
+                        : entry.varint(2L * field.tag() + HOLDS_BYTES).blob(value));
+    }
+
+    /** Only the fields whose tags pass. */
+    public Fields keep(IntPredicate wanted) {
+        if (all((tag, _) -> wanted.test(tag))) {
+            return this;
+        }
+        Encoder kept = new Encoder(bytes.length);
+        for (Cursor at = new Cursor(); at.next(); ) {
+            if (wanted.test(at.tag)) {
+                kept.raw(bytes, at.start, at.end - at.start);
+            }
+        }
+        return of(kept);
+    }
+
+    public interface Test {
+        boolean passes(int tag, boolean holdsBytes);
+    }
+
+    public boolean all(Test test) {
+        for (Cursor at = new Cursor(); at.next(); ) {
+            if (!test.passes(at.tag, at.holdsBytes)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public void write(Encoder out) {
+        out.blob(bytes);
+    }
+
+    /**
+     * Reads a block of a kind whose tags run from zero to below {@code knownTags}. A {@link Decoder#lenient} reader drops any
+     * others.
+     *
+     * @throws UnknownFormatException if another reader meets one, since a stored field may change what a record means
+     */
+    public static Fields read(Decoder in, String kind, int knownTags) {
+        Fields all = readAny(in);
+        for (Cursor at = all.new Cursor(); !in.isLenient() && at.next(); ) {
+            if (at.tag >= knownTags) {
+                throw UnknownFormatException.ofCode("field", at.tag, kind);
+            }
+        }
+        return all.keep(tag -> tag < knownTags);
+    }
+
+    /** Reads a block with any tags, for a caller that judges them itself. */
+    public static Fields readAny(Decoder in) {
+        int length = in.count();
+        if (length > MAX_BYTES) {
+            throw new MalformedException("a block of fields is longer than " + MAX_BYTES + " bytes");
+        }
+        int start = in.skip(length);
+        Fields fields = length == 0 ? NONE : new Fields(Arrays.copyOfRange(in.array(), start, start + length));
+        int last = -1;
+        for (Cursor at = fields.new Cursor(); at.next(); last = at.tag) {
+            if (at.tag <= last || at.value == 0 || !at.isShortest()) {
+                throw new MalformedException("field " + at.tag + " is out of order, empty or padded");
+            }
+        }
+        return fields;
+    }
+
+    private Fields put(int tag, Encoder entry) {
+        int start = 0;
+        int end = 0;
+        for (Cursor at = new Cursor(); at.next() && at.tag <= tag; end = at.end) {
+            start = at.tag == tag ? at.start : at.end;
+        }
+        return of(new Encoder(bytes.length + entry.size())
+                .raw(bytes, 0, start)
+                .raw(entry)
+                .raw(bytes, end, bytes.length - end));
+    }
+
+    private static Fields of(Encoder entries) {
+        if (entries.size() > MAX_BYTES) {
+            throw new IllegalArgumentException("the fields take more than " + MAX_BYTES + " bytes");
+        }
+        return entries.isEmpty() ? NONE : new Fields(entries.toArray());
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Fields fields && Arrays.equals(bytes, fields.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+        StringBuilder text = new StringBuilder();
+        for (Cursor at = new Cursor(); at.next(); ) {
+            text.append(text.isEmpty() ? "" : " ").append(at.tag).append('=');
+            text.append(at.holdsBytes ? HexFormat.of().formatHex(bytes, at.end - (int) at.value, at.end) : at.value);
+        }
+        return "{" + text + "}";
+    }
+
+    private final class Cursor {
+        private final Decoder in = new Decoder().wrap(bytes, 0, bytes.length);
+        int start;
+        int end;
+        int tag;
+        boolean holdsBytes;
+        /** The number, or how many bytes. */
+        long value;
+
+        boolean next() {
+            if (!in.hasRemaining()) {
+                return false;
+            }
+            start = in.offset();
+            int key = in.count();
+            tag = key >> 1;
+            holdsBytes = (key & HOLDS_BYTES) != 0;
+            value = in.varint();
+            in.skip(holdsBytes ? Decoder.toCount(value) : 0);
+            end = in.offset();
+            return true;
+        }
+
+        boolean find(int wanted, boolean wantsBytes) {
+            while (next()) {
+                if (tag >= wanted) {
+                    return tag == wanted && holdsBytes == wantsBytes;
+                }
+            }
+            return false;
+        }
+
+        /** Whether the field has just the bytes that this class would write for it. */
+        boolean isShortest() {
+            byte[] head = new byte[2 * Encoder.MAX_VARINT_BYTES];
+            int length = Bytes.putVarint(head, Bytes.putVarint(head, 0, 2L * tag + (holdsBytes ? 1 : 0)), value);
+            return Arrays.equals(head, 0, length, bytes, start, end - (holdsBytes ? (int) value : 0));
+        }
+    }
+}

@@ -27,6 +27,9 @@ public interface Disk {
     /** The sorted names of the files and folders in a folder; none if it is missing. */
     List<String> list(String folder);
 
+    /** Has this thread's next {@link #list} of a folder show what other processes have stored among its older files. */
+    default void forgetListing(String folder) {}
+
     /** Atomically replaces {@code to}, in the same folder. */
     void rename(String from, String to);
 

@@ -1,23 +1,74 @@
 package kestrel.cli.read;
 
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import kestrel.audit.Audit;
 import kestrel.audit.AuditReport;
 import kestrel.cli.options.DirOption;
+import kestrel.cli.options.PeriodOptions;
 import kestrel.cluster.CommandException;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "audit",
-        description = "Waits for settlement, then checks the logs, snapshots and ledger against each other.")
-public final class AuditCommand implements Runnable {
+        description = {
+            "Waits for settlement, then checks the logs, snapshots and ledger against each other.",
+            "Exits with 1 if it finds a violation, and otherwise with 3 if there is anything that it could not check."
+        })
+public final class AuditCommand implements Callable<Integer> {
+    private static final int NOT_CHECKED = 3;
+
     @Mixin
     DirOption dir = new DirOption();
 
+    @Option(names = "--json", description = "Print one line of JSON.")
+    boolean json;
+
+    @Option(
+            names = "--reviewed-before",
+            paramLabel = "TIME",
+            description = "You have reviewed the records before this time that no audit can judge, so they fail none.")
+    @Nullable
+    String reviewedBefore;
+
     @Override
-    public void run() {
-        AuditReport report = Audit.run(dir.open().spec());
+    public Integer call() {
+        long reviewed = reviewedBefore == null ? 0 : PeriodOptions.stamp("--reviewed-before", reviewedBefore);
+        AuditReport report = audit(dir.open().spec(), reviewed);
+        if (json) {
+            System.out.println(json(report));
+        } else {
+            print(report);
+        }
+        return switch (report.result()) {
+            case PASSED -> 0;
+            case VIOLATION ->
+                throw new CommandException("the audit failed with " + report.violationCount()
+                        + " violations; the first: " + report.violations().getFirst());
+            case NOT_CHECKED -> {
+                System.err.println("kestrel: the audit found no violation, but is incomplete. Not checked: "
+                        + String.join("; ", report.unchecked()));
+                yield NOT_CHECKED;
+            }
+        };
+    }
+
+    private static AuditReport audit(ClusterSpec spec, long reviewedBefore) {
+        try {
+            return Audit.run(spec, reviewedBefore);
+        } catch (CommandException e) {
+            return AuditReport.ofNothing(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void print(AuditReport report) {
         System.out.printf(
                 Locale.ROOT,
                 "files:  %,d copies of services checked%n"
@@ -31,25 +82,31 @@ public final class AuditCommand implements Runnable {
                 report.transfers(),
                 report.balances(),
                 report.openOrders());
-        if (report.doubtfulTrades() > 0) {
-            System.out.printf(
-                    Locale.ROOT,
-                    "cannot be checked: whether the orders behind %,d trades, from %s on, came before the halt, freeze or change"
-                            + " of fees that precedes them. Their shards matched them late, or were of a release before 0.5.0,"
-                            + " which did not record that%n",
-                    report.doubtfulTrades(),
-                    report.firstDoubtful());
+        if (report.reviewed() > 0) {
+            System.out.printf(Locale.ROOT, "left to your review: %,d trades or withdrawals%n", report.reviewed());
         }
         report.unchecked().forEach(what -> System.out.println("not checked: " + what));
         report.violations().forEach(violation -> System.out.println("violation: " + violation));
-        if (report.violationCount() > 0) {
-            throw new CommandException("the audit failed with " + report.violationCount() + " violations; the first: "
-                    + report.violations().getFirst());
+        if (report.passed()) {
+            System.out.println("audit passed");
         }
-        if (!report.passed()) {
-            throw new CommandException("the audit found no violation, but is incomplete: "
-                    + String.join("; ", report.unchecked()) + ". Run it again once that is mended");
-        }
-        System.out.println("audit passed");
+    }
+
+    private static ObjectNode json(AuditReport report) {
+        ObjectNode root = JsonNodeFactory.instance
+                .objectNode()
+                .put("result", Words.of(report.result()))
+                .put("violation_count", report.violationCount());
+        report.violations().forEach(root.putArray("violations")::add);
+        report.unchecked().forEach(root.putArray("not_checked")::add);
+        return root.put("doubtful", report.doubtful())
+                .put("reviewed", report.reviewed())
+                .put("copies", report.copies())
+                .put("replayed_bytes", report.replayedBytes())
+                .put("snapshots", report.snapshots())
+                .put("trades", report.trades())
+                .put("transfers", report.transfers())
+                .put("balances", report.balances())
+                .put("open_orders", report.openOrders());
     }
 }

@@ -34,6 +34,12 @@ public final class Archive {
         return new Segments(folder);
     }
 
+    /** The same, from a full listing, which in a bucket is slow. Nothing counts as missing until this lacks it too. */
+    public Segments relisted() {
+        folder.disk().forgetListing(folder.path());
+        return segments();
+    }
+
     /** Where the file that should hold a position ends, judged by its size, or zero if there is none. */
     public long fileEnd(long position) {
         return segments().fileEnd(position);

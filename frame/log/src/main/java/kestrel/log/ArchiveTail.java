@@ -2,6 +2,7 @@ package kestrel.log;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import kestrel.platform.DiskFile;
 import org.jspecify.annotations.Nullable;
 
@@ -84,10 +85,13 @@ public final class ArchiveTail {
 
     /** Fills a block with entries from a position, if any can be read. The caller checks the chain before them. */
     public boolean read(long position, long limit, int wantedBytes, Block into) {
-        if (listed == null || !listed.read(position, limit, wantedBytes, into) || into.isEmpty()) {
-            return position < limit && list().read(position, limit, wantedBytes, into) && !into.isEmpty();
-        }
-        return true;
+        Predicate<Segments> has = files -> files.read(position, limit, wantedBytes, into) && !into.isEmpty();
+        return position < limit && ((listed != null && has.test(listed)) || has.test(list()) || has.test(relist()));
+    }
+
+    private Segments relist() {
+        listed = archive.relisted();
+        return listed;
     }
 
     /** Puts entries where they cannot be read. That is in their own file if possible, which another copy may be growing. */

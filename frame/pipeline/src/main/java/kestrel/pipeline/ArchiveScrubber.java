@@ -203,7 +203,7 @@ final class ArchiveScrubber {
     /** The gap starts after {@code from} if entries can be read there. */
     private Gap check(Cursor from, long end) {
         if (files == null || !files.readAfter(from, end, READ_BYTES, block)) {
-            files = archive.segments();
+            files = archive.relisted();
             if (!files.readAfter(from, end, READ_BYTES, block)) {
                 Long next = files.starts().higher(from.position());
                 long fileEnd = archive.fileEnd(from.position());

@@ -4,6 +4,7 @@ import static kestrel.pipeline.ArchiveVisits.AWAY;
 
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -146,27 +147,28 @@ final class Archiver {
             return;
         }
         worker.submit(() -> readStretch(from, end), reached -> {
-            if (reached.position() > from.position()) {
-                verifyFrom(reached, end, done);
+            if (reached.isPresent() && reached.get().position() > from.position()) {
+                verifyFrom(reached.get(), end, done);
             } else {
                 scrubber.suspect();
                 isThere(there ->
-                        done.accept(there ? "it cannot be read at position " + from.position() : Damage.UNREACHABLE));
+                        done.accept(there && reached.isPresent() ? Damage.gapAt(from.position()) : Damage.UNREACHABLE));
             }
         });
     }
 
-    private Cursor readStretch(Cursor from, long end) {
+    /** Empty if the archive fails to answer, which says nothing of what it holds. */
+    private Optional<Cursor> readStretch(Cursor from, long end) {
         Cursor reached = from;
         try {
-            Segments files = archive.segments();
+            Segments files = archive.relisted();
             while (reached.position() < Math.min(end, from.position() + STRETCH_BYTES)
                     && files.readAfter(reached, end, PIECE_BYTES, scratch)) {
                 reached = scratch.endCursor();
             }
-            return reached;
+            return Optional.of(reached);
         } catch (UncheckedIOException _) {
-            return reached;
+            return Optional.empty();
         }
     }
 

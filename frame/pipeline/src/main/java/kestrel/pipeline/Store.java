@@ -20,6 +20,7 @@ import kestrel.log.Segments;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.log.TailCopy;
+import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Link;
@@ -512,7 +513,7 @@ public final class Store<M extends StateMachine> {
         Snapshots files = snapshots;
         Log current = log;
         if (files == null || current == null) {
-            done.accept(service + " is still starting");
+            done.accept(Damage.UNREACHABLE);
             return;
         }
         long end = settled();

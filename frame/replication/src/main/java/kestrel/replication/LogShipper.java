@@ -185,6 +185,7 @@ final class LogShipper {
                 return;
             }
         }
+        scrubber.lookAtGapAgain();
         finished = next() >= settled && passesPartingCheck(log, deadline);
     }
 

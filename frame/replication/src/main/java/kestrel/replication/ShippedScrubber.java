@@ -10,6 +10,7 @@ import kestrel.log.ArchiveTail;
 import kestrel.log.Block;
 import kestrel.log.Log;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
@@ -74,6 +75,17 @@ final class ShippedScrubber {
         return hasGap && refusals >= peers.size() && gapAt >= backup;
     }
 
+    /** For a process that is stopping, since a gap may have been filled after the last try. It blocks. */
+    void lookAtGapAgain() {
+        try {
+            if (hasLastingGap() && archive.read(gapAt, Long.MAX_VALUE, READ_BYTES, block)) {
+                refusals = 0;
+            }
+        } catch (UncheckedIOException _) {
+            // The gap stands.
+        }
+    }
+
     boolean hasReadFrom(long lastBackup) {
         return readFrom == lastBackup;
     }
@@ -127,7 +139,7 @@ final class ShippedScrubber {
                 case GOOD -> advance();
                 case BAD -> mend(log);
                 case UNREACHABLE -> {
-                    tellAuditors("it cannot be reached");
+                    tellAuditors(Damage.UNREACHABLE);
                     retryLater();
                 }
             }
@@ -182,7 +194,7 @@ final class ShippedScrubber {
                 write();
             } else {
                 // Not sooner, since members that begin a file at once can hide each other's entries for a moment.
-                tellAuditors("it cannot be read at position " + at);
+                tellAuditors(Damage.gapAt(at));
                 askPeer();
             }
         });
@@ -219,7 +231,7 @@ final class ShippedScrubber {
                     if (read == Read.GOOD) {
                         advance();
                     } else {
-                        tellAuditors("it cannot be read at position " + at);
+                        tellAuditors(Damage.gapAt(at));
                         retryLater();
                     }
                 });

@@ -39,7 +39,7 @@ public final class Audit {
     private static final long SHORT_STRETCH_BYTES = 16 << 20;
 
     private final ExecutorService threads;
-    private final Findings findings = new Findings();
+    private final Findings findings;
     private final List<CompletableFuture<? extends Optional<?>>> started = new ArrayList<>();
     /** The names of copies. Like the ledger's check, they outlast an attempt. */
     private final Set<String> verified = ConcurrentHashMap.newKeySet();
@@ -48,22 +48,27 @@ public final class Audit {
     /** Null once it has failed. */
     private @Nullable LedgerCheck ledger;
 
-    private volatile boolean isLedgerAway;
-
-    private Audit(Cut first, ExecutorService threads) {
+    private Audit(Cut first, ExecutorService threads, long reviewedBefore) {
+        findings = new Findings(reviewedBefore);
         cut = first;
         this.threads = threads;
         ledger = new LedgerCheck(findings, first.survey().listing().firstPartitions());
     }
 
+    /** As the other, with no record reviewed. */
+    public static AuditReport run(ClusterSpec spec) {
+        return run(spec, 0);
+    }
+
     /**
      * Waits for settlement, and audits all that funds has committed by then. Trading may go on meanwhile.
      *
-     * @throws CommandException if the cluster cannot be reached or does not settle
+     * @param reviewedBefore a stamp before which an operator answers for the records that no audit can judge
+     * @throws CommandException if it cannot finish and has found no violation, as when the cluster does not settle
      */
-    public static AuditReport run(ClusterSpec spec) {
+    public static AuditReport run(ClusterSpec spec, long reviewedBefore) {
         try (RemoteCluster cluster = new RemoteCluster(spec)) {
-            return run(cluster, Replay.Reach.OLDEST);
+            return run(cluster, Replay.Reach.OLDEST, reviewedBefore);
         } catch (OutOfMemoryError e) {
             throw new CommandException(
                     "the audit holds every service's state, and ran out of memory; run it on a larger machine", e);
@@ -71,18 +76,26 @@ public final class Audit {
     }
 
     static AuditReport run(Evidence evidence, Replay.Reach firstReach) {
+        return run(evidence, firstReach, 0);
+    }
+
+    private static AuditReport run(Evidence evidence, Replay.Reach firstReach, long reviewedBefore) {
         int threadCount = Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
         try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
-            Audit audit = new Audit(settledCut(evidence), threads);
+            Audit audit = new Audit(settledCut(evidence), threads, reviewedBefore);
             for (int attempt = 1; ; attempt++) {
                 try {
                     audit.readHistory();
                     audit.replayAll(attempt <= THOROUGH_ATTEMPTS ? firstReach : Replay.Reach.NEWEST);
                     return audit.report();
-                } catch (Overtaken e) {
+                } catch (Overtaken | CommandException e) {
                     // A new try would find the same again, or miss a damaged snapshot that its copy has dropped.
                     if (audit.findings.hasViolation()) {
+                        audit.findings.skip("the rest, since " + e.getMessage());
                         return audit.report();
+                    }
+                    if (e instanceof CommandException) {
+                        throw e;
                     }
                     if (attempt == ATTEMPTS) {
                         throw new CommandException("the audit could not finish: " + e.getMessage(), e);
@@ -175,6 +188,8 @@ public final class Audit {
                 new Reconciliation(cut, states, findings).run();
                 return states;
             });
+        } else {
+            findings.skip("whether the services agree, since a replay did not finish");
         }
         if (check != null) {
             guarded("ledger", () -> {
@@ -193,10 +208,6 @@ public final class Audit {
         // No violation, since a new twin's archive is still being copied from the other's.
         if (!damage.archive().isEmpty()) {
             findings.skip("the archive of " + copy.name() + ": " + damage.archive());
-        }
-        if (damage.archive().equals(Damage.UNREACHABLE)
-                && copy.status().service().equals(ServiceNames.SETTLEMENT)) {
-            isLedgerAway = true;
         }
         return copy;
     }
@@ -218,13 +229,16 @@ public final class Audit {
         try {
             return Optional.of(check.get());
         } catch (Violation | MalformedException | IllegalStateException | ArithmeticException e) {
-            if (isLedgerAway && subject.equals("ledger") && e instanceof Violation failed && failed.isUnreadable) {
-                findings.skip("the ledger's records, since " + e.getMessage());
-            } else {
+            findings.add(subject + ": " + e.getMessage());
+        } catch (Unreadable e) {
+            // They are asked now, since an outage may have begun after they were verified.
+            if (e.copies.stream().allMatch(copy -> cut.evidence().verify(copy).isFound())) {
                 findings.add(subject + ": " + e.getMessage());
+            } else {
+                findings.skip(subject + ", since " + e.getMessage());
             }
-            return Optional.empty();
         }
+        return Optional.empty();
     }
 
     /** Returns whether every check ran to its end. */

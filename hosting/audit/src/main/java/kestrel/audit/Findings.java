@@ -1,11 +1,15 @@
 package kestrel.audit;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import kestrel.protocol.Stamp;
 
 /** What an audit has found so far. Any thread may add to it. */
 final class Findings {
@@ -21,8 +25,16 @@ final class Findings {
     private final List<String> described = new ArrayList<>();
     private final SortedSet<String> unchecked = new TreeSet<>();
     private long count;
-    private long doubtfulTrades;
+    private final long reviewedBefore;
+    private long reviewed;
+    private long doubtful;
     private String firstDoubtful = "";
+    private long lastDoubtfulStamp;
+
+    /** @param reviewedBefore a stamp before which an operator answers for the records that are in doubt */
+    Findings(long reviewedBefore) {
+        this.reviewedBefore = reviewedBefore;
+    }
 
     synchronized void add(String violation) {
         if (count++ < MAX_DESCRIBED) {
@@ -34,11 +46,16 @@ final class Findings {
         unchecked.add(what);
     }
 
-    /** Counts a trade that is right only if its order had waited in its shard. */
-    synchronized void doubt(Supplier<String> trade) {
-        if (doubtfulTrades++ == 0) {
-            firstDoubtful = trade.get();
+    /** Counts a record that follows an operator's action, and is right only if its request was accepted before that was heard of. */
+    synchronized void doubt(long stamp, Supplier<String> name) {
+        if (stamp < reviewedBefore) {
+            reviewed++;
+            return;
         }
+        if (doubtful++ == 0) {
+            firstDoubtful = name.get();
+        }
+        lastDoubtfulStamp = stamp;
     }
 
     synchronized boolean hasViolation() {
@@ -51,12 +68,23 @@ final class Findings {
     }
 
     synchronized AuditReport report(int copies) {
+        List<String> notChecked = new ArrayList<>(unchecked);
+        if (doubtful > 0) {
+            notChecked.add(String.format(
+                    Locale.ROOT,
+                    "%,d trades or withdrawals, from %s on, follow a halt, a freeze or a change of fees, and no record says"
+                            + " whether they were accepted before it took effect; once you have reviewed them, add"
+                            + " --reviewed-before %s",
+                    doubtful,
+                    firstDoubtful,
+                    Instant.EPOCH.plus(Stamp.micros(lastDoubtfulStamp) + 1, ChronoUnit.MICROS)));
+        }
         return new AuditReport(
                 count,
                 List.copyOf(described),
-                List.copyOf(unchecked),
-                doubtfulTrades,
-                firstDoubtful,
+                List.copyOf(notChecked),
+                doubtful,
+                reviewed,
                 copies,
                 snapshots.sum(),
                 replayedBytes.sum(),

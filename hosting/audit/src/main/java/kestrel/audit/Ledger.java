@@ -54,7 +54,7 @@ public final class Ledger implements AutoCloseable {
             while (entries.next() && entries.stamp() < endStamp) {
                 reader.wrap(entries.payload()).visit(entries.stamp(), visitor);
             }
-        } catch (Violation | Overtaken e) {
+        } catch (Violation | Unreadable | Overtaken e) {
             throw new CommandException("cannot read the ledger: " + e.getMessage(), e);
         }
     }

@@ -124,8 +124,13 @@ final class LedgerCheck {
 
     private void transfer(long stamp, Transfer transfer) {
         findings.transfers.increment();
-        if (transfer.units < 0 && OperationCheck.knowsAtOnce(stamp) && operations.isFrozen(transfer.account, stamp)) {
+        if (transfer.units >= 0 || !operations.isFrozen(transfer.account, stamp)) {
+            return;
+        }
+        if (OperationCheck.knowsAtOnce(stamp)) {
             findings.add("ledger: account " + transfer.account + " withdrew while it was frozen");
+        } else {
+            findings.doubt(stamp, () -> "a withdrawal of account " + transfer.account);
         }
     }
 
@@ -172,10 +177,9 @@ final class LedgerCheck {
         List<String> breaches = breaches(listed, trade, earliest, knew);
         breaches.forEach(breach -> report(listed, trade, breach));
         if (breaches.isEmpty()
-                && earliest < stamp
-                && !breaches(listed, trade, stamp, OperationCheck.knowsAtOnce(stamp))
-                        .isEmpty()) {
-            findings.doubt(() -> name(listed, trade));
+                && (earliest < stamp || !knew)
+                && !breaches(listed, trade, stamp, true).isEmpty()) {
+            findings.doubt(stamp, () -> name(listed, trade));
         }
     }
 

@@ -107,7 +107,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     public Damage verify(Survey.Copy copy) {
         Damage damage = loop.await(
                 ask(answer -> inspector.verify(copy.process(), copy.status().service(), answer)));
-        if (!loop.call(() -> inspector.isConnected(copy.process()))) {
+        if (damage.files().equals(Damage.UNREACHABLE)) {
             throw new Overtaken(copy.process() + " stopped answering");
         }
         return damage;
@@ -132,8 +132,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         List<String> holders = copies.stream().map(Survey.Copy::process).toList();
         Upstream stream =
                 loop.call(() -> inspector.open(new StreamSpec(service, lane, 0, StreamSpec.TIP_NANOS), holders, from));
-        String name = "the " + service + " log on " + String.join(" or ", holders);
-        return new RemoteEntries(loop, stream, name, throughStamp, hungry::add);
+        return new RemoteEntries(loop, stream, copies, throughStamp, hungry::add);
     }
 
     @Override

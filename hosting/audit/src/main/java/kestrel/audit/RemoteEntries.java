@@ -3,6 +3,7 @@ package kestrel.audit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import kestrel.log.Cursor;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.protocol.Decoder;
@@ -13,6 +14,7 @@ import kestrel.runtime.LoopThread;
 final class RemoteEntries implements Entries {
     private final LoopThread loop;
     private final Upstream stream;
+    private final List<Survey.Copy> copies;
     private final String name;
     private final long throughStamp;
     private final Consumer<RemoteEntries> onHungry;
@@ -29,10 +31,17 @@ final class RemoteEntries implements Entries {
     private int payloadLength;
 
     /** {@code onHungry} runs on the loop's thread, which must then call {@link #tryFill} until that returns true. */
-    RemoteEntries(LoopThread loop, Upstream stream, String name, long throughStamp, Consumer<RemoteEntries> onHungry) {
+    RemoteEntries(
+            LoopThread loop,
+            Upstream stream,
+            List<Survey.Copy> copies,
+            long throughStamp,
+            Consumer<RemoteEntries> onHungry) {
         this.loop = loop;
         this.stream = stream;
-        this.name = name;
+        this.copies = copies;
+        name = "the " + stream.service() + " log on "
+                + copies.stream().map(Survey.Copy::process).collect(Collectors.joining(" or "));
         this.throughStamp = throughStamp;
         this.onHungry = onHungry;
     }
@@ -83,7 +92,7 @@ final class RemoteEntries implements Entries {
         } else if (!buffer.isEmpty() || stream.watermark() >= throughStamp) {
             filled.complete(!buffer.isEmpty());
         } else if (stream.isUnreadable()) {
-            filled.completeExceptionally(new Violation(name + " cannot be read at " + place(), true));
+            filled.completeExceptionally(new Unreadable(name + " cannot be read at " + place(), copies));
         } else if (stream.isTrimmed()) {
             filled.completeExceptionally(new Overtaken(name + " was trimmed beyond " + place()));
         } else if (patience.isOver(List.of(stream.position(), stream.watermark()))) {

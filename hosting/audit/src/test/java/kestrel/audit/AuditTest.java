@@ -163,7 +163,7 @@ class AuditTest {
             AuditReport report = Audit.run(venue.folder.spec());
 
             assertThat(report.violations()).isEmpty();
-            assertThat(report.unchecked()).anyMatch(what -> what.startsWith("the ledger's records"));
+            assertThat(report.unchecked()).anyMatch(what -> what.startsWith("ledger, since"));
             assertThat(report.balances()).isPositive();
         }
     }

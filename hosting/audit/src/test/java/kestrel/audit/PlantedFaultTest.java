@@ -4,6 +4,8 @@ import static kestrel.pipeline.spec.ServiceNames.SETTLEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -76,7 +78,7 @@ class PlantedFaultTest {
             AuditReport report = Audit.run(new Doctored(cluster), reach);
 
             assertThat(report.violations()).isEmpty();
-            assertThat(report.doubtfulTrades()).isZero();
+            assertThat(report.doubtful()).isZero();
             assertThat(report.copies()).isEqualTo(14);
             assertThat(report.transfers()).isEqualTo(3L * TestVenue.ACCOUNTS);
             assertThat(List.of(report.trades(), report.openOrders(), report.snapshots()))
@@ -358,17 +360,58 @@ class PlantedFaultTest {
         AuditReport doubtful = checkLedger(stopped.apply(false), 1);
 
         assertThat(certain.violationCount()).isEqualTo(2 * certain.trades());
-        assertThat(certain.doubtfulTrades()).isZero();
+        assertThat(certain.doubtful()).isZero();
         assertThat(doubtful.violations()).isEmpty();
-        assertThat(doubtful.doubtfulTrades()).isPositive();
-        assertThat(doubtful.firstDoubtful())
-                .isEqualTo("trade " + (doubtful.trades() - doubtful.doubtfulTrades() + 1) + " of AAA-USD");
+        assertThat(doubtful.doubtful()).isPositive();
+        assertThat(doubtful.result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
+        String said = doubtful.unchecked().getFirst();
+        assertThat(said).contains("from trade " + (doubtful.trades() - doubtful.doubtful() + 1) + " of AAA-USD");
+        long advised = Stamp.at(
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(said.substring(said.lastIndexOf(' ') + 1))));
+        assertThat(checkLedger(stopped.apply(false), 1, advised).passed()).isTrue();
+        assertThat(checkLedger(stopped.apply(false), 1, advised - Stamp.at(1)).passed())
+                .isFalse();
         // Another partition may have accepted them, and not have heard.
-        assertThat(checkLedger(stopped.apply(true), 2).doubtfulTrades()).isEqualTo(doubtful.doubtfulTrades());
+        assertThat(checkLedger(stopped.apply(true), 2).doubtful()).isEqualTo(doubtful.doubtful());
+    }
+
+    @Test
+    void tradesThatAnotherPartitionAcceptedAfterAHaltAreInDoubt() {
+        Doctored evidence = ledger(log -> {
+            int first = firstTrades(log);
+            log.subList(first + 1, log.size()).clear();
+            Doctored.Entry real = log.removeLast();
+            Encoder terms = new Encoder();
+            LedgerWriter halts = new LedgerWriter().wrap(terms, SHARDS);
+            TestVenue.LISTING.pairs().forEach(pair -> halts.pair(pair.withState(PairState.HALTED)));
+            log.add(new Doctored.Entry(real.stamp(), terms, real.cursor()));
+            log.add(new Doctored.Entry(Stamp.next(real.stamp(), 0, 1), real.payload(), real.cursor()));
+        });
+
+        AuditReport report = checkLedger(evidence, 2);
+
+        assertThat(report.result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
+        assertThat(report.doubtful()).isPositive().isEqualTo(report.trades());
+    }
+
+    @Test
+    void entriesThatCannotBeReadAreNoViolationUnlessTheirCopiesFindDamage() {
+        Doctored away = ledger(_ -> {
+            throw new Unreadable("an outage has begun", cluster.survey().copies(SETTLEMENT));
+        });
+
+        AuditReport report = Audit.run(away, Replay.Reach.OLDEST);
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.unchecked()).contains("ledger, since an outage has begun");
     }
 
     private static AuditReport checkLedger(Evidence evidence, int partitions) {
-        Findings findings = new Findings();
+        return checkLedger(evidence, partitions, 0);
+    }
+
+    private static AuditReport checkLedger(Evidence evidence, int partitions, long reviewedBefore) {
+        Findings findings = new Findings(reviewedBefore);
         new LedgerCheck(findings, partitions).readTo(Cut.settled(evidence));
         return findings.report(0);
     }
@@ -423,13 +466,13 @@ class PlantedFaultTest {
     }
 
     private static List<String> violations(Cut cut, Reconciliation.States states) {
-        Findings findings = new Findings();
+        Findings findings = new Findings(0);
         new Reconciliation(cut, states, findings).run();
         return findings.report(0).violations();
     }
 
     private static Reconciliation.States states(Cut cut) {
-        Findings findings = new Findings();
+        Findings findings = new Findings(0);
         Replay.Reach reach = Replay.Reach.OLDEST;
         LedgerCheck ledger = new LedgerCheck(findings, 2);
         ledger.readTo(cut);

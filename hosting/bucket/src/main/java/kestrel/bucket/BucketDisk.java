@@ -85,6 +85,11 @@ public final class BucketDisk implements Disk {
     }
 
     @Override
+    public void forgetListing(String folder) {
+        lanes.get().listings.remove(folder);
+    }
+
+    @Override
     public void rename(String from, String to) {
         store(from, to, false);
     }

@@ -13,9 +13,12 @@ import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.log.Proof;
+import kestrel.log.Remainder;
 import kestrel.log.Segments;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.History;
+import kestrel.protocol.Stamp;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiveCopies {
     private static final int READ_BYTES = 1 << 20;
+    /** In the year 2255. */
+    private static final long LATEST_STAMP = Stamp.at(1L << 53);
 
     private static final class Copy {
         final String name;
@@ -53,12 +58,15 @@ final class ArchiveCopies {
         }
     }
 
+    private final int partition;
     private final List<Copy> copies = new ArrayList<>();
     private final List<Copy> holders = new ArrayList<>();
     private final BatchReader batch = new BatchReader();
 
     /** @param archives by name */
-    ArchiveCopies(Map<String, Disk> archives, String service, long clusterId) {
+    ArchiveCopies(Map<String, Disk> archives, int partition, long clusterId) {
+        this.partition = partition;
+        String service = ServiceNames.funds(partition);
         archives.forEach((name, disk) -> copies.add(new Copy(name, new Folder(disk, service, clusterId))));
     }
 
@@ -70,19 +78,21 @@ final class ArchiveCopies {
     }
 
     /**
-     * Whether they hold more than can be read up to a position, leaving out what a restore undid.
+     * What they hold beyond the entries that can be read up to a position, leaving out what a restore undid.
      *
      * @param stamp of the entry that ends there, or zero
      */
-    boolean hasMoreAfter(Cursor cursor, long stamp, Set<Integer> endedTags) {
+    Remainder remainderAfter(Cursor cursor, long stamp, Set<Integer> endedTags) {
         long end = cursor.position();
-        List<Copy> longer = copies.stream()
-                .filter(copy -> copy.partsAt > end && !endedTags.contains(copy.tag))
-                .filter(copy -> copy.files.starts().higher(end) != null || copy.files.fileEnd(end) > end)
-                .toList();
-        // Without tags, a history that parted before the backup shows only in these ways.
-        for (Copy copy : longer) {
-            if (tags().size() > 1
+        Remainder most = Remainder.NOTHING;
+        for (Copy copy : copies) {
+            Remainder remainder = copy.partsAt > end && !endedTags.contains(copy.tag)
+                    ? Remainder.after(copy.files, end, this::isPossibleStamp)
+                    : Remainder.NOTHING;
+            most = remainder.compareTo(most) > 0 ? remainder : most;
+            // Without tags, a history that parted before the backup shows only in these ways.
+            if (remainder != Remainder.NOTHING
+                    && tags().size() > 1
                     && (copy.files.prove(cursor, Long.MAX_VALUE, READ_BYTES, new Block(0)) == Proof.FALSE
                             || beginsTooEarly(copy.files, end, stamp))) {
                 throw new CommandException(
@@ -90,7 +100,11 @@ final class ArchiveCopies {
                                 + " naming the others with --archive");
             }
         }
-        return !longer.isEmpty();
+        return most;
+    }
+
+    private boolean isPossibleStamp(long stamp) {
+        return stamp > 0 && stamp < LATEST_STAMP && Stamp.partition(stamp) == partition;
     }
 
     /** Stamps rise along a log, so files that lie wholly after an entry of their own history have later ones. */

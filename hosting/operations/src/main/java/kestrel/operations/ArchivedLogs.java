@@ -19,6 +19,7 @@ import kestrel.cluster.HistoryFolders;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.HistoryTags;
+import kestrel.log.Remainder;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
@@ -58,7 +59,7 @@ final class ArchivedLogs {
         private long reliesOnFirst;
         private boolean namesReliance;
         private boolean exported;
-        private boolean hasGap;
+        private Remainder remainder = Remainder.NOTHING;
 
         private Stretch(Cursor from, long wholeStamp) {
             end = from;
@@ -78,7 +79,11 @@ final class ArchivedLogs {
 
         /** Whether the archives hold later entries that cannot be used. */
         boolean stopsShort() {
-            return hasGap || exported;
+            return remainder == Remainder.ENTRIES || exported;
+        }
+
+        boolean endsInGarbage() {
+            return remainder == Remainder.GARBAGE;
         }
 
         /** Returns the partition that forks at the entry, or {@link SliceReader#NO_FORK}. */
@@ -158,7 +163,7 @@ final class ArchivedLogs {
         requireEveryHistoryReached(tagsOf(histories));
         Set<Integer> ended = tagsOf(histories.headSet(histories.last()));
         stretches.forEach((partition, one) ->
-                one.hasGap = reading(() -> copies(partition).hasMoreAfter(one.end, one.endStamp, ended)));
+                one.remainder = reading(() -> copies(partition).remainderAfter(one.end, one.endStamp, ended)));
         long reached =
                 stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         long beforeRestore = beforeUnsharedRestore(stretches);
@@ -261,8 +266,7 @@ final class ArchivedLogs {
     }
 
     private ArchiveCopies copies(int partition) {
-        return reading(() -> copies.computeIfAbsent(
-                partition, _ -> new ArchiveCopies(archives, ServiceNames.funds(partition), clusterId)));
+        return reading(() -> copies.computeIfAbsent(partition, _ -> new ArchiveCopies(archives, partition, clusterId)));
     }
 
     private static <T extends @Nullable Object> T reading(Supplier<T> read) {

@@ -88,7 +88,7 @@ public final class Restore {
         return reach.stamp() > manifest.stamp() ? Manifest.timeOf(reach.stamp()) : manifest.time();
     }
 
-    /** A sentence for each partition whose archive has a gap, or ends before the others' do. */
+    /** A sentence for each partition whose archive has a gap, ends in garbage, or ends before the others' do. */
     public List<String> shortfalls() {
         List<String> found = new ArrayList<>();
         if (reach.stamp() == untilStamp - 1) {
@@ -101,6 +101,11 @@ public final class Restore {
         String remedy = "; another host's archive, or a later backup, may go further";
         reach.stretches().forEach((partition, stretch) -> {
             String archive = "the archive of " + ServiceNames.funds(partition);
+            if (stretch.endsInGarbage()) {
+                found.add(archive + " is whole up to " + Manifest.timeOf(stretch.stamp())
+                        + ", and its last file then has bytes that are no entries. Mended damage leaves those, so nothing"
+                        + " is missing if the venue stopped then");
+            }
             if (stretch.stopsShort()) {
                 found.add(archive + " has later entries, which a gap cuts off" + remedy);
             } else if (stretch.stamp() < lastWork) {

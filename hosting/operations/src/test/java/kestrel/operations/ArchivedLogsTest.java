@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.log.Cursor;
@@ -189,6 +191,42 @@ class ArchivedLogsTest {
 
         assertThat(reach(1, whole, early).stamp()).isEqualTo(200 * STAMP);
         assertThat(reach(1, early, whole).stamp()).isEqualTo(200 * STAMP);
+    }
+
+    @Test
+    void garbageAfterTheLastEntryIsNoGapAndKeepsOtherPartitionsLaterEntries(@TempDir Path path) throws IOException {
+        Disk shorter = archive(path.resolve("a"), 0, HistoryTags.NONE, 0, 0, 0);
+        byte[] garbage = new byte[3 << 20];
+        new SplittableRandom(1).nextBytes(garbage);
+        Files.write(lastFile(path.resolve("a")), garbage, StandardOpenOption.APPEND);
+
+        ArchivedLogs.Reach reach = reach(2, shorter, archive(path.resolve("b"), 1, HistoryTags.NONE, 0, 0, 0));
+
+        assertThat(reach.stretches().values()).noneMatch(ArchivedLogs.Stretch::stopsShort);
+        assertThat(reach.stretches().values())
+                .filteredOn(ArchivedLogs.Stretch::endsInGarbage)
+                .hasSize(1);
+        assertThat(reach.lastStamp()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void damageBeforeTheLastEntryOfTheLastFileIsAGap(@TempDir Path path) throws IOException {
+        Disk archive = archive(path, 0, HistoryTags.NONE, 0, 0, 0);
+        byte[] whole = Files.readAllBytes(lastFile(path));
+        int entryBytes = (whole.length - Segments.HEADER_BYTES) / 3;
+        // The chain before the last entry belongs to that too.
+        for (int at = Segments.HEADER_BYTES; at < whole.length - entryBytes - Integer.BYTES; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= 0x40;
+            Files.write(lastFile(path), damaged);
+
+            assertThat(reach(1, archive).stretches().values()).allMatch(ArchivedLogs.Stretch::stopsShort);
+        }
+    }
+
+    private static Path lastFile(Path archive) {
+        Segments files = new Segments(new Folder(new FolderDisk(archive), "funds-0", CLUSTER));
+        return archive.resolve(files.path(files.starts().last()));
     }
 
     private static void assertRefused(Disk one, Disk other, String cause) {

@@ -11,15 +11,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.log.Archive;
+import kestrel.log.ArchiveTail;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
+import kestrel.log.Log;
 import kestrel.log.Segments;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
+import kestrel.protocol.Encoder;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
@@ -93,6 +98,50 @@ class BucketArchiveTest {
         server.delete("many/log/1500");
         assertThatThrownBy(() -> disk.open("log/1500")).isInstanceOf(UncheckedIOException.class);
         assertThat(disk.list("log")).hasSize(names.size() - 1).doesNotContain("1500");
+    }
+
+    @Test
+    void entriesThatAreUploadedBelowThoseListedAreReadAtOnce() {
+        Folder local = new Folder(new FolderDisk(scratch.resolve("older")), "funds-0", 1);
+        Log.create(local, 1, new Encoder().u8(1));
+        Folder members = new Folder(disk("older", "member"), "funds-0", 1);
+        try (DiskFile later = members.disk().create("funds-0/partial")) {
+            later.write(0, new byte[1], 0, 1);
+        }
+        members.disk().rename("funds-0/partial", new Segments(members).path(1 << 20));
+        ArchiveTail tail = new ArchiveTail(members, "member");
+        assertThat(tail.read(0, Long.MAX_VALUE, 1024, new Block(0))).isFalse();
+
+        Segments log = new Segments(local);
+        long end = log.scan(Cursor.START, Long.MAX_VALUE, new Block(1024)).position();
+        new Archive(new Folder(disk("older", "upload"), "funds-0", 1), "upload").store(log, 0, end, new Block(1024));
+
+        assertThat(tail.read(0, Long.MAX_VALUE, 1024, new Block(0))).isTrue();
+    }
+
+    @Test
+    void anAuditTellsAnOutageOfTheBucketFromAViolation() throws IOException {
+        try (TestCluster cluster = new TestCluster(
+                scratch.resolve("outage"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=200")) {
+            try (Seaweed own = new Seaweed(Files.createDirectory(scratch.resolve("outage-weed")))) {
+                useBucket(cluster, own, Seaweed.BUCKET, Seaweed.SECRET_KEY, "outage")
+                        .output();
+                cluster.upAndFund();
+                while (Stream.of("settlement-0", "settlement-1").anyMatch(twin -> cluster.firstLedgerFile(twin) == 0)) {
+                    cluster.trade(1000);
+                }
+                assertThat(cluster.succeed("audit", "--json")).contains("\"result\":\"passed\"");
+                cluster.succeed("down");
+            }
+            cluster.succeed("up");
+
+            Invocation audit = cluster.run("audit", "--json");
+
+            assertThat(audit.code()).isEqualTo(3);
+            assertThat(audit.out())
+                    .contains(
+                            "\"result\":\"not_checked\"", "\"violations\":[]", "ledger, since", "it cannot be reached");
+        }
     }
 
     @Test
@@ -276,9 +325,14 @@ class BucketArchiveTest {
     }
 
     private Invocation useBucket(TestCluster cluster, String bucket, String secret, String prefix) throws IOException {
+        return useBucket(cluster, server, bucket, secret, prefix);
+    }
+
+    private Invocation useBucket(TestCluster cluster, Seaweed at, String bucket, String secret, String prefix)
+            throws IOException {
         return cluster.run(
                 "archive",
-                "--endpoint=" + server.spec("venue").endpoint(),
+                "--endpoint=" + at.spec("venue").endpoint(),
                 "--bucket=" + bucket,
                 "--prefix=" + prefix,
                 "--access-key=" + Seaweed.ACCESS_KEY,

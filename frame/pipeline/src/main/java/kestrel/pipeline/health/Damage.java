@@ -2,6 +2,18 @@ package kestrel.pipeline.health;
 
 /** What one copy of a service found wrong with its own files, and with its archive. An empty text means nothing. */
 public record Damage(String files, String archive) {
-    /** Of an archive that does not answer, or whose storage is not mounted. */
+    /** Of a copy or an archive that does not answer, or whose storage is not mounted. It says nothing of the files. */
     public static final String UNREACHABLE = "it cannot be reached";
+
+    private static final String GAP = "it cannot be read at position ";
+
+    /** Of an archive that answers, and lacks the entries at a position or has them damaged. */
+    public static String gapAt(long position) {
+        return GAP + position;
+    }
+
+    /** Whether the copy has looked, and has found entries missing or damaged. */
+    public boolean isFound() {
+        return !files.equals(UNREACHABLE) && (!files.isEmpty() || archive.startsWith(GAP));
+    }
 }

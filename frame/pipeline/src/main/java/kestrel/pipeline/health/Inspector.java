@@ -115,7 +115,7 @@ public final class Inspector implements Agent {
                         new Encoder().text(service),
                         reply -> answer.accept(
                                 reply == null
-                                        ? new Damage(process + " cannot be reached", "")
+                                        ? new Damage(Damage.UNREACHABLE, "")
                                         : new Damage(reply.text(), reply.text())));
     }
 

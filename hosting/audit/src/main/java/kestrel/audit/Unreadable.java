@@ -1,0 +1,13 @@
+package kestrel.audit;
+
+import java.util.List;
+
+/** Entries could not be read. Only their copies can say whether that is damage, or an archive that is away. */
+final class Unreadable extends RuntimeException {
+    final transient List<Survey.Copy> copies;
+
+    Unreadable(String message, List<Survey.Copy> copies) {
+        super(message);
+        this.copies = copies;
+    }
+}

@@ -1,5 +1,6 @@
 package kestrel.cli;
 
+import kestrel.cli.host.PackCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +77,7 @@ public final class Main {
                 UpCommand.class,
                 DownCommand.class,
                 InitCommand.class,
+                PackCommand.class,
                 CertifyCommand.class,
                 ArchiveCommand.class,
                 NodeCommand.class,

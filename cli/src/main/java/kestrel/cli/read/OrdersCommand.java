@@ -25,7 +25,7 @@ public final class OrdersCommand implements Runnable {
     @Override
     public void run() {
         ClusterFolder folder = dir.open();
-        Clients.run(folder, keyFile.or(folder::trader), OrdersCommand::print);
+        Clients.run(folder, keyFile.or(folder::traderOrOperator), OrdersCommand::print);
     }
 
     private static void print(BlockingClient client) {

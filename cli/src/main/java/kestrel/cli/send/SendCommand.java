@@ -75,7 +75,7 @@ public final class SendCommand implements Runnable {
         }
         refuseToOverwriteTheInput();
         ClusterFolder folder = dir.open();
-        Credential key = keyFile.or(folder::trader);
+        Credential key = keyFile.or(folder::traderOrOperator);
         FileRun run = new FileRun(
                 parseSpeed(), connections, Duration.ofSeconds(timeoutSeconds), i -> folder.clientOptions(key, i));
         Listing listing =

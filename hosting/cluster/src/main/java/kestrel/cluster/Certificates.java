@@ -36,7 +36,7 @@ final class Certificates {
 
     /** Firms' tools trust public authorities, so an operator may give the doors a certificate of their own. */
     String doorIdentity(String host) {
-        Path own = folder.resolve("doors-" + host + ".pem");
+        Path own = doorFile(host);
         return readIdentity(Files.exists(own) ? own : hostFile(host));
     }
 
@@ -62,6 +62,15 @@ final class Certificates {
 
     private Authority signer() {
         return Authority.parse(read(folder.resolve(AUTHORITY_KEY), Authority::parse));
+    }
+
+    /** All that a host may need, whether it is there or not. */
+    List<Path> filesOf(String host) {
+        return List.of(folder.resolve(AUTHORITY), hostFile(host), doorFile(host));
+    }
+
+    private Path doorFile(String host) {
+        return folder.resolve("doors-" + host + ".pem");
     }
 
     Path hostFile(String host) {

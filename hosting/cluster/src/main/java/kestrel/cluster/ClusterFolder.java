@@ -186,10 +186,24 @@ public final class ClusterFolder {
 
     /** May move money, and trade and read every account. */
     public Credential operator() {
+        if (!hasOperator()) {
+            throw new CommandException(credentialFile("operator") + " is missing, as on any server;"
+                    + " run this command in the operator's folder");
+        }
         return credential("operator");
     }
 
-    /** May trade and read every account but the venue's own. */
+    /** A {@link HostFolder} has none. */
+    public boolean hasOperator() {
+        return Files.exists(credentialFile("operator"));
+    }
+
+    /** For commands that trade, unless they are given a key. */
+    public Credential traderOrOperator() {
+        return Files.exists(credentialFile("trader")) ? trader() : operator();
+    }
+
+    /** May trade and read every account but the venue's own. Only test clusters have one, and those of earlier releases. */
     public Credential trader() {
         return credential("trader");
     }

@@ -3,6 +3,7 @@ package kestrel.cluster;
 import static kestrel.cluster.ClusterFolder.CLUSTER_FILE;
 import static kestrel.cluster.ClusterFolder.CREDENTIALS;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,17 +96,18 @@ final class FolderWriter {
 
     private void writeNew(Listing listing) throws IOException {
         Files.createDirectory(path.resolve(CREDENTIALS), DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
-        for (String id : List.of("cluster", "operator", "trader")) {
-            writeCredential(id);
-        }
+        writeCredential("cluster");
+        writeCredential("operator");
         if (folder.file().tls()) {
             folder.certify(folder.hosts());
         }
         prepareProcesses();
-        List<Key> keys = List.of(
-                key(folder.operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT),
-                key(folder.trader(), Key.Access.TRADE, 1));
-        writeGenesis(new Venue(1, listing, keys, Placer.place(folder.members(), listing.lanes())));
+        List<Key> keys = new ArrayList<>(List.of(key(folder.operator(), Key.Access.OPERATE, Listing.FEE_ACCOUNT)));
+        if (folder.file().test()) {
+            writeCredential("trader");
+            keys.add(key(folder.trader(), Key.Access.TRADE, 1));
+        }
+        writeGenesis(new Venue(1, listing, List.copyOf(keys), Placer.place(folder.members(), listing.lanes())));
         publish();
     }
 

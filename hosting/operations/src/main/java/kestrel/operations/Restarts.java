@@ -22,7 +22,6 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.operate.Remark;
 import kestrel.runtime.FolderDisk;
 
 /** Planned changes of leader, and restarts of one process at a time. */
@@ -55,7 +54,7 @@ public final class Restarts {
         }
         String leader = Site.leader(site.survey(), partition).orElse(successor);
         if (!old.equals(successor)) {
-            site.operate(new Remark("hand over the lead from " + old + " to " + leader));
+            site.remark("hand over the lead from " + old + " to " + leader);
         }
         return leader;
     }
@@ -87,8 +86,8 @@ public final class Restarts {
             LockSupport.parkNanos(REDIAL.toNanos());
             Progress.say("restarted " + process.name());
         }
-        site.operate(new Remark(
-                "restart " + (chosen.size() == 1 ? chosen.getFirst().name() : chosen.size() + " processes")));
+        site.remark(
+                "restart " + (chosen.size() == 1 ? chosen.getFirst().name() : chosen.size() + " processes"));
     }
 
     private static Optional<String> tryHandOver(Site site, int partition, String old, String successor) {

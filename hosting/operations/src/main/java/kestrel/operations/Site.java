@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.protocol.operate.Remark;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +52,13 @@ public final class Site implements AutoCloseable {
 
     Venue operate(Operation operation) {
         return withClient(client -> client.operate(operation));
+    }
+
+    /** Lists what was done among the operators' actions. A server can do some things without the key that this takes. */
+    void remark(String text) {
+        if (folder.hasOperator()) {
+            operate(new Remark(text));
+        }
     }
 
     /** For an action that needs other changes first. */

@@ -1,0 +1,60 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.pipeline.spec.ProcessSpec;
+
+/** The part of a cluster's folder that one host needs. It has no key of a person or a firm, and no other host's. */
+public final class HostFolder {
+    private HostFolder() {}
+
+    /** The data is only for a cluster's first start. A host that joins later copies from its peers. */
+    public static void write(ClusterFolder folder, String host, boolean withData, Path to) {
+        List<String> names = folder.members().stream()
+                .filter(member -> member.address().host().equals(host))
+                .map(ProcessSpec::name)
+                .toList();
+        if (names.isEmpty()) {
+            throw new CommandException("no process of the cluster file is on " + host + "; it has " + folder.hosts());
+        }
+        List<Path> files = settings(folder, host, names);
+        if (withData) {
+            names.forEach(name -> files.addAll(data(folder, name)));
+        }
+        // A folder that has this is complete.
+        files.add(folder.path().resolve(ClusterFolder.CLUSTER_FILE));
+        DurableFiles.createEmpty(to, "rwxr-xr-x");
+        DurableFiles.createEmpty(to.resolve(ClusterFolder.CREDENTIALS), DurableFiles.PRIVATE_FOLDER);
+        files.forEach(file -> DurableFiles.copy(file, to.resolve(folder.path().relativize(file))));
+        DurableFiles.syncTree(to);
+    }
+
+    private static List<Path> settings(ClusterFolder folder, String host, List<String> names) {
+        Certificates certificates = new Certificates(folder.path().resolve(ClusterFolder.CREDENTIALS));
+        if (folder.file().tls() && Files.notExists(certificates.hostFile(host))) {
+            throw new CommandException(host + " has no certificate here; run kestrel certify " + host);
+        }
+        List<Path> files = new ArrayList<>(certificates.filesOf(host));
+        files.add(folder.credentialFile("archive"));
+        names.forEach(name -> files.add(folder.jvmOptionsFile(name)));
+        files.removeIf(Files::notExists);
+        files.add(folder.credentialFile("cluster"));
+        return files;
+    }
+
+    private static List<Path> data(ClusterFolder folder, String name) {
+        if (Files.exists(folder.lockFile(name))) {
+            throw new CommandException(name + " has already run in " + folder.path() + "; leave out --first-start");
+        }
+        try (Stream<Path> tree = Files.walk(folder.dataDir(name), FileVisitOption.FOLLOW_LINKS)) {
+            return tree.filter(Files::isRegularFile).toList();
+        } catch (IOException e) {
+            throw CommandException.cannot("read", folder.dataDir(name), e);
+        }
+    }
+}

@@ -1,6 +1,5 @@
 package kestrel.cli;
 
-import kestrel.cli.host.PackCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +12,7 @@ import kestrel.cli.host.CertifyCommand;
 import kestrel.cli.host.DownCommand;
 import kestrel.cli.host.InitCommand;
 import kestrel.cli.host.NodeCommand;
+import kestrel.cli.host.PackCommand;
 import kestrel.cli.host.PartitionCommand;
 import kestrel.cli.host.ProcessCommand;
 import kestrel.cli.host.RestartCommands;

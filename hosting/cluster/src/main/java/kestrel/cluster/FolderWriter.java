@@ -3,11 +3,11 @@ package kestrel.cluster;
 import static kestrel.cluster.ClusterFolder.CLUSTER_FILE;
 import static kestrel.cluster.ClusterFolder.CREDENTIALS;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import kestrel.node.Node;

@@ -86,8 +86,7 @@ public final class Restarts {
             LockSupport.parkNanos(REDIAL.toNanos());
             Progress.say("restarted " + process.name());
         }
-        site.remark(
-                "restart " + (chosen.size() == 1 ? chosen.getFirst().name() : chosen.size() + " processes"));
+        site.remark("restart " + (chosen.size() == 1 ? chosen.getFirst().name() : chosen.size() + " processes"));
     }
 
     private static Optional<String> tryHandOver(Site site, int partition, String old, String successor) {

@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.protocol.operate.Remark;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.Remark;
 import kestrel.runtime.FolderDisk;
 
 /** A running cluster as an operator has it: its folder, its processes, and the operator's key. Every call blocks. */

@@ -15,8 +15,10 @@ class ServerFolderTest {
     void aRealVenueHasOneKeyAndItsServersRunWithoutIt(@TempDir Path scratch) {
         Path own = scratch.resolve("own");
         Path server = scratch.resolve("server");
-        Invocation.in(own, "init", "--shards=2", "--matching=2", "--gateways=1", "--tls").output();
-        Invocation.in(own, "pack", "127.0.0.1", "--first-start", "--to=" + server).output();
+        Invocation.in(own, "init", "--shards=2", "--matching=2", "--gateways=1", "--tls")
+                .output();
+        Invocation.in(own, "pack", "127.0.0.1", "--first-start", "--to=" + server)
+                .output();
         assertThat(server.resolve("credentials").toFile().list())
                 .containsExactlyInAnyOrder("cluster.toml", "authority.pem", "host-127.0.0.1.pem");
 

@@ -9,7 +9,7 @@ Found by a model that read the manual against [the earlier fixes](csv-decimal-co
 **Fix.** `Spills` judges each ignored column that follows an amount by all its cells. Up to three digits after a whole amount are refused if they stand out there: among text, empty cells,
 or numbers that are all at least two digits longer. The message has the line, and how to write either meaning.
 
-**Left, with no fix possible.** `1,USD,5,100` and `2,USD,12,50` under `account,asset,amount,branch` is valid CSV with two branch codes, and has the same bytes as a file with a stray comma.
+**Left at the time, and [ended since](csv-stray-comma-credits-another-account.md).** `1,USD,5,100` and `2,USD,12,50` under `account,asset,amount,branch` is valid CSV with two branch codes, and has the same bytes as a file with a stray comma.
 So has `1,2345` among notes, where 2345 may be an invoice's number. Refusing every number after a whole amount would refuse most files that have a column of codes, references or fees there, which 0.4.0 promised to read.
 The case is `decimal-comma-passes-for-a-code.py`.
 

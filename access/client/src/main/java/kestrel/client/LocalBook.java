@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import kestrel.protocol.PairState;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
+import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Update;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ public final class LocalBook {
     private final NavigableMap<Long, Level> bids = new TreeMap<>(Comparator.reverseOrder());
     private final NavigableMap<Long, Level> asks = new TreeMap<>();
     private long seq = -1;
+    private @Nullable PairState state;
 
     public LocalBook(int pair) {
         this.pair = pair;
@@ -35,6 +38,9 @@ public final class LocalBook {
             bids.clear();
             asks.clear();
             change(depth.bids(), depth.asks(), depth.seq());
+            state = depth.state();
+        } else if (item instanceof PairNews news) {
+            state = news.notice().pair().state();
         } else if (item instanceof Update update) {
             if (update.previousSeq() != seq) {
                 throw new IllegalStateException(
@@ -47,6 +53,11 @@ public final class LocalBook {
     /** The {@link Report#pairSeq} of the last request that the book reflects, or -1 before the first depth. */
     public long seq() {
         return seq;
+    }
+
+    /** What the pair takes, or null before the first depth. */
+    public @Nullable PairState state() {
+        return state;
     }
 
     /** Null if nobody bids. */

@@ -111,7 +111,7 @@ public final class MarketFeed implements AutoCloseable {
         return started.size() == pairCount && !closed;
     }
 
-    /** The one in which all its numbers count, or {@link History#UNKNOWN} from a gateway of 0.4.0. A restore ends the feed. */
+    /** The one in which all its numbers count. A restore ends the feed. */
     public long history() {
         return history;
     }
@@ -141,9 +141,9 @@ public final class MarketFeed implements AutoCloseable {
             return null;
         }
         switch (current.next(waitNanos)) {
-            case MarketSocket.Arrived(Item item, long named) -> {
-                history = history == History.UNKNOWN ? named : history;
+            case MarketSocket.Arrived(Item item) -> {
                 if (item instanceof Depth depth) {
+                    history = depth.history();
                     started.add(depth.pair());
                 }
                 failuresInARow = 0;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class MarketSocket implements WebSocket.Listener {
     sealed interface Signal {}
 
-    record Arrived(Item item, long history) implements Signal {}
+    record Arrived(Item item) implements Signal {}
 
     /** The gateway has answered the handshake or a ping. */
     record Alive() implements Signal {}
@@ -44,7 +44,7 @@ final class MarketSocket implements WebSocket.Listener {
     private volatile boolean closed;
 
     void open(WebSocket.Builder builder, URI uri) {
-        var _ = builder.subprotocols(ItemCodec.WITH_HISTORY, ItemCodec.SUBPROTOCOL)
+        var _ = builder.subprotocols(ItemCodec.SUBPROTOCOL)
                 .buildAsync(uri, this)
                 .exceptionally(failure -> {
                     fail(failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure);
@@ -99,8 +99,7 @@ final class MarketSocket implements WebSocket.Listener {
         part.get(message.array(), at, length);
         if (last) {
             Decoder in = new Decoder().wrap(message);
-            Item item = ItemCodec.read(in);
-            signals.add(new Arrived(item, ItemCodec.readHistory(item, in)));
+            signals.add(new Arrived(ItemCodec.read(in)));
             message.clear();
             return null;
         }

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.PairState;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.ItemCodec;
 import org.junit.jupiter.api.Test;
@@ -95,11 +96,11 @@ class MarketFeedHistoryTest {
         byte[] proof = MessageDigest.getInstance("SHA-1")
                 .digest((key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(ISO_8859_1));
         out.write(("HTTP/1.1 101 Switching\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Protocol: "
-                        + ItemCodec.WITH_HISTORY + "\r\nSec-WebSocket-Accept: "
+                        + ItemCodec.SUBPROTOCOL + "\r\nSec-WebSocket-Accept: "
                         + Base64.getEncoder().encodeToString(proof) + "\r\n\r\n")
                 .getBytes(ISO_8859_1));
-        Depth depth = new Depth(0, current, 0, List.of(), List.of());
-        Encoder message = ItemCodec.writeHistory(depth, current, ItemCodec.write(depth, new Encoder()));
+        Depth depth = new Depth(0, current, 0, List.of(), List.of(), current, PairState.OPEN);
+        Encoder message = ItemCodec.write(depth, new Encoder());
         out.write(new Encoder().u8(0x82).u8(message.size()).raw(message).toArray());
     }
 }

@@ -88,7 +88,8 @@ final class Picture {
     }
 
     private void writeRestrictions(Json out) {
-        out.flag("halted", venue.listing().isHalted());
+        out.flag("halted", venue.listing().isHalted())
+                .number("partitions", venue.listing().partitions());
         out.name("pairs").array();
         for (Pair pair : ListingRules.asTraded(venue.listing()).pairs()) {
             out.object().text("name", pair.name()).word("state", pair.state());

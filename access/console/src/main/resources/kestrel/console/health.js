@@ -13,13 +13,18 @@ const names = processes => processes.length > 3 ? `${processes.length} processes
 /** The fault may then be this gateway's own, so nothing is known of the others. */
 export const isBlind = state => state.processes.every(process => process.name === state.gateway || process.uptime_ms == null);
 
+/** Whether it belongs to a funds partition that has no accounts yet, so that nothing waits for it. */
+const isBeingAdded = (process, state) => process.role === 'funds' && process.partition >= state.partitions;
+
+const isSettling = state => [state.settlement, state.transfers].every(isServed);
+
 /** What stops orders that the venue means to take. */
 function outage(state) {
-  const funds = state.processes.filter(process => process.role === 'funds');
+  const funds = state.processes.filter(process => process.role === 'funds' && !isBeingAdded(process, state));
   if (funds.some(member => !funds.some(other => other.partition === member.partition && other.leader))) {
     return 'Orders wait: funds has no leader that this gateway can reach';
   }
-  const full = state.processes.filter(process => process.disk_short);
+  const full = state.processes.filter(process => process.disk_short && !isBeingAdded(process, state));
   if (full.length) return `New orders are refused: short of disk on ${names(full)}`;
   const stopped = [...new Set(state.pairs.map(pair => pair.shard))].sort((a, b) => a - b)
     .filter(number => state.shards[number].aside || !isServed(state.shards[number]));
@@ -28,31 +33,35 @@ function outage(state) {
   return stopped.length > 0 && `Orders are refused on ${plural(stopped.length, 'shard')} of ${state.shards.length}${why}`;
 }
 
-/** What trading goes on in spite of. */
+/** What trading could go on in spite of. */
 function weakness(state) {
-  const those = test => state.processes.filter(test);
-  if (![state.settlement, state.transfers].every(isServed)) return 'Trading goes on, but nothing is being settled';
+  const those = test => state.processes.filter(process => test(process) && !isBeingAdded(process, state));
+  if (!isSettling(state)) return 'Trading goes on, but nothing is being settled';
   const away = those(process => process.state !== 'live');
   if (away.length) return `Trading goes on without ${names(away)}`;
   const sick = those(process => process.sick);
   if (sick.length) return sick.length > 1 ? `${names(sick)} are sick` : `${names(sick)} is sick: ${sick[0].sick}`;
+  const added = state.processes.find(process => isBeingAdded(process, state));
+  if (added) return `Trading goes on while partition ${added.partition} is being added`;
   const cut = those(process => process.unreachable_partitions || process.unreachable_shards);
   if (cut.length) return `Part of the venue is out of reach from ${names(cut)}`;
   const unarchived = those(process => process.archive_trouble);
   return unarchived.length > 0 && `Trading goes on, but the archive needs attention: see the output of ${names(unarchived)}`;
 }
 
-/** The worst thing that is true, as a tone and a sentence. */
+/** What is true of trading, as a tone and sentences. An outage does not hide a halt, which will outlast it. */
 export function verdict(state) {
   if (isBlind(state)) return ['bad', 'This gateway reaches no other process: they are down, or it is cut off'];
-  if (state.assets?.some(asset => asset.held !== asset.net_deposits)) return ['bad', 'The assets do not add up'];
-  const stoppage = outage(state);
-  if (stoppage) return ['bad', stoppage];
   const closed = ['halted', 'cancel_only', 'post_only'].filter(each => pairsIn(state, each).length);
   const open = pairsIn(state, 'open').length;
   const some = `${count(open)} of ${count(state.pairs.length)} pairs can trade`;
-  if (state.halted) return ['bad', open ? `The venue is halted, but ${some}` : 'Nothing trades: the venue is halted'];
-  if (closed.length && !open) return ['bad', `Nothing trades: every pair is ${closed.map(each => PAIR_WORDS[each]).join(' or ')}`];
+  const stoppages = [
+    state.assets?.some(asset => asset.held !== asset.net_deposits) && 'The assets do not add up',
+    state.halted ? (open ? `The venue is halted, but ${some}` : 'Nothing trades: the venue is halted')
+      : closed.length > 0 && !open && `Nothing trades: every pair is ${closed.map(each => PAIR_WORDS[each]).join(' or ')}`,
+    outage(state),
+  ].filter(Boolean);
+  if (stoppages.length) return ['bad', [...stoppages, ...isSettling(state) ? [] : ['Nothing is being settled']].join('. ')];
   const trouble = weakness(state);
   if (trouble) return ['warn', closed.length ? `Only ${some}. ${trouble}` : trouble];
   const live = `All ${state.processes.length} processes are live`;

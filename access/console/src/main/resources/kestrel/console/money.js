@@ -102,20 +102,21 @@ function accountTables(account, balances, orders) {
   ];
 }
 
-async function showAccount(typed) {
+/** When it asks `again`, the last answer stays until the next has come. */
+async function showAccount(typed, again = false) {
   const asked = ++accountAsked;
   renewAccount = () => {};
   if (!/^\d+$/.test(typed) || BigInt(typed) > LARGEST_ACCOUNT) {
     return show(byId('holdings'), problem('An account is a whole number, such as 7.'));
   }
   const account = String(BigInt(typed));
-  show(byId('holdings'), hint(`Waiting for account ${account}.`));
+  if (!again) show(byId('holdings'), hint(`Waiting for account ${account}.`));
   const answers = await Promise.all([get('/v1/balances', {account}), get('/v1/orders', {account})]).catch(error => error);
   if (asked !== accountAsked) return;
   const failed = !Array.isArray(answers);
   const frozen = venue.frozen.includes(account);
   const mayPass = failed && answers.code !== 'forbidden';
-  renewAccount = () => (mayPass || frozen !== venue.frozen.includes(account)) && showAccount(account);
+  renewAccount = () => (mayPass || frozen !== venue.frozen.includes(account)) && showAccount(account, true);
   show(byId('holdings'), failed ? problem(sentence(answers)) : accountTables(account, answers[0].balances, answers[1].orders));
 }
 

@@ -29,13 +29,14 @@ function facts(process, rates) {
   ];
 }
 
-function card(process, rates, unseen) {
+function card(process, rates, unseen, partitioned) {
   const state = unseen ? 'unknown' : process.sick && process.state === 'live' ? 'sick' : process.state;
   const budget = process.disk_budget_bytes ? `, disk budget ${bytes(process.disk_budget_bytes)}` : '';
   return html('div', {class: `card ${state}`, 'data-process': process.name, title: process.address + budget},
     html('div', {class: 'name'},
       html('b', {}, process.name),
       process.leader === true && html('span', {class: 'tag'}, 'leader'),
+      partitioned && process.role === 'funds' && html('span', {class: 'hint'}, `partition ${process.partition}`),
       process.shards > 0 && html('span', {class: 'hint'}, plural(process.shards, 'shard')),
       html('span', {class: 'state'}, STATE_WORDS[state] ?? state)),
     html('dl', {}, facts(process, rates)),
@@ -75,8 +76,9 @@ function showFigures(state, rates) {
 /** From a state that is `outdated`, nothing is known of how any process is now. */
 export function showPipeline(state, rates, outdated = false) {
   const blind = outdated || isBlind(state);
+  const partitioned = state.processes.some(process => process.partition > 0);
   const cards = (...roles) => state.processes.filter(process => roles.includes(process.role))
-    .map(process => card(process, rates, outdated || blind && process.name !== state.gateway));
+    .map(process => card(process, rates, outdated || blind && process.name !== state.gateway, partitioned));
   const matching = cards('matching');
   byId('pipeline').classList.toggle('wide', matching.length > MOST_FULL_CARDS);
   show(byId('gateways'), cards('gateway'));

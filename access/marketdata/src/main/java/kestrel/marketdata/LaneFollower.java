@@ -63,6 +63,10 @@ final class LaneFollower implements Agent {
         return lane.hasCursor();
     }
 
+    boolean isCurrent() {
+        return lane.isCaughtUp();
+    }
+
     boolean hasStarted() {
         return startStamp != 0;
     }

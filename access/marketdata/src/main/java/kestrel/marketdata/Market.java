@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import kestrel.matching.PriceLevels;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.Trade;
 import kestrel.protocol.market.Depth;
@@ -39,7 +40,10 @@ final class Market {
     private @Nullable Level bestAsk;
     private @Nullable Top top;
 
-    private record Top(Queues.Shared depth, Feed.@Nullable Rest rest) {}
+    /** What a depth says beside the book. */
+    record Heading(long timeMicros, long history, PairState state) {}
+
+    private record Top(PairState state, Queues.Shared depth, Feed.@Nullable Rest rest) {}
 
     Market(int pair, PriceLevels levels) {
         this.pair = pair;
@@ -108,13 +112,13 @@ final class Market {
     }
 
     /** Starts or restarts a feed, or gives it more of a deep book. Subscribers that arrive together share one depth. */
-    void start(Feed feed, long timeMicros) {
+    void start(Feed feed, Heading heading) {
         Feed.Rest rest = feeds.add(feed) ? null : feed.rest();
         refreshBest();
         if (rest == null) {
-            if (top == null) {
-                Depth depth = depth(LEVELS_PER_PIECE, timeMicros);
-                top = new Top(new Queues.Shared(depth), restAfter(depth.bids(), depth.asks()));
+            if (top == null || top.state != heading.state) {
+                Depth depth = depth(LEVELS_PER_PIECE, heading);
+                top = new Top(heading.state, new Queues.Shared(depth), restAfter(depth.bids(), depth.asks()));
             }
             feed.offerPiece(top.depth, top.rest);
             return;
@@ -124,7 +128,7 @@ final class Market {
         List<Level> asks = ladderAfter(Side.SELL, rest.afterAsk());
         feed.offerPiece(
                 new Queues.Shared(
-                        new Update(pair, seq, seq, timeMicros, bids, asks, List.of(), bestBid, bestAsk, false)),
+                        new Update(pair, seq, seq, heading.timeMicros, bids, asks, List.of(), bestBid, bestAsk, false)),
                 restAfter(bids, asks));
     }
 
@@ -141,13 +145,15 @@ final class Market {
         return price == 0 ? List.of() : ladder(levels.after(pair, side, price), LEVELS_PER_PIECE);
     }
 
-    Depth depth(int count, long timeMicros) {
+    Depth depth(int count, Heading heading) {
         return new Depth(
                 pair,
                 seq,
-                timeMicros,
+                heading.timeMicros,
                 ladder(levels.best(pair, Side.BUY), count),
-                ladder(levels.best(pair, Side.SELL), count));
+                ladder(levels.best(pair, Side.SELL), count),
+                heading.history,
+                heading.state);
     }
 
     List<Print> recentTrades() {

@@ -23,6 +23,7 @@ import kestrel.pipeline.stream.Upstreams;
 import kestrel.platform.Agent;
 import kestrel.platform.MemoryBudget;
 import kestrel.platform.Platform;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
@@ -34,6 +35,7 @@ import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Print;
 import kestrel.protocol.market.Reversal;
+import kestrel.protocol.operate.ListingRules;
 import org.jspecify.annotations.Nullable;
 
 /** The market-data thread's work. It follows only the shards that somebody has lately asked about. */
@@ -100,6 +102,9 @@ final class Publisher implements Agent {
     /** Until when each shard that did not fit is not tried again. */
     private final Map<Integer, Long> tooLargeUntil = new HashMap<>();
 
+    /** By pair, its terms in the last news. The venue can be older than news that a new feed has missed. */
+    private final Map<Integer, Pair> announced = new HashMap<>();
+
     private final Runnable onIdle;
     private final Map<Integer, Shard> shards = new HashMap<>();
     private final Map<Feed, Shard> placed = new HashMap<>();
@@ -137,7 +142,7 @@ final class Publisher implements Agent {
                 new Question<>(
                         pair,
                         false,
-                        (mirror, _) -> mirror.market(pair).depth(levels, mirror.timeMicros()),
+                        (mirror, _) -> mirror.market(pair).depth(levels, heading(mirror, pair)),
                         answer,
                         mesh.platform().nanos()),
                 newQuestions);
@@ -178,6 +183,7 @@ final class Publisher implements Agent {
         if (lane != null && lane.isLost()) {
             lane.close();
             lane = null;
+            announced.clear();
             version = -1;
             endFeeds(placed.keySet());
         }
@@ -292,11 +298,25 @@ final class Publisher implements Agent {
         int pair = event instanceof ReversedFill taker
                 ? taker.fill().pair()
                 : ((Notice.PairChanged) event).pair().id();
+        if (event instanceof Notice.PairChanged changed) {
+            announced.put(pair, changed.pair());
+        }
         Shard shard = pair < pairs.size() ? shards.get(pairs.get(pair).shard()) : null;
         if (shard != null && !shard.feeds.isEmpty()) {
             shard.news.add(
                     event.asTraded(Objects.requireNonNull(leaders.venue()).listing()));
         }
+    }
+
+    private Market.Heading heading(Mirror mirror, int pair) {
+        Listing listing = requireNonNull(leaders.venue()).listing();
+        Pair listed = pairs.get(pair);
+        // News stands still while the lane is away.
+        Pair terms = requireNonNull(lane).isCurrent() ? announced.getOrDefault(pair, listed) : listed;
+        return new Market.Heading(
+                mirror.timeMicros(),
+                listing.history(),
+                ListingRules.asTraded(terms, listing).state());
     }
 
     /** Returns false if it must wait. */
@@ -352,7 +372,7 @@ final class Publisher implements Agent {
     private void startFeeds(Shard shard, boolean followsLane) {
         Mirror mirror = shard.follower.mirror;
         for (Feed feed : shard.starting) {
-            mirror.market(feed.pair).start(feed, mirror.timeMicros());
+            mirror.market(feed.pair).start(feed, heading(mirror, feed.pair));
             queues.trim(placed.keySet(), maxQueuedBytes);
         }
         if (!followsLane) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import kestrel.matching.PriceLevels;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
@@ -32,12 +33,25 @@ class FeedTest {
         }
     };
 
+    private static Market.Heading at(long timeMicros) {
+        return new Market.Heading(timeMicros, 0, PairState.OPEN);
+    }
+
+    @Test
+    void aDepthThatSubscribersShareDoesNotOutliveThePairsState() {
+        Feed late = new Feed(0, () -> {}, source, queues);
+        market.start(new Feed(0, () -> {}, source, queues), at(0));
+        market.start(late, new Market.Heading(0, 0, PairState.HALTED));
+
+        assertThat(late.poll()).isEqualTo(new Depth(0, 0, 0, List.of(), List.of(), 0, PairState.HALTED));
+    }
+
     @Test
     void aSubscriberThatStopsReadingCostsOthersNothingAndStartsAgainFromADepth() {
         Feed slow = new Feed(0, () -> {}, source, queues);
         Feed quick = new Feed(0, () -> {}, source, queues);
-        market.start(slow, 0);
-        market.start(quick, 0);
+        market.start(slow, at(0));
+        market.start(quick, at(0));
         assertThat(quick.poll()).isInstanceOf(Depth.class);
 
         int updates = 2 * Feed.MAX_QUEUED;
@@ -51,9 +65,10 @@ class FeedTest {
 
         assertThat(slow.poll()).isNull();
         assertThat(restarts).containsExactly(slow);
-        market.start(slow, 7);
+        market.start(slow, at(7));
         assertThat(slow.poll())
-                .isEqualTo(new Depth(0, updates, 7, List.of(new Level(100, updates, updates)), List.of()));
+                .isEqualTo(new Depth(
+                        0, updates, 7, List.of(new Level(100, updates, updates)), List.of(), 0, PairState.OPEN));
     }
 
     @Test
@@ -63,8 +78,8 @@ class FeedTest {
                 .limit(20)
                 .toList();
         Feed quick = new Feed(0, () -> {}, source, queues);
-        market.start(quick, 0);
-        slow.forEach(feed -> market.start(feed, 0));
+        market.start(quick, at(0));
+        slow.forEach(feed -> market.start(feed, at(0)));
 
         for (int seq = 1; seq <= 1000; seq++) {
             market.onRequest(seq);
@@ -90,7 +105,7 @@ class FeedTest {
             expected.put(price, 1L);
         }
         Feed feed = new Feed(0, () -> {}, source, queues);
-        market.start(feed, 0);
+        market.start(feed, at(0));
         Map<Long, Long> book = new TreeMap<>();
         long seq = 0;
 
@@ -109,7 +124,7 @@ class FeedTest {
                     expected.remove(price);
                 }
                 market.publish(0);
-                market.start(restarts.removeLast(), 0);
+                market.start(restarts.removeLast(), at(0));
             }
         }
 

@@ -11,7 +11,6 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.ItemCodec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The market data WebSocket. It takes from its feeds only while the socket has room, so a slow subscriber costs a
@@ -26,12 +25,9 @@ final class MarketStream implements WebSocket.Stream {
     /** With nothing queued. */
     private static final int FEED_BYTES = 512;
 
-    private static final List<String> FORMATS = List.of(ItemCodec.WITH_HISTORY, ItemCodec.SUBPROTOCOL);
-
     private final WebSocket socket;
     private final int[] pairs;
-    /** Null for JSON. */
-    private final @Nullable String format;
+    private final boolean binary;
 
     private final List<Feed> feeds = new ArrayList<>();
     /** The indexes of feeds that have an item, served in rotation. A feed wakes once until it has run dry. */
@@ -39,10 +35,10 @@ final class MarketStream implements WebSocket.Stream {
 
     private boolean drainPending;
 
-    private MarketStream(WebSocket socket, int[] pairs, @Nullable String format) {
+    private MarketStream(WebSocket socket, int[] pairs, boolean binary) {
         this.socket = socket;
         this.pairs = pairs;
-        this.format = format;
+        this.binary = binary;
         for (int pair : pairs) {
             int index = feeds.size();
             feeds.add(socket.shift
@@ -73,13 +69,14 @@ final class MarketStream implements WebSocket.Stream {
             throw HttpError.malformed("a stream takes at most " + Limits.MARKET_PAIRS + " pairs");
         }
         exchange.connection.shift.requireMarketData(pairs);
-        String format = FORMATS.stream()
-                .filter(name ->
-                        exchange.request.headers().containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, name, false))
-                .findFirst()
-                .orElse(null);
+        boolean binary = exchange.request
+                .headers()
+                .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ItemCodec.SUBPROTOCOL, false);
         WebSocket.open(
-                exchange, (long) FEED_BYTES * pairs.length, format, socket -> new MarketStream(socket, pairs, format));
+                exchange,
+                (long) FEED_BYTES * pairs.length,
+                binary ? ItemCodec.SUBPROTOCOL : null,
+                socket -> new MarketStream(socket, pairs, binary));
     }
 
     @Override
@@ -127,10 +124,8 @@ final class MarketStream implements WebSocket.Stream {
     }
 
     private void send(Item item) {
-        if (format != null) {
-            Encoder out = ItemCodec.write(item, new Encoder());
-            long history = socket.shift.markets().listing().history();
-            socket.send(format.equals(ItemCodec.WITH_HISTORY) ? ItemCodec.writeHistory(item, history, out) : out);
+        if (binary) {
+            socket.send(ItemCodec.write(item, new Encoder()));
         } else {
             socket.send(Prices.message(item, socket.shift.markets(), socket.shift.json()));
         }

@@ -46,7 +46,8 @@ record Prices(MarketData data) {
 
     private static void writeDepth(Depth depth, Markets markets, Json out) {
         out.text("pair", markets.pair(depth.pair()).name())
-                .number("history", markets.listing().history())
+                .word("state", depth.state())
+                .number("history", depth.history())
                 .number("seq", depth.seq())
                 .number("time_us", depth.timeMicros());
         writeSide("bids", depth.pair(), depth.bids(), markets, out);

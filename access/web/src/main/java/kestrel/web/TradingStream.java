@@ -81,6 +81,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         endTurn = () -> socket.attempt(turn);
         toldCursor = new ToldCursor(shift.nanos());
         client = shift.loop.connect(options, this);
+        // They follow the message that says that the stream is ready.
+        client.holdReports(true);
         proxy = client.actFor(question -> socket.attempt(() -> {
             sendReports();
             socket.ask(question);
@@ -186,7 +188,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         cursor = reached;
         if (!notices.isEmpty()) {
             sendReports();
-        } else if (reports.size() == 0 && toldCursor.isOutdatedBy(reached, shift.nanos())) {
+        } else if (reports.size() == 0 && client.isReady() && toldCursor.isOutdatedBy(reached, shift.nanos())) {
             startMessage();
         }
     }
@@ -242,11 +244,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     private void onReady() {
-        sendReports();
         socket.send(withCursor(shift.json()
                 .object()
                 .text("type", "ready")
                 .number("history", client.markets().listing().history())));
+        client.holdReports(false);
         awaitEndOfTurn();
     }
 

@@ -9,17 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import kestrel.cli.input.SecondReading.Use;
 import kestrel.client.Amount;
 import kestrel.client.Step;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.Declined;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** One pass over a CSV file as people save it, with typed cells. Every error names its line and column. */
@@ -43,12 +44,10 @@ final class CsvInput {
     private final int[] places;
     private final NumberStyle style;
     private final Amount amount = new Amount();
-    /** By the place of an ignored column. */
-    private final Map<Integer, Spills> spills = new TreeMap<>();
+    private final SecondReading secondReading;
 
     private int numberColumn;
     private Rows.Row row;
-    private boolean hasShortRows;
 
     private CsvInput(Path file, Header header, Layout layout) {
         this.file = file;
@@ -57,12 +56,7 @@ final class CsvInput {
         row = new Rows.Row(layout.headerLine(), layout.names());
         places = header.all().stream().mapToInt(layout.names()::indexOf).toArray();
         style = new NumberStyle(layout.separator(), problem -> badValue(numberColumn, problem));
-        for (int place = 1; layout.separator() == ',' && place < layout.names().size(); place++) {
-            if (header.all().contains(layout.names().get(place - 1))
-                    && !header.all().contains(layout.names().get(place))) {
-                spills.put(place, new Spills());
-            }
-        }
+        secondReading = new SecondReading(header, layout.names(), layout.separator());
     }
 
     /** Hands over each row. A fault may show only at the end, so the caller must not act on any row before then. */
@@ -89,46 +83,63 @@ final class CsvInput {
         return !cell(column).isEmpty();
     }
 
+    /** A name, of which {@code isKnown} tells the others that the column could hold. */
+    String name(int column, Predicate<String> isKnown) {
+        return use(column, Use.name(isKnown));
+    }
+
     String text(int column) {
+        return use(column, Use.FREE_TEXT);
+    }
+
+    private String use(int column, Use use) {
         String text = cell(column);
         if (text.isEmpty()) {
             throw fault(column, "is empty");
         }
+        secondReading.note(places[column], use);
         return text;
     }
 
     /** Valid until the next number is read. */
     Amount amount(int column) {
-        noteSpill(column);
-        return number(column);
+        return number(column, Use.AMOUNT);
     }
 
-    private Amount number(int column) {
+    private Amount number(int column, Use use) {
         numberColumn = column;
-        style.parse(text(column), amount);
+        style.parse(use(column, use), amount);
         return amount;
     }
 
     long integer(int column, long min, long max) {
-        long value = number(column).count(Step.ONE);
+        long value = number(column, Use.INTEGER).count(Step.ONE);
         if (value < min || value > max || (value == 0 && amount.value().signum() != 0)) {
             throw badValue(
                     column,
                     "is not a whole number from " + min + " to " + max
-                            + (text(column).matches(".*[.,][0-9]{3}") ? "; leave out any thousands separator" : ""));
+                            + (cell(column).matches(".*[.,][0-9]{3}") ? "; leave out any thousands separator" : ""));
         }
         return value;
     }
 
     <E extends Enum<E>> E word(int column, E[] choices) {
-        String text = text(column);
+        E word = choose(name(column, other -> choose(other, choices) != null), choices);
+        if (word == null) {
+            throw badValue(
+                    column,
+                    "is not one of " + Arrays.stream(choices).map(Words::of).collect(Collectors.joining(", ")));
+        }
+        return word;
+    }
+
+    private static <E extends Enum<E>> @Nullable E choose(String text, E[] choices) {
         for (E choice : choices) {
             if (choice.name().equalsIgnoreCase(text)) {
                 return choice;
             }
         }
-        throw badValue(
-                column, "is not one of " + Arrays.stream(choices).map(Words::of).collect(Collectors.joining(", ")));
+        return null;
     }
 
     CommandException badValue(int column, String problem) {
@@ -173,15 +184,14 @@ final class CsvInput {
         if (row.cells().size() < layout.names().size() && !in.isLineBreak()) {
             throw fault(row.line(), row.cells().size(), "is missing, so the file looks cut off");
         }
-        spills.values().forEach(column -> column.check(hasShortRows));
         style.checkNoDoubtRemains();
     }
 
     private void take(Consumer<CsvInput> eachRow) {
         try {
             checkNoStrayCells();
-            spills.forEach((place, column) -> column.noteCell(cellAt(place)));
             eachRow.accept(this);
+            checkOneReading();
         } catch (Declined e) {
             throw new CommandException(file + ": line " + row.line() + ": " + e.getMessage(), e);
         } catch (CommandException e) {
@@ -232,21 +242,18 @@ final class CsvInput {
                     "has no heading above it, so a number in this row may have been cut in two at a '"
                             + layout.separator() + "'; give every row as many cells as the header");
         }
-        hasShortRows |= row.cells().size() < names.size();
     }
 
-    private void noteSpill(int column) {
-        int next = places[column] + 1;
-        Spills neighbour = spills.get(next);
-        if (neighbour != null) {
-            neighbour.noteAmount(
-                    cell(column),
-                    cellAt(next),
-                    () -> fault(
-                            column,
-                            quote(cell(column) + "," + cellAt(next))
-                                    + " could be one number or two cells; write the number without a comma, and give"
-                                    + " every row as many cells as the header; for two cells, end the first with decimals, as in 5.0"));
+    private void checkOneReading() {
+        int cut = secondReading.findCut(row.cells());
+        if (cut != SecondReading.NONE) {
+            throw fault(
+                    row.line(),
+                    cut,
+                    quote(cellAt(cut) + layout.separator() + cellAt(cut + 1))
+                            + " could be one cell or two, and the row makes sense either way; for one, write 12.50 and not"
+                            + " 12,50, or put text in quotes; for two, end a whole amount with .0, or keep only the columns"
+                            + " that this file needs and give every row as many cells as the header");
         }
     }
 

@@ -17,16 +17,26 @@ final class Names {
     }
 
     static String read(CsvInput row, int column) {
-        if (!Listing.isName(row.text(column))) {
+        String name = row.name(column, other -> Listing.isName(other) && !NumberStyle.looksLikeNumber(other));
+        if (!Listing.isName(name)) {
             throw row.badValue(column, "is not a name: use " + Listing.NAME_RULE);
         }
-        return row.text(column);
+        return name;
     }
 
     int add(String name) {
         int id = ids.size();
         ids.put(name.toUpperCase(Locale.ROOT), id);
         return id;
+    }
+
+    int find(CsvInput row, int column) {
+        return find(text(row, column));
+    }
+
+    /** The cell, which need not be one of these names. */
+    String text(CsvInput row, int column) {
+        return row.name(column, other -> find(other) != UNKNOWN);
     }
 
     int find(String name) {

@@ -114,10 +114,11 @@ public final class OrderFile {
         Action action = row.word(ACTION, ACTIONS);
         long id = row.integer(ID, 1, Long.MAX_VALUE);
         boolean allPairs = action == Action.MASS_CANCEL && !row.has(PAIR);
-        int pair = allPairs ? Request.ALL_PAIRS : pairIds.find(row.text(PAIR));
+        int pair = allPairs ? Request.ALL_PAIRS : pairIds.find(row, PAIR);
         boolean unlisted = !allPairs && pair == Names.UNKNOWN;
         if (unlisted) {
-            order.unknownPair = Listing.isName(row.text(PAIR)) ? row.text(PAIR) : "";
+            String name = pairIds.text(row, PAIR);
+            order.unknownPair = Listing.isName(name) ? name : "";
             // The other cells are still checked, on any grid.
             pair = 0;
         }

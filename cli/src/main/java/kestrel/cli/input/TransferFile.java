@@ -64,7 +64,7 @@ public final class TransferFile extends AbstractList<Call.Transfers.Row> impleme
     private void readRow(CsvInput row) {
         // The venue may take out the fees that it has earned.
         long account = row.integer(ACCOUNT, withdrawing ? Listing.FEE_ACCOUNT : 1, Long.MAX_VALUE);
-        int asset = assetIds.find(row.text(ASSET));
+        int asset = assetIds.find(row, ASSET);
         if (asset == Names.UNKNOWN) {
             throw row.badValue(ASSET, "is not an asset of this cluster");
         }

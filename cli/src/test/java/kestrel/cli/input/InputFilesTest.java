@@ -73,25 +73,48 @@ class InputFilesTest {
         assertThatThrownBy(() -> TransferFile.read(cut, LISTING, false)).hasMessageContaining("cut off");
     }
 
-    @Test
-    void aColumnOfCodesAfterTheAmountIsIgnored() throws IOException {
-        assertThat(transfers("account,asset,amount,branch\n1,USD,5,100\n2,USD,7,20\n"))
-                .containsExactly(new Row(1, 1, 5_0000_0000L), new Row(2, 1, 7_0000_0000L));
-    }
-
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "1,USD,5,100234\n2,USD,7,rent\n",
-                "1,USD,5,100234\n2,USD,7,\n",
-                "1,USD,5,0\n2,USD,7,\n",
-                "1,USD,5,0\n2,USD,7,1500\n",
-                "1,USD,5,999\n2,USD,7,1000\n",
-                "1,USD,5,2\n2,USD,7,0.75\n",
-                "1,USD,5.0,50\n2,USD,7,rent\n"
+                NOTED + "1,USD,5,0\n2,USD,7,\n",
+                NOTED + "1,USD,5,rent\n2,USD,7,0.75\n",
+                NOTED + "1,USD,5.0,50\n2,USD,7,2027-01-08\n",
+                NOTED + "1,USD,5,1799413200000\n2,USD,7\n",
+                "account,asset,amount,branch,note\n1,USD,5.0,100,rent\n2,USD,7.0,20,\n",
+                "asset,amount,account,note\nUSD,5,1,rent\nUSD,7,2,\n",
+                "account,amount,asset,note\n1,5,USD,100\n2,7,USD,20\n",
+                "id,account,asset,amount\n90,1,USD,5\n91,2,USD,7\n",
+                "id,account,asset,amount,note\n90,1,USD,5,a\n91,2,USD,7,\n",
+                "account;asset;amount;branch\n1;USD;5;100\n2;USD;7;20\n"
             })
-    void notesThatAreNoPartOfAnAmountAreIgnored(String rows) throws IOException {
-        assertThat(transfers(NOTED + rows)).containsExactly(new Row(1, 1, 5_0000_0000L), new Row(2, 1, 7_0000_0000L));
+    void otherColumnsAreIgnoredWhereARowHasOneReading(String text) throws IOException {
+        assertThat(transfers(text)).containsExactly(new Row(1, 1, 5_0000_0000L), new Row(2, 1, 7_0000_0000L));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "asset,amount,account,note | USD,12,50,2 | (amount): '12,50'",
+                "asset,account,amount,note | USD,1,234,50 | could be one cell or two",
+                "account,asset,amount,branch | 1,USD,5,100 | (amount): '5,100'",
+                "account,asset,amount,invoice | 1,USD,1,2345 | (amount): '1,2345'",
+                "asset,amount,account,a,b | USD,1,234,567.50,9 | could be one cell or two",
+                "asset,note,account,amount,ref | USD,lots 3,4,7.5,100 | (note): 'lots 3,4'",
+                "asset;note;account;amount;ref | USD;lots 3;4;7;100 | (note): 'lots 3;4'",
+                "account,amount,note,asset,ref | 1,7.5,sold,BTC,USD | (note): 'sold,BTC'"
+            })
+    void aRowThatCanBeReadInTwoWaysIsRefused(String header, String row, String message) {
+        assertThatThrownBy(() -> transfers(header + "\n" + row + "\n"))
+                .hasMessageContaining("line 2")
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void aStrayCommaInAReplaceCannotChangeItsTarget() {
+        String text = ORDER_HEADER.strip().replace("max_spend", "note") + "\n0,1,replace,9,BTC-USD,,,,12,50,3,7\n";
+        assertThatThrownBy(() -> OrderFile.read(file(text), LISTING, _ -> {}))
+                .hasMessageContaining("could be one cell or two");
     }
 
     @Test
@@ -103,7 +126,7 @@ class InputFilesTest {
                 0,1,cancel,3,BTC-USD,,,,,,1,,late
                 """;
         assertThatThrownBy(() -> OrderFile.read(file(text), LISTING, _ -> {}))
-                .hasMessageContaining("(max_spend): '12,50' could be one number");
+                .hasMessageContaining("(max_spend): '1,250' could be one cell or two");
     }
 
     @ParameterizedTest
@@ -123,23 +146,23 @@ class InputFilesTest {
                         TRANSFER_HEADER + "\n1,USD,5\n\n1,USD,1e3\n", "line 5, column 3 (amount): '1e3' has an exp"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,1.23E-05\n", "has an exponent"),
                 Arguments.of("account,asset,amount,note\n1,USD,1,250.50,\n", "line 2, column 5: has no heading"),
-                Arguments.of("account,asset,amount,note\n1,USD,1,250.50\n", "'1,250.50' could be one number"),
+                Arguments.of("account,asset,amount,note\n1,USD,1,250.50\n", "'1,250.50' could be one cell or two"),
                 Arguments.of("account,asset,amount,note\n1,USD,7,a\n1,USD,7\n1,USD,1,250\n", "line 4, column 3"),
-                Arguments.of("account,asset,amount,note\n1,USD,+1,250.50\n", "could be one number"),
-                Arguments.of("account,asset,amount,note\n1,USD,12,50\n", "'12,50' could be one number"),
-                Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,7,5\n", "'12,50' could be one number"),
-                Arguments.of("account,asset,amount,note\n1,USD,12,5\n2,USD,7\n", "'12,5' could be one number"),
-                Arguments.of("account,asset,amount,note\n1,USD,1.250,5\n2,USD,7\n", "could be one number"),
-                Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,1.250,00\n", "could be one number"),
+                Arguments.of("account,asset,amount,note\n1,USD,+1,250.50\n", "could be one cell or two"),
+                Arguments.of("account,asset,amount,note\n1,USD,12,50\n", "'12,50' could be one cell or two"),
+                Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,7,5\n", "'12,50' could be one cell or two"),
+                Arguments.of("account,asset,amount,note\n1,USD,12,5\n2,USD,7\n", "'12,5' could be one cell or two"),
+                Arguments.of("account,asset,amount,note\n1,USD,1.250,5\n2,USD,7\n", "could be one cell or two"),
+                Arguments.of("account,asset,amount,note\n1,USD,12,50\n2,USD,1.250,00\n", "could be one cell or two"),
                 Arguments.of(NOTED + "1,USD,7,rent\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
                 Arguments.of(NOTED + "1,USD,12,5\n2,USD,7.25,\n", "line 2, column 3 (amount): '12,5' could be"),
-                Arguments.of(NOTED + "1,USD,7,100234\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
-                Arguments.of(NOTED + "1,USD,7,rent\n2,USD,1.250,00\n", "'1.250,00' could be one number"),
+                Arguments.of(NOTED + "1,USD,7.0,100234\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
+                Arguments.of(NOTED + "1,USD,7,rent\n2,USD,1.250,00\n", "'1.250,00' could be one cell or two"),
                 Arguments.of("account,asset,amount,note,ref\n1,USD,7,rent,a\n2,USD,1,00,000\n", "'1,00' could be"),
-                Arguments.of(NOTED + "1,USD,5,00\n2,USD,7,1500\n", "'5,00' could be one number"),
-                Arguments.of(NOTED + "1,USD,7,1002\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
-                Arguments.of(NOTED + "1,USD,1,250.50\n2,USD,7,rent\n", "'1,250.50' could be one number"),
-                Arguments.of(NOTED + "1,USD,1,250\n2,USD,7,100234\n", "'1,250' could be one number"),
+                Arguments.of(NOTED + "1,USD,5,00\n2,USD,7,1500\n", "'5,00' could be one cell or two"),
+                Arguments.of(NOTED + "1,USD,7.0,1002\n2,USD,12,50\n", "line 3, column 3 (amount): '12,50' could be"),
+                Arguments.of(NOTED + "1,USD,1,250.50\n2,USD,7,rent\n", "'1,250.50' could be one cell or two"),
+                Arguments.of(NOTED + "1,USD,1,250\n2,USD,7,100234\n", "'1,250' could be one cell or two"),
                 Arguments.of("account\tasset\tamount\n1\tUSD\t1.500\n", "'1.500' could mean 1500"),
                 Arguments.of("account|asset|amount\n1|USD|1.500\n", "'1.500' could mean 1500"),
                 Arguments.of(TRANSFER_HEADER + "1,USD,-5\n", "is not positive"),

@@ -135,6 +135,54 @@ class ConsoleTroubleTest {
         }
     }
 
+    @Test
+    void aHaltShowsBesideAnOutageAndAPartitionThatIsBeingAddedStopsNothing() {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.succeed("up");
+            watch(cluster);
+            browser.await("#verdict.good", "All 9 processes are live");
+            assertThat(verdictWith(
+                            "state.processes.push({name: 'funds-3', role: 'funds', partition: 1, state: 'down'})"))
+                    .isEqualTo("warn: Trading goes on while partition 1 is being added");
+            assertThat(verdictWith("state.assets = [{held: '2', net_deposits: '1'}]"))
+                    .isEqualTo("bad: The assets do not add up");
+
+            cluster.succeed("venue halt");
+            cluster.handle.processes().kill(MATCHING);
+            cluster.handle.processes().kill(List.of("spare-0", "settlement-0", "settlement-1"));
+            browser.await("#verdict.bad", "the venue is halted. Orders are refused on .*Nothing is being settled");
+        }
+    }
+
+    @Test
+    void theLongestAmountsAreWholeOnASmallScreen() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.succeed("up");
+            Path file =
+                    Files.writeString(dir.resolve("large.csv"), "account,asset,amount\n1,USD,91234567890.12345678\n");
+            cluster.succeed("deposit", "--batch=large", "--file=" + file);
+            browser.resize(1280, 900);
+            watch(cluster);
+            browser.enter("#account", "1");
+            browser.await("#holdings", "91,234,567,890.12345678");
+            browser.await("#assets", "91,234,567,890.12345678");
+            browser.photograph("long-amounts");
+
+            assertThat(browser.run("""
+                    return [...document.querySelectorAll('#assets, #market, #holdings')]
+                        .filter(panel => panel.scrollWidth > panel.clientWidth).map(panel => panel.id).join()""")).isEqualTo("");
+        }
+    }
+
+    /** The top line for the cluster's state, after a script has changed that. */
+    private String verdictWith(String change) {
+        return String.valueOf(browser.run("""
+                const {verdict} = await import('/console/health.js');
+                const state = await (await import('/console/api.js')).get('/console/state');
+                %s;
+                return verdict(state).join(': ');""".formatted(change)));
+    }
+
     private Pair setAsideAShard(TestCluster cluster) {
         try (BlockingClient client = BlockingClient.connect(
                 cluster.folder.clientOptions(cluster.folder.operator(), 0), Duration.ofMinutes(1), _ -> {})) {

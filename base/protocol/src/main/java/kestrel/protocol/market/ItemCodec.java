@@ -2,8 +2,8 @@ package kestrel.protocol.market;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.History;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.LaneEvent;
 import kestrel.protocol.client.Notice;
@@ -12,10 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** An {@link Item} as one binary message of the market WebSocket. */
 public final class ItemCodec {
     /** The WebSocket subprotocol that asks for this format, with its version. */
-    public static final String SUBPROTOCOL = "kestrel.market.1";
-
-    /** The same, but each depth is followed by its history. */
-    public static final String WITH_HISTORY = "kestrel.market.2";
+    public static final String SUBPROTOCOL = "kestrel.market.2";
 
     private static final int DEPTH = 0;
     private static final int UPDATE = 1;
@@ -29,6 +26,7 @@ public final class ItemCodec {
             case Depth depth -> {
                 out.u8(DEPTH).varint(depth.pair()).varint(depth.seq()).varint(depth.timeMicros());
                 out.list(depth.bids(), ItemCodec::writeLevel).list(depth.asks(), ItemCodec::writeLevel);
+                out.varint(depth.history()).code(depth.state());
             }
             case Update update -> {
                 out.u8(UPDATE).varint(update.pair()).varint(update.previousSeq());
@@ -46,15 +44,6 @@ public final class ItemCodec {
         return out;
     }
 
-    /** See {@link #WITH_HISTORY}. */
-    public static Encoder writeHistory(Item item, long history, Encoder out) {
-        return item instanceof Depth ? out.varint(history) : out;
-    }
-
-    public static long readHistory(Item item, Decoder in) {
-        return item instanceof Depth && in.hasRemaining() ? in.varint() : History.UNKNOWN;
-    }
-
     public static Item read(Decoder in) {
         int type = in.u8();
         return switch (type) {
@@ -64,7 +53,9 @@ public final class ItemCodec {
                         in.varint(),
                         in.varint(),
                         in.list(ItemCodec::readLevel),
-                        in.list(ItemCodec::readLevel));
+                        in.list(ItemCodec::readLevel),
+                        in.varint(),
+                        in.code(PairState.values()));
             case UPDATE ->
                 new Update(
                         in.count(),

@@ -9,6 +9,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.Notice;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,8 @@ class ItemCodecTest {
     static List<Item> items() {
         Pair pair = new Pair(1, "A-B", 1, 0, 100, 7, 10, 25, 1000, 0);
         return List.of(
-                new Depth(1, 2, 3, List.of(LEVEL), List.of(new Level(Long.MAX_VALUE, 1, 2), LEVEL)),
+                new Depth(
+                        1, 2, 3, List.of(LEVEL), List.of(new Level(Long.MAX_VALUE, 1, 2), LEVEL), 4, PairState.HALTED),
                 UPDATE,
                 new Reversal(1, 2, 3, TRADE.asReversed()),
                 new PairNews(2, new Notice.PairChanged(3, Notice.Change.FEES, pair)));

@@ -63,10 +63,10 @@ final class WebClient implements AutoCloseable {
         return socket;
     }
 
-    /** Opens the private stream, and reads up to its {@code ready}. */
+    /** Opens the private stream, and reads its {@code ready}, which must come first. */
     Socket stream(String query) throws InterruptedException {
         Socket socket = open("/v1/stream?" + query);
-        socket.next("ready");
+        Jsons.assertHas(socket.next(), "{'type':'ready'}");
         return socket;
     }
 

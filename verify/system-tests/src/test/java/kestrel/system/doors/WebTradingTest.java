@@ -12,9 +12,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Key;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.operate.SetPairState;
 import kestrel.system.doors.WebClient.Socket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +153,33 @@ class WebTradingTest {
                 other.stream("accounts=" + maker + "&cursor=" + first.cursor).sync(), "{'event':'fill','trade_seq':3}");
         assertThat(web.handshake("/v1/stream?cursor=" + cursor.substring(0, cursor.length() - 2)))
                 .isEqualTo(400);
+    }
+
+    @Test
+    void aResumedStreamIsReadyBeforeItBringsWhatWasMissed() throws InterruptedException {
+        post(maker, 1, "sell", "10", "20", pair, "").is(200, "{}");
+        String query = "session=desk&accounts=" + maker;
+        Socket socket = web.stream(query);
+        socket.sync();
+        for (int trade = 1; trade <= 10; trade++) {
+            socket.abort();
+            post(taker, trade, "buy", "10", "1", pair, "").is(200, "{}");
+            socket = (trade % 2 == 0 ? web : other).stream(query + "&cursor=" + socket.cursor);
+            assertAll(socket.sync(), "{'event':'fill','trade_seq':" + trade + "}");
+        }
+    }
+
+    @Test
+    void aMarketFeedThatIsJoinedDuringAHaltOpensWithIt() throws InterruptedException {
+        int pairId = venue.operator().markets().pair(pair).id();
+        Socket early = web.open("/v1/market?pairs=" + pair);
+        Jsons.assertHas(early.next("depth"), "{'state':'open'}");
+
+        venue.operator().operate(new SetPairState(pairId, PairState.HALTED));
+
+        Jsons.assertHas(early.next("pair"), "{'state':'halted'}");
+        Jsons.assertHas(web.open("/v1/market?pairs=" + pair).next("depth"), "{'state':'halted'}");
+        web.get("/v1/depth?pair=" + pair).is(200, "{'state':'halted'}");
     }
 
     @Test

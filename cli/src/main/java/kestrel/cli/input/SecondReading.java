@@ -1,0 +1,86 @@
+package kestrel.cli.input;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a row that can be read in two ways. An unquoted separator, as in 12,50, cuts a cell in two and pushes the later ones right.
+ * If the row also leaves out its last cell, it is no wider than the header, and only its cells can show the mistake.
+ */
+final class SecondReading {
+    static final int NONE = -1;
+
+    /** A lone zero after the comma is apart, since it changes no amount. */
+    private static final Pattern CUT_AMOUNT =
+            Pattern.compile("[+-]?([0-9]*|[0-9]{1,3}([.\\h][0-9]{3})+),([0-9]{1,12}|[0-9]{3}\\.[0-9]+)");
+
+    private final char separator;
+    private final boolean[] ignored;
+    private final boolean[] optional;
+    /** By place, what else each cell that the row has used could have held. */
+    private final @Nullable Use[] uses;
+
+    /** @param mayBeCut given a cell and the next, joined by the separator */
+    record Use(Predicate<String> fits, Predicate<String> mayBeCut) {
+        static final Use AMOUNT = new Use(NumberStyle::looksLikeNumber, CUT_AMOUNT.asMatchPredicate());
+        static final Use INTEGER = new Use(NumberStyle::looksLikeNumber, NumberStyle::isCommaGrouped);
+        static final Use FREE_TEXT = new Use(_ -> true, _ -> true);
+
+        static Use name(Predicate<String> fits) {
+            return new Use(fits, _ -> false);
+        }
+    }
+
+    SecondReading(Header header, List<String> names, char separator) {
+        this.separator = separator;
+        ignored = new boolean[names.size()];
+        optional = new boolean[names.size()];
+        uses = new Use[names.size()];
+        for (int place = 0; place < names.size(); place++) {
+            ignored[place] = !header.all().contains(names.get(place));
+            optional[place] = header.optional().contains(names.get(place));
+        }
+    }
+
+    void note(int place, Use use) {
+        uses[place] = use;
+    }
+
+    /** Ends a row. Returns the place of a cell that may be the first half of one, if the row then means something else. */
+    int findCut(List<String> cells) {
+        // A full row of the file's own columns leaves nothing out, or no file of numbers could be written.
+        boolean mayLackItsEnd = cells.size() < uses.length || ignored[uses.length - 1];
+        int cut = mayLackItsEnd ? search(cells) : NONE;
+        Arrays.fill(uses, null);
+        return cut;
+    }
+
+    private int search(List<String> cells) {
+        boolean differs = false;
+        for (int place = cells.size() - 1; place >= 0; place--) {
+            Use use = uses[place];
+            String next = place + 1 < cells.size() ? cells.get(place + 1) : "";
+            if (!next.isEmpty() && (use != null || ignored[place])) {
+                boolean changes = differs || (use != null && !next.equals("0")) || isGrouped(use, cells.get(place));
+                if (changes && (use == null || use.mayBeCut.test(cells.get(place) + separator + next))) {
+                    return place;
+                }
+            }
+            if (use != null) {
+                if (next.isEmpty() ? !optional[place] : !use.fits.test(next)) {
+                    return NONE;
+                }
+                differs |= !next.equals(cells.get(place));
+            }
+        }
+        return NONE;
+    }
+
+    /** Before a decimal comma, the point of 1.250 would mark thousands. */
+    private static boolean isGrouped(@Nullable Use use, String cell) {
+        return use != null && cell.contains(".");
+    }
+}

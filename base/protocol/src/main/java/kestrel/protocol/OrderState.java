@@ -6,8 +6,8 @@ package kestrel.protocol;
  * @param label that of the order, or of its last applied replace that had one
  * @param price in ticks; zero for a market order
  * @param total in lots, including what has filled
- * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero unless the order
- *     is {@linkplain RequestOptions#isTracked tracked}
+ * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero if the order is not
+ *     {@linkplain RequestOptions#isTracked tracked} and had a fill under a release before 0.6.0
  */
 public record OrderState(String label, long price, long total, long filled, long filledValue) {
     /** In a shard's log and in reports, a record with this first byte gives the next event its requester's order. */
@@ -21,7 +21,17 @@ public record OrderState(String label, long price, long total, long filled, long
         return sum < 0 ? Long.MAX_VALUE : sum;
     }
 
+    /** As {@link #addValue}, but a value that is not known stays so. */
+    public static long valueAfter(long filled, long filledValue, long price, long lots) {
+        return filled > 0 && filledValue == 0 ? 0 : addValue(filledValue, price, lots);
+    }
+
     public void write(Encoder out) {
+        write(label, price, total, filled, filledValue, out);
+    }
+
+    /** For a caller that would make a state only to write it. */
+    public static void write(String label, long price, long total, long filled, long filledValue, Encoder out) {
         out.text(label).varint(price).varint(total).varint(filled).varint(filledValue);
     }
 

@@ -23,13 +23,17 @@ public final class Trade {
     /** Units that a better price saved a limit buyer. */
     public long takerReleased;
 
+    public final TradeTotals totals = new TradeTotals();
+
     public void write(Encoder out) {
+        int totalsFlags = totals.flags(quantity);
         out.varint(tradeSeq)
                 .varint(makerAccount)
                 .varint(makerOrder)
                 .varint(makerTotal)
-                .flag(makerPostOnly);
+                .u8(totalsFlags << 1 | (makerPostOnly ? 1 : 0));
         out.varint(price).varint(quantity).varint(makerFee).varint(takerFee).varint(takerReleased);
+        totals.write(totalsFlags, out);
     }
 
     public void read(Decoder in) {
@@ -37,11 +41,13 @@ public final class Trade {
         makerAccount = in.varint();
         makerOrder = in.varint();
         makerTotal = in.varint();
-        makerPostOnly = in.flag();
+        int flags = in.u8();
+        makerPostOnly = (flags & 1) != 0;
         price = in.varint();
         quantity = in.varint();
         makerFee = in.varint();
         takerFee = in.varint();
         takerReleased = in.varint();
+        totals.read(flags >> 1, price, quantity, in);
     }
 }

@@ -64,8 +64,11 @@ public final class OrderNotes {
         }
     }
 
-    public void addFill(int note, long price, long lots) {
-        notes.set(note, FILLED_VALUE, OrderState.addValue(notes.get(note, FILLED_VALUE), price, lots));
+    /** Returns the value of all the order's fills. */
+    public long addFill(int note, long price, long lots) {
+        long value = OrderState.addValue(notes.get(note, FILLED_VALUE), price, lots);
+        notes.set(note, FILLED_VALUE, value);
+        return value;
     }
 
     public long expiresAt(int note) {

@@ -90,6 +90,11 @@ public final class Rules {
         return reach(Rulebook.V0_6);
     }
 
+    /** Every order's filled value is kept. A trade has both orders' totals, and an order that has traded is described in its events. */
+    public boolean keepTotals() {
+        return reach(Rulebook.V0_6);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

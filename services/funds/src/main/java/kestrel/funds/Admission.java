@@ -183,8 +183,7 @@ final class Admission {
         }
         if (!request.isPlain() && request.options.expiresAt() != 0 && request.action == Action.REPLACE) {
             if (target != NONE
-                    && request.options.expiresAt()
-                            != state.orders.describe(target, state.notes).expiresAt()) {
+                    && request.options.expiresAt() != state.describe(target).expiresAt()) {
                 return reject(from, request, Reason.BAD_TIME);
             }
             request.with(request.options.withExpiry(0));

@@ -50,6 +50,7 @@ import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.OrderNotes;
+import kestrel.state.PartFills;
 import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,7 @@ public final class FundsState {
     public final Reopening reopening;
     public final Restrictions restrictions;
     final OrderNotes notes;
+    final PartFills partFills;
     public final Receipts receipts;
     final RecentFills fills;
     public final CancelTimers timers;
@@ -126,6 +128,7 @@ public final class FundsState {
         reopening = new Reopening(memory);
         restrictions = new Restrictions(retiredKeys, clearings);
         notes = new OrderNotes(memory);
+        partFills = new PartFills(memory);
         receipts = new Receipts(memory, balances, rules);
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
@@ -334,7 +337,7 @@ public final class FundsState {
     }
 
     public OpenOrder describe(int order) {
-        return orders.describe(order, notes);
+        return orders.describe(order, notes, partFills);
     }
 
     /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
@@ -352,8 +355,19 @@ public final class FundsState {
                 && TextIds.onlySharesHash(describe(order).state().label(), request.target, request.nameCheck);
     }
 
+    /** Whether the order has just had its first fill, of these lots, and may have more. */
+    boolean beginsToFill(int order, long lots) {
+        return orders.filledLots(order) == lots && orders.mayFillMore(order) && rules.keepTotals();
+    }
+
+    /** Follows the fill of an order that is tracked, or {@link #beginsToFill}. */
     void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
-        notes.addFill(noteOf(order), price, lots);
+        if (orders.isTracked(order)) {
+            notes.addFill(noteOf(order), price, lots);
+        }
+        if (beginsToFill(order, lots)) {
+            partFills.setFirstTrade(orders.account(order), orders.clientOrderId(order), tradeSeq);
+        }
         if (!rules.leaveFillsToTheLedger()) {
             fills.add(
                     orders.account(order),
@@ -389,6 +403,9 @@ public final class FundsState {
         long account = orders.account(order);
         long paid = pair.paid(side, price, lots);
         orders.fill(order, lots);
+        if (orders.mayFillMore(order) && rules.keepTotals()) {
+            partFills.addFill(account, orders.clientOrderId(order), orders.filledLots(order) - lots, price, lots);
+        }
         balances.pay(balance, paid);
         lanes.addUnsettled(pair.shard(), balance, -paid);
         move(pair.shard(), balances.open(account, pair.receivedAsset(side)), pair.received(side, price, lots) - fee);
@@ -418,6 +435,9 @@ public final class FundsState {
             notes.remove(noteOf(order));
             noteCounts[pairOf(order).shard()]--;
             dropExpiry(order);
+        }
+        if (orders.filledLots(order) > 0) {
+            partFills.remove(orders.account(order), orders.clientOrderId(order));
         }
         if (orders.hasHadReplace(order)) {
             receipts.successors.onOrderEnded(order);

@@ -266,7 +266,7 @@ final class FakeVenue {
         groups.forEach(group -> group.machine().forEachOpenOrder(open::add));
         assertThat(open)
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields(
-                        "expiresAt", "state.label", "state.filledValue")
+                        "expiresAt", "firstTradeSeq", "state.label", "state.filledValue")
                 .containsExactlyInAnyOrderElementsOf(booked);
 
         long[] held =

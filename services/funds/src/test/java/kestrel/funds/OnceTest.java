@@ -301,7 +301,7 @@ class OnceTest extends Story {
 
         AccountReply.OrdersPart all =
                 (AccountReply.OrdersPart) client.ask(new AccountCall.ReadOrders(1, ANN, Request.ALL_PAIRS));
-        OpenOrder first = new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("second", 11, 6, 2, 20), 777);
+        OpenOrder first = new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("second", 11, 6, 2, 20), 777, 1);
         assertThat(all.rows())
                 .containsExactlyInAnyOrder(
                         first, new OpenOrder(ANN, 2, ETH_USD, Side.BUY, new OrderState("", 3, 1, 0, 0), 0));

@@ -102,7 +102,7 @@ class ReadTest extends Story {
                 .isEqualTo(new Reply.Orders(
                         5,
                         0,
-                        List.of(new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("", 20, 8, 3, 0), 0)),
+                        List.of(new OpenOrder(ANN, 1, BTC_USD, Side.BUY, new OrderState("", 20, 8, 3, 60), 0, 1)),
                         page.trueAt()));
     }
 

@@ -8,8 +8,9 @@ import kestrel.state.Deadlines;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.OrderNotes;
+import kestrel.state.PartFills;
 
-/** What a shard keeps for orders with options: their notes and expiry times. A plain order has nothing here. */
+/** What a shard keeps for orders with options: their notes and expiry times. A plain order is here only while it is partly filled. */
 final class Extras {
     /** The traits of an order that has. */
     static final int ANY = Traits.TRACKED | Traits.EXPIRES;
@@ -17,10 +18,12 @@ final class Extras {
     final Deadlines expiries;
 
     private final OrderNotes notes;
+    private final PartFills plainFills;
 
     Extras(Memory memory) {
         expiries = new Deadlines(memory);
         notes = new OrderNotes(memory);
+        plainFills = new PartFills(memory);
     }
 
     Lookahead lookahead() {
@@ -44,9 +47,11 @@ final class Extras {
         }
     }
 
-    void remove(long account, long clientOrderId, int traits) {
+    void remove(long account, long clientOrderId, int traits, boolean hasTraded) {
         if (Traits.has(traits, Traits.TRACKED)) {
             notes.remove(notes.find(account, clientOrderId));
+        } else if (hasTraded) {
+            plainFills.remove(account, clientOrderId);
         }
         if (Traits.has(traits, Traits.EXPIRES)) {
             expiries.remove(account, clientOrderId);
@@ -61,13 +66,25 @@ final class Extras {
         return isDue(books.account(order), books.clientOrderId(order), books.traits(order), nowMicros);
     }
 
-    /** For a tracked order, like the methods below. */
-    void addFill(long account, long clientOrderId, long price, long lots) {
-        notes.addFill(notes.find(account, clientOrderId), price, lots);
+    /** For a tracked order. Returns the value of all its fills. */
+    long addFill(long account, long clientOrderId, long price, long lots) {
+        return notes.addFill(notes.find(account, clientOrderId), price, lots);
+    }
+
+    /** The same for any other. {@code needed} says whether its value may be asked for again. */
+    long addPlainFill(long account, long clientOrderId, long filledBefore, long price, long lots, boolean needed) {
+        return needed
+                ? plainFills.addFill(account, clientOrderId, filledBefore, price, lots)
+                : OrderState.valueAfter(
+                        filledBefore, plainFills.value(account, clientOrderId, filledBefore), price, lots);
     }
 
     OrderState describe(long account, long clientOrderId, long price, long total, long open) {
-        return notes.describe(notes.find(account, clientOrderId), price, total, total - open);
+        int note = notes.find(account, clientOrderId);
+        long filled = total - open;
+        return note != NONE
+                ? notes.describe(note, price, total, filled)
+                : new OrderState("", price, total, filled, plainFills.value(account, clientOrderId, filled));
     }
 
     /** Gives an applied replace's label to its order, if that is tracked and still open. */

@@ -178,6 +178,8 @@ final class Matcher {
         if (stateWanted || Traits.has(books.traits(order), Traits.TRACKED)) {
             reported = describe(order);
             results.orderState(reported);
+        } else if (hasTraded(order)) {
+            results.orderState(describe(order));
         }
         results.done(Subject.TARGET, books.side(order), outcome, Math.addExact(lockOf(pair, order), alsoReleased));
         discard(order);
@@ -293,7 +295,7 @@ final class Matcher {
     private boolean passOwnOrder(Pair pair, int maker) {
         SelfTrade choice = Traits.selfTrade(traits);
         if (choice != SelfTrade.CANCEL_TAKER) {
-            if (Traits.has(books.traits(maker), Traits.TRACKED)) {
+            if (Traits.has(books.traits(maker), Traits.TRACKED) || hasTraded(maker)) {
                 results.orderState(describe(maker));
             }
             results.ownMakerDone(books.clientOrderId(maker), books.side(maker), lockOf(pair, maker));
@@ -321,14 +323,17 @@ final class Matcher {
         openLots -= lots;
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
-        if (Traits.has(traits, Traits.TRACKED)) {
-            extras.addFill(request.account, request.order(), price, lots);
-        }
-        reportState(request);
         long makerLeft = books.open(maker) - lots;
+        long makerFilled = trade.makerTotal - makerLeft;
+        long takerFilled = request.quantity - openLots;
+        long makerValue = addFill(trade.makerAccount, trade.makerOrder, makerTraits, makerFilled, makerLeft > 0);
+        long takerValue = addFill(request.account, request.order(), traits, takerFilled, openLots > 0 || stateWanted);
+        if (rules.keepTotals()) {
+            trade.totals.set(makerFilled, makerValue, takerFilled, takerValue);
+        }
+        reportState(request, false);
         OrderState makerState = null;
         if (Traits.has(makerTraits, Traits.TRACKED)) {
-            extras.addFill(trade.makerAccount, trade.makerOrder, price, lots);
             makerState = extras.describe(trade.makerAccount, trade.makerOrder, price, trade.makerTotal, makerLeft);
             results.makerState(makerState);
         }
@@ -345,18 +350,34 @@ final class Matcher {
         results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
     }
 
+    /**
+     * Counts the trade that is being made for one of its orders, and returns the value of all that order's fills.
+     *
+     * @param filled with this trade
+     * @param goesOn whether the order may be described again
+     */
+    private long addFill(long account, long id, int orderTraits, long filled, boolean goesOn) {
+        if (Traits.has(orderTraits, Traits.TRACKED)) {
+            return extras.addFill(account, id, trade.price, trade.quantity);
+        }
+        return rules.keepTotals()
+                ? extras.addPlainFill(account, id, filled - trade.quantity, trade.price, trade.quantity, goesOn)
+                : 0;
+    }
+
     private void reportResting(Pair pair, Request request) {
         long excess = lockedUnits - pair.paid(request.side, request.price, openLots);
         Invariant.check(excess >= 0, "a resting order's lock pays for it");
-        reportState(request);
+        reportState(request, hasTraded(request));
         results.resting(openLots, excess);
     }
 
     /** Ends the order being matched, which is not on the book. */
     private void endOrder(Request request, Outcome outcome) {
-        reportState(request);
-        if (Traits.has(traits, Extras.ANY)) {
-            extras.remove(request.account, request.order(), traits);
+        boolean hasTraded = hasTraded(request);
+        reportState(request, hasTraded && outcome != Outcome.FILLED);
+        if (hasTraded || Traits.has(traits, Extras.ANY)) {
+            extras.remove(request.account, request.order(), traits, hasTraded);
         }
         results.done(
                 request.action == Action.NEW ? Subject.REQUEST : Subject.TARGET, request.side, outcome, lockedUnits);
@@ -373,11 +394,24 @@ final class Matcher {
         results.done(Subject.REQUEST, request.side, outcome, outcome == Outcome.APPLIED ? 0 : request.locked);
     }
 
-    private void reportState(Request request) {
-        if (stateWanted || Traits.has(traits, Traits.TRACKED)) {
-            reported = extras.describe(request.account, request.order(), request.price, request.quantity, openLots);
-            results.orderState(reported);
+    /** A plain order is described only if its totals would otherwise have to be counted from its fills. */
+    private void reportState(Request request, boolean evenIfPlain) {
+        boolean tracked = stateWanted || Traits.has(traits, Traits.TRACKED);
+        if (tracked || evenIfPlain) {
+            OrderState state =
+                    extras.describe(request.account, request.order(), request.price, request.quantity, openLots);
+            results.orderState(state);
+            reported = tracked ? state : null;
         }
+    }
+
+    /** Of the order being matched. */
+    private boolean hasTraded(Request request) {
+        return openLots < request.quantity && rules.keepTotals();
+    }
+
+    private boolean hasTraded(int order) {
+        return books.open(order) < books.total(order) && rules.keepTotals();
     }
 
     private OrderState describe(int order) {
@@ -391,8 +425,9 @@ final class Matcher {
 
     /** Takes an order that has ended off the book. */
     private void discard(int order) {
-        if (Traits.has(books.traits(order), Extras.ANY)) {
-            extras.remove(books.account(order), books.clientOrderId(order), books.traits(order));
+        boolean hasTraded = hasTraded(order);
+        if (hasTraded || Traits.has(books.traits(order), Extras.ANY)) {
+            extras.remove(books.account(order), books.clientOrderId(order), books.traits(order), hasTraded);
         }
         books.remove(order);
     }

@@ -2,7 +2,6 @@ package kestrel.matching;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
@@ -31,6 +30,9 @@ final class Desk {
     private RequestOptions nextOptions = RequestOptions.NONE;
     private long micros;
 
+    /** Stories of plain orders leave their states out. The reference shard checks those. */
+    private boolean showsStates;
+
     /** A lot and a tick are one unit each, there are no fees, and the band is 10%. */
     Desk() {
         this(new Pair(PAIR, "A-B", 0, 1, 1, 1, 0, 0, 1000, 0));
@@ -53,6 +55,7 @@ final class Desk {
     /** For the next request only. */
     Desk with(RequestOptions options) {
         nextOptions = options;
+        showsStates |= options.isTracked();
         return this;
     }
 
@@ -96,7 +99,7 @@ final class Desk {
         while (in.hasNext()) {
             LaneRecord kind = in.next();
             Stream.of(in.states.requester, in.states.maker)
-                    .filter(Objects::nonNull)
+                    .filter(state -> state != null && showsStates)
                     .forEach(state -> events.add(describe(state)));
             switch (kind) {
                 case REQUEST -> {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import kestrel.protocol.Action;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -32,6 +33,7 @@ final class ReferenceShard {
         long price;
         long total;
         long filled;
+        long value;
         long locked;
 
         Order(Request request) {
@@ -105,11 +107,13 @@ final class ReferenceShard {
         }
         boolean keepsPlace = request.price == order.price && request.quantity <= order.total;
         order.locked += request.locked;
-        order.price = request.price;
-        order.total = request.quantity;
         if (open <= 0) {
             end(order, Subject.TARGET, Outcome.CANCELLED);
-        } else if (keepsPlace) {
+            return Outcome.APPLIED;
+        }
+        order.price = request.price;
+        order.total = request.quantity;
+        if (keepsPlace) {
             reportResting(order);
         } else {
             resting.remove(order);
@@ -180,10 +184,13 @@ final class ReferenceShard {
         trade.makerFee = fee(buys ? quote : base, pair.makerFeeBps());
         trade.takerFee = fee(buys ? base : quote, pair.takerFeeBps());
         trade.takerReleased = buys && !taker.market ? (taker.price - maker.price) * lots * pair.tickLotUnits() : 0;
+        for (Order order : List.of(maker, taker)) {
+            order.filled += lots;
+            order.value += lots * maker.price;
+        }
+        trade.totals.set(maker.filled, maker.value, taker.filled, taker.value);
         out.trade(trade);
         lastPrices.put(pair.id(), maker.price);
-        taker.filled += lots;
-        maker.filled += lots;
         taker.locked -= (buys ? quote : base) + trade.takerReleased;
         maker.locked -= buys ? base : quote;
         if (maker.open() == 0) {
@@ -235,13 +242,23 @@ final class ReferenceShard {
 
     private void reportResting(Order order) {
         long needed = terms(order).paid(order.side, order.price, order.open());
+        describeIfTraded(order);
         out.resting(order.open(), order.locked - needed);
         order.locked = needed;
     }
 
     private void end(Order order, Subject subject, Outcome outcome) {
         resting.remove(order);
+        if (outcome != Outcome.FILLED) {
+            describeIfTraded(order);
+        }
         out.done(subject, order.side, outcome, order.locked);
+    }
+
+    private void describeIfTraded(Order order) {
+        if (order.filled > 0) {
+            out.orderState(new OrderState("", order.price, order.total, order.filled, order.value));
+        }
     }
 
     private Pair terms(Order order) {

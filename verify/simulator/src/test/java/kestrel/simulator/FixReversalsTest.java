@@ -23,7 +23,7 @@ class FixReversalsTest extends FixScene {
         reverse(1);
         copy.expectOnly(ENDED);
         reverse(2);
-        copy.expectOnly("150=H|39=1|38=50|14=1|151=49|6=0|58=reversed");
+        copy.expectOnly("150=H|39=1|38=50|14=1|151=49|6=10|58=reversed");
     }
 
     @Test

@@ -47,6 +47,7 @@ public final class Statements {
         final boolean tracked;
         final long expiresAt;
         OrderState state;
+        long firstTradeSeq;
 
         Order(Request placed) {
             tracked = placed.options.isTracked();
@@ -146,13 +147,16 @@ public final class Statements {
             total = request.quantity;
         }
         long lots = report.event == Event.FILL ? report.quantity : 0;
-        long value = order.tracked ? was.filledValue() + lots * report.price : 0;
+        long value = was.filledValue() + lots * report.price;
         order.state = new OrderState(was.label(), price, total, was.filled() + lots, value);
-        boolean stated = order.tracked || (request != null && ofRequest && request.options.isTracked());
+        boolean stated = order.tracked
+                || (order.state.filled() > 0 && report.outcome != Outcome.FILLED)
+                || (request != null && ofRequest && request.options.isTracked());
         require(
                 Objects.equals(report.order, stated ? order.state : null),
                 report + " has " + report.order + ", not " + order.state);
         if (lots != 0) {
+            order.firstTradeSeq = was.filled() == 0 ? report.tradeSeq : order.firstTradeSeq;
             toldFills.put(new TradeSide(report.account, report.pair, report.tradeSeq), report.copy());
         }
         if (report.event == Event.DONE) {
@@ -176,7 +180,13 @@ public final class Statements {
         OpenOrder resting = order == null
                 ? null
                 : new OpenOrder(
-                        place.order.account, place.order.clientOrderId, place.pair, side, order.state, order.expiresAt);
+                        place.order.account,
+                        place.order.clientOrderId,
+                        place.pair,
+                        side,
+                        order.state,
+                        order.expiresAt,
+                        order.firstTradeSeq);
         versions.add(new Version(report.shard, report.position, place, resting));
     }
 

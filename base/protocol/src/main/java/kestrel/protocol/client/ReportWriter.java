@@ -10,6 +10,7 @@ import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
 import kestrel.protocol.Trade;
+import kestrel.protocol.TradeTotals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +55,7 @@ public final class ReportWriter {
                 highestPair = Math.max(highestPair, pair);
                 pairSeq = result.pairSeq;
             }
-            case TRADE ->
-                fill(ReportRecord.TAKER_FILL.firstByte(result.request.side), result.trade, result.trade.takerFee);
+            case TRADE -> takerFill(result);
             case RESTING -> out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
             default -> done(result);
         }
@@ -81,10 +81,25 @@ public final class ReportWriter {
             out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
         }
         state(OrderState.OF_MAKER, result.states.maker);
+        Trade trade = result.trade;
+        TradeTotals totals = trade.totals;
+        if (result.states.maker == null && totals.areKnown()) {
+            out.u8(OrderState.OF_MAKER);
+            OrderState.write("", trade.price, trade.makerTotal, totals.makerFilled, totals.makerValue, out);
+        }
         int firstByte = ReportRecord.MAKER_FILL.firstByte(result.request.side.opposite());
-        fill(firstByte | ReportRecord.WITH_TOTAL, result.trade, result.trade.makerFee);
-        out.varint(result.trade.makerAccount).varint(result.trade.makerOrder);
-        out.varint(result.trade.makerTotal);
+        fill(firstByte | ReportRecord.WITH_TOTAL, trade, trade.makerFee);
+        out.varint(trade.makerAccount).varint(trade.makerOrder).varint(trade.makerTotal);
+    }
+
+    private void takerFill(ResultReader result) {
+        Request taker = result.request;
+        TradeTotals totals = result.trade.totals;
+        if (result.states.requester == null && totals.areKnown()) {
+            out.u8(OrderState.OF_REQUESTER);
+            OrderState.write("", taker.price, taker.quantity, totals.takerFilled, totals.takerValue, out);
+        }
+        fill(ReportRecord.TAKER_FILL.firstByte(taker.side), result.trade, result.trade.takerFee);
     }
 
     private static Request continuation(Request begun) {

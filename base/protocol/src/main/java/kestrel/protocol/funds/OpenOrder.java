@@ -9,9 +9,16 @@ import kestrel.protocol.Side;
  * An order that rests on a book.
  *
  * @param expiresAt microseconds since the Unix epoch, or zero
+ * @param firstTradeSeq that of its first fill, which tells its trades from those of an earlier order with its id. Zero if it has had
+ *     none, or had it under a release before 0.6.0
  */
-public record OpenOrder(long account, long clientOrderId, int pair, Side side, OrderState state, long expiresAt) {
+public record OpenOrder(
+        long account, long clientOrderId, int pair, Side side, OrderState state, long expiresAt, long firstTradeSeq) {
     private static final Side[] SIDES = Side.values();
+
+    public OpenOrder(long account, long clientOrderId, int pair, Side side, OrderState state, long expiresAt) {
+        this(account, clientOrderId, pair, side, state, expiresAt, 0);
+    }
 
     /** In ticks. */
     public long price() {
@@ -25,10 +32,11 @@ public record OpenOrder(long account, long clientOrderId, int pair, Side side, O
 
     public void write(Encoder out) {
         state.write(out.varint(account).varint(clientOrderId).varint(pair).code(side));
-        out.varint(expiresAt);
+        out.varint(expiresAt).varint(firstTradeSeq);
     }
 
     public static OpenOrder read(Decoder in) {
-        return new OpenOrder(in.varint(), in.varint(), in.count(), in.code(SIDES), OrderState.read(in), in.varint());
+        return new OpenOrder(
+                in.varint(), in.varint(), in.count(), in.code(SIDES), OrderState.read(in), in.varint(), in.varint());
     }
 }

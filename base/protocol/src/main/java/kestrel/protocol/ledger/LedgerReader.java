@@ -59,9 +59,14 @@ public final class LedgerReader {
     /** Fills {@link #trade}, {@link #transfer}, {@link #operated} or {@link #pair}, and says which. */
     public LedgerRecord next() {
         int firstByte = in.u8();
+        int totalsFlags = 0;
+        if ((firstByte & ((1 << LedgerWriter.TOTALS_SHIFT) - 1)) == LedgerWriter.TOTALS) {
+            totalsFlags = firstByte >> LedgerWriter.TOTALS_SHIFT;
+            firstByte = in.u8();
+        }
         kind = KINDS[firstByte & LedgerWriter.KIND_MASK];
         switch (kind) {
-            case TRADE -> readTrade(firstByte);
+            case TRADE -> readTrade(firstByte, totalsFlags);
             case TRANSFER -> transfers.read(firstByte, in, transfer);
             case PAIR -> pair = Pair.read(in);
             case OPERATION -> operated = Operated.read(in);
@@ -103,7 +108,7 @@ public final class LedgerReader {
         }
     }
 
-    private void readTrade(int firstByte) {
+    private void readTrade(int firstByte, int totalsFlags) {
         trade.makerPostOnly = (firstByte & LedgerWriter.MAKER_POST_ONLY) != 0;
         trade.takerSide = (firstByte & LedgerWriter.TAKER_SELLS) != 0 ? Side.SELL : Side.BUY;
         trade.takerMarket = (firstByte & LedgerWriter.TAKER_MARKET) != 0;
@@ -125,6 +130,7 @@ public final class LedgerReader {
         trade.quoteUnits = in.varint();
         trade.makerFee = in.varint();
         trade.takerFee = in.varint();
+        trade.totals.read(totalsFlags, trade.price, trade.quantity, in);
     }
 
     private void readRequest() {

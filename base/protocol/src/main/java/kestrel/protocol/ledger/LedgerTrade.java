@@ -1,11 +1,13 @@
 package kestrel.protocol.ledger;
 
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
+import kestrel.protocol.TradeTotals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,8 @@ public final class LedgerTrade {
     public long takerTotal;
     public long takerFee;
 
+    public final TradeTotals totals = new TradeTotals();
+
     /** Describes a shard's trade, which {@code taker} caused. */
     public LedgerTrade set(Pair terms, Request taker, long takerPairSeq, Trade trade) {
         pair = terms.id();
@@ -72,6 +76,7 @@ public final class LedgerTrade {
         takerLimit = taker.market ? taker.locked : taker.price;
         takerTotal = taker.quantity;
         takerFee = trade.takerFee;
+        totals.set(trade.totals);
         return this;
     }
 
@@ -81,6 +86,13 @@ public final class LedgerTrade {
 
     public long order(Side side) {
         return side == takerSide ? takerOrder : makerOrder;
+    }
+
+    /** That side's order as the trade left it, without its label. Nothing has filled if the totals are not known. */
+    public OrderState stateAfter(Side side) {
+        return side == takerSide
+                ? new OrderState("", takerMarket ? 0 : takerLimit, takerTotal, totals.takerFilled, totals.takerValue)
+                : new OrderState("", price, makerTotal, totals.makerFilled, totals.makerValue);
     }
 
     /** The side that an order took in this trade, or null if it had no part. */

@@ -11,7 +11,8 @@ import kestrel.protocol.operate.Operated;
  * Writes one ledger entry: its source lane, then records. An entry that is given no record stays empty.
  *
  * <p>A trade's first byte holds, from the low bit: the kind (2 bits), whether the request is that of the trade before,
- * maker post-only, taker sells, taker is a market order, and the taker's time in force (2).
+ * maker post-only, taker sells, taker is a market order, and the taker's time in force (2). That leaves no room, so a trade with
+ * {@link kestrel.protocol.TradeTotals} has their flags in a byte before it.
  */
 public final class LedgerWriter {
     static final int KIND_MASK = 3;
@@ -21,6 +22,8 @@ public final class LedgerWriter {
     static final int TAKER_MARKET = 1 << 5;
     static final int TIF_SHIFT = 6;
     static final int PROMPT = LedgerRecord.PAIR.ordinal() | 1 << 2;
+    static final int TOTALS = LedgerRecord.PAIR.ordinal() | 1 << 3;
+    static final int TOTALS_SHIFT = 4;
     private static final int NO_PAIR = -1;
 
     private final TransferCodec transfers = new TransferCodec();
@@ -50,6 +53,10 @@ public final class LedgerWriter {
     public void trade(LedgerTrade trade) {
         boolean sameRequest =
                 trade.pair == lastPair && trade.pairSeq == lastPairSeq && trade.tradeSeq == lastTradeSeq + 1;
+        int totalsFlags = trade.totals.flags(trade.quantity);
+        if (totalsFlags != 0) {
+            start(TOTALS | totalsFlags << TOTALS_SHIFT);
+        }
         start(LedgerRecord.TRADE.ordinal()
                 | (sameRequest ? SAME_REQUEST : 0)
                 | (trade.makerPostOnly ? MAKER_POST_ONLY : 0)
@@ -65,6 +72,7 @@ public final class LedgerWriter {
         out.varint(trade.makerAccount).varint(trade.makerOrder).varint(trade.makerTotal);
         out.varint(trade.price).varint(trade.quantity).varint(trade.baseUnits).varint(trade.quoteUnits);
         out.varint(trade.makerFee).varint(trade.takerFee);
+        trade.totals.write(totalsFlags, out);
         lastPair = trade.pair;
         lastPairSeq = trade.pairSeq;
         lastTradeSeq = trade.tradeSeq;

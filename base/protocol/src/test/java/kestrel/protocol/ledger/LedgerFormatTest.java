@@ -88,12 +88,20 @@ class LedgerFormatTest {
                 trade.quantity = random.nextLong(1, 3);
                 trade.makerFee = random.nextLong(11);
                 trade.takerFee = random.nextLong(11);
+                long makerFilled = trade.quantity + random.nextInt(2);
+                long takerFilled = trade.quantity + random.nextInt(2);
+                if (random.nextInt(4) == 0) {
+                    trade.totals.set(0, 0, 0, 0);
+                } else {
+                    trade.totals.set(makerFilled, makerFilled * trade.price, takerFilled, takerFilled * trade.price);
+                }
                 trades.add(new LedgerTrade().set(PAIR, taker, pairSeq, trade));
             }
         }
         trade.tradeSeq++;
         trade.price = 5;
         trade.quantity = 1;
+        trade.totals.set(1, 5, 3, 0);
         trades.add(new LedgerTrade().set(PAIR, new Request().replace(1, 9, PAIR.id(), 8, 5, 1), 7, trade));
         return trades;
     }

@@ -12,6 +12,7 @@ import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.OrderNotes;
+import kestrel.state.PartFills;
 import kestrel.state.RecordTable;
 
 /** Orders from their acceptance until their {@code done} is fed back, so a superset of the books. */
@@ -155,11 +156,26 @@ public final class Orders {
         return orders.keyB(slot);
     }
 
-    public OpenOrder describe(int slot, OrderNotes notes) {
+    public long filledLots(int slot) {
+        return orders.get(slot, FILLED);
+    }
+
+    /** Whether it can have another fill. */
+    public boolean mayFillMore(int slot) {
+        return openLots(slot) > 0 || hasReplacesInFlight(slot);
+    }
+
+    public OpenOrder describe(int slot, OrderNotes notes, PartFills partFills) {
         int note = hasNote(slot) ? notes.find(account(slot), clientOrderId(slot)) : NONE;
-        OrderState state =
-                notes.describe(note, orders.get(slot, PRICE), orders.get(slot, TOTAL), orders.get(slot, FILLED));
-        return new OpenOrder(account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note));
+        long total = orders.get(slot, TOTAL);
+        long filled = filledLots(slot);
+        OrderState state = isTracked(slot)
+                ? notes.describe(note, price(slot), total, filled)
+                : new OrderState(
+                        "", price(slot), total, filled, partFills.value(account(slot), clientOrderId(slot), filled));
+        long firstTrade = partFills.firstTrade(account(slot), clientOrderId(slot), filled);
+        return new OpenOrder(
+                account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note), firstTrade);
     }
 
     public boolean canRest(int slot) {

@@ -61,7 +61,7 @@ public final class Exchange {
         this.request = request;
         arrivedNanos = connection.arrivedNanos();
         this.body = body;
-        target = new QueryStringDecoder(request.uri());
+        target = new QueryStringDecoder(withoutOrigin(request.uri()));
         heldBytes = EMPTY_BYTES + sizeOf(request) + 3L * body.length;
     }
 
@@ -220,6 +220,11 @@ public final class Exchange {
                         410, Words.of(Closure.HISTORY_ENDED), History.ended(Long.parseLong(named), current));
             }
         }
+    }
+
+    /** A request that was written for a proxy names its scheme and host in its target. */
+    private static String withoutOrigin(String target) {
+        return target.startsWith("/") ? target : target.replaceFirst("(?i)^https?://[^/?]*/?", "/");
     }
 
     private void decodeTarget() {

@@ -2,9 +2,12 @@ package kestrel.web;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -67,6 +70,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     private boolean overShare;
     private boolean deaf;
     private boolean closing;
+    /** The client has sent all that it will, and may still read. */
+    private boolean inputEnded;
 
     HttpConnection(Shift shift, ConnectionShares shares, Channel channel) {
         this.shares = shares;
@@ -83,6 +88,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
                 .setMaxHeaderSize(Limits.HEADER_BYTES)
                 .setHeadersFactory(counting(DefaultHttpHeadersFactory.headersFactory()))
                 .setTrailersFactory(counting(DefaultHttpHeadersFactory.trailersFactory()));
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.pipeline()
                 .addFirst(footprint)
                 .addLast(doorstep, new HttpRequestDecoder(limits), new HttpResponseEncoder(), this);
@@ -110,7 +116,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
 
     /** Gives the connection up to another protocol, which takes so much more memory, or throws. */
     void leave(long moreBytes) {
-        if (!waiting.isEmpty() || reading != null || deaf) {
+        if (!waiting.isEmpty() || reading != null || deaf || inputEnded) {
             throw HttpError.malformed(WebSocket.WAIT_FOR_UPGRADE);
         }
         overShare = !footprint.tryAdmit(keyId, moreBytes);
@@ -120,6 +126,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         // The channel's listeners keep this object, which must not keep the request.
         serving = null;
         shift.forget(this);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
         channel.pipeline().remove(doorstep).remove(this);
     }
 
@@ -178,7 +185,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         count();
         if (footprint.isEvicted() && footprint.unsentBytes() > 0) {
             Doors.shut(channel);
-        } else if (!waiting.isEmpty()) {
+        } else if (!waiting.isEmpty() || inputEnded) {
             shift.loop.atEndOfTurn(serveNext);
         }
     }
@@ -212,6 +219,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         shift.loop.atEndOfTurn(serveNext);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            attemptNext();
+        }
+        context.fireUserEventTriggered(event);
     }
 
     @Override
@@ -277,12 +293,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
         if (waiting.size() >= Limits.PIPELINED) {
             refuse(new HttpError(429, "too_many_requests", "over " + Limits.PIPELINED + " requests are pipelined"));
+        } else if (!namesOneHost(head)) {
+            refuse(HttpError.malformed("an HTTP/1.1 request needs exactly one Host header"));
         } else if (HttpUtil.getContentLength(head, 0L) > Limits.BODY_BYTES) {
             refuseBody();
         } else if (HttpUtil.is100ContinueExpected(head) && serving == null && waiting.isEmpty()) {
             var _ = channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
+    }
+
+    private static boolean namesOneHost(HttpRequest head) {
+        int hosts = head.headers().getAll(HttpHeaderNames.HOST).size();
+        return hosts == 1 || (hosts == 0 && head.protocolVersion().equals(HttpVersion.HTTP_1_0));
     }
 
     private void onContent(HttpRequest head, HttpContent content) {
@@ -341,7 +364,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         if (serving == null && !waiting.isEmpty() && channel.isWritable() && !footprint.isEvicted()) {
             waiting.removeFirst().run();
         }
-        if (channel.pipeline().context(this) != null) {
+        if (inputEnded && serving == null && waiting.isEmpty()) {
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> Doors.shut(channel));
+        } else if (channel.pipeline().context(this) != null) {
             channel.config().setAutoRead(deaf || waiting.isEmpty());
             count();
         }

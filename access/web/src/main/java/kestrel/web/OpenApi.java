@@ -52,7 +52,7 @@ final class OpenApi {
                 .map(Words::of)
                 .distinct()
                 .forEach(reasons::add);
-        ArrayNode ops = schemas.withObject("/StreamRequest/properties/op").putArray("enum");
+        ArrayNode ops = schemas.withObject("/StreamCommand/properties/op").putArray("enum");
         for (Operation operation : Operation.values()) {
             ops.add(Words.of(operation));
             if (!operation.path.isEmpty()) {

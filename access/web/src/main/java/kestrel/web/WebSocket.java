@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -166,7 +167,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                 new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
         upgrade.headers().set(headers);
         var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, FRAMES).handshake(channel, upgrade);
-        channel.pipeline().addLast(socket.new Fragments(), socket);
+        channel.pipeline().addLast(new Utf8FrameValidator(false), socket.new Fragments(), socket);
         channel.config().setAutoRead(true);
         socket.shift.watch(socket, channel);
         socket.attempt(() -> socket.stream = streams.apply(socket));

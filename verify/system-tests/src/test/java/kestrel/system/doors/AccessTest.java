@@ -176,7 +176,7 @@ class AccessTest {
             api.required("paths")
                     .forEach(path -> path.forEach(operation ->
                             described.add(operation.required("operationId").asString())));
-            api.requiredAt("/components/schemas/StreamRequest/properties/op/enum")
+            api.requiredAt("/components/schemas/StreamCommand/properties/op/enum")
                     .forEach(op -> described.add(op.asString()));
             assertThat(Stream.of(Op.values()).map(AccessTest::word)).containsAll(described);
         }

@@ -104,8 +104,8 @@ class BadInputTest {
     }
 
     Stream<Arguments> requests() {
-        String post = "POST /v1/orders HTTP/1.1\r\n" + key;
-        String last = " HTTP/1.1\r\nConnection: close\r\n" + key + "\r\n";
+        String post = "POST /v1/orders HTTP/1.1\r\nHost: h\r\n" + key;
+        String last = " HTTP/1.1\r\nHost: h\r\nConnection: close\r\n" + key + "\r\n";
         return Stream.of(
                 arguments("not http\r\n\r\n", 400),
                 arguments("GET /" + "a".repeat(40_000) + last, 414),
@@ -126,6 +126,9 @@ class BadInputTest {
                 arguments("GET /v1/stream?accounts=9-3" + last, 400),
                 arguments("DELETE /v1/orders" + last, 405),
                 arguments("GET /v2" + last, 404),
+                arguments("GET http://h:80/v1/balances?account=2" + last, 200),
+                arguments("GET /v1/key" + last.replace("Host: h", "X: h"), 400),
+                arguments("GET /v1/key" + last.replace("Host: h", "Host: h\r\nHost: i"), 400),
                 arguments("GET /v1/key HTTP/1.0\r\nAuthorization: Basic !\r\n\r\n", 401));
     }
 
@@ -139,7 +142,8 @@ class BadInputTest {
 
     @Test
     void pipelinedRequestsAreAnsweredInOrder() throws IOException {
-        String two = "GET /v1/balances?account=2 HTTP/1.1\r\n" + key + "\r\nGET /v1/key HTTP/1.1\r\n\r\n";
+        String two = "GET /v1/balances?account=2 HTTP/1.1\r\nHost: h\r\n" + key
+                + "\r\nGET /v1/key HTTP/1.1\r\nHost: h\r\n\r\n";
         try (Socket socket = send(two.repeat(15) + "GET /nothing HTTP/1.0\r\n\r\n")) {
             List<Integer> expected = new ArrayList<>();
             Stream.generate(() -> List.of(200, 401)).limit(15).forEach(expected::addAll);
@@ -149,8 +153,26 @@ class BadInputTest {
     }
 
     @Test
+    void requestsThatAreFollowedByAHalfCloseAreAnswered() throws IOException {
+        try (Socket socket = send(("GET /v1/balances?account=2 HTTP/1.1\r\nHost: h\r\n" + key + "\r\n").repeat(3))) {
+            socket.shutdownOutput();
+            assertThat(statuses(socket)).containsExactly(200, 200, 200);
+        }
+    }
+
+    @Test
+    void aTextFrameThatIsNotUtf8EndsItsStream() throws IOException {
+        try (Socket socket = upgrade()) {
+            String text = Jsons.quote("{'op':'key','id':'\u00ff'}");
+            socket.getOutputStream()
+                    .write(("\u0081" + (char) (128 | text.length()) + "\0\0\0\0" + text).getBytes(ISO_8859_1));
+            assertThat(readAll(socket)).contains("breaks the WebSocket protocol");
+        }
+    }
+
+    @Test
     void aFloodOfRequestsOrOfMistakesEndsItsConnection() throws IOException, InterruptedException {
-        try (Socket socket = send("GET /nothing HTTP/1.1\r\n\r\n".repeat(2000))) {
+        try (Socket socket = send("GET /nothing HTTP/1.1\r\nHost: h\r\n\r\n".repeat(2000))) {
             assertThat(statuses(socket)).hasSizeLessThan(2000).startsWith(404).endsWith(429);
         }
         WebClient.Socket stream = web.stream("accounts=none");
@@ -163,8 +185,8 @@ class BadInputTest {
         List<Socket> slow = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             slow.add(send(""));
-            slow.add(send("GET /v1/key HTTP/1.1\r\nX: "));
-            slow.add(send("POST /v1/orders HTTP/1.1\r\n" + key + "Content-Length: 100\r\n\r\n{"));
+            slow.add(send("GET /v1/key HTTP/1.1\r\nHost: h\r\nX: "));
+            slow.add(send("POST /v1/orders HTTP/1.1\r\nHost: h\r\n" + key + "Content-Length: 100\r\n\r\n{"));
         }
         web.get("/v1/balances?account=2").is(200, "{}");
         for (Socket socket : slow) {
@@ -217,7 +239,7 @@ class BadInputTest {
     void damagedRequestsAndFramesNeverFailInsideTheDoor() throws IOException {
         Random random = new Random(11);
         String order = Jsons.quote(ORDER.replace("'account':2", "'account':777777"));
-        String last = " HTTP/1.1\r\nConnection: close\r\n" + key;
+        String last = " HTTP/1.1\r\nHost: h\r\nConnection: close\r\n" + key;
         List<String> requests = List.of(
                 "POST /v1/orders" + last + "Content-Length: " + order.length() + "\r\n\r\n" + order,
                 "POST /v1/orders" + last + "Transfer-Encoding: chunked\r\n\r\n" + Integer.toHexString(order.length())
@@ -247,7 +269,7 @@ class BadInputTest {
 
     private Socket upgrade() throws IOException {
         Socket socket = send(
-                "GET /v1/stream?accounts=none HTTP/1.1\r\n" + key
+                "GET /v1/stream?accounts=none HTTP/1.1\r\nHost: h\r\n" + key
                         + "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n");
         assertThat(new String(socket.getInputStream().readNBytes(12), ISO_8859_1))
                 .isEqualTo("HTTP/1.1 101");

@@ -85,7 +85,7 @@ class DoorMemoryTest {
         openDoor(256 * MIB);
         List<Socket> sockets = new ArrayList<>();
         for (int i = 0; i < 10; i++) {
-            sockets.add(send("GET /large HTTP/1.1\r\nConnection: close\r\n" + key + "\r\n"));
+            sockets.add(send("GET /large HTTP/1.1\r\nHost: h\r\nConnection: close\r\n" + key + "\r\n"));
             assertThat(status(sockets.getLast())).isEqualTo(200);
         }
         web(reader).get("/v1/key").is(200, "{}");
@@ -100,10 +100,10 @@ class DoorMemoryTest {
     @Test
     void connectionsWithNoKeyMakeRoomForNewOnes() throws IOException {
         openDoor(16 * MIB);
-        Socket first = send("GET /v1/key HTTP/1.1\r\n\r\n");
+        Socket first = send("GET /v1/key HTTP/1.1\r\nHost: h\r\n\r\n");
         assertThat(status(first)).isEqualTo(401);
         for (int i = 0; i < 100; i++) {
-            assertThat(status(send("GET /v1/key HTTP/1.1\r\n\r\n"))).isEqualTo(401);
+            assertThat(status(send("GET /v1/key HTTP/1.1\r\nHost: h\r\n\r\n"))).isEqualTo(401);
         }
         assertThat(new String(first.getInputStream().readAllBytes(), ISO_8859_1))
                 .contains("HTTP/1.1 503", "overloaded");
@@ -112,7 +112,7 @@ class DoorMemoryTest {
     @Test
     void emptyHeadersCountForTheMemoryThatTheyTake() throws IOException {
         openDoor(16 * MIB);
-        assertThat(status(send("GET /openapi.json HTTP/1.1\r\n" + "a:\r\n".repeat(7000))))
+        assertThat(status(send("GET /openapi.json HTTP/1.1\r\nHost: h\r\n" + "a:\r\n".repeat(7000))))
                 .isEqualTo(503);
     }
 
@@ -201,7 +201,7 @@ class DoorMemoryTest {
     @Test
     void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
         openDoor(16 * MIB);
-        try (Socket _ = send("GET /slow HTTP/1.1\r\n" + key + "\r\n")) {
+        try (Socket _ = send("GET /slow HTTP/1.1\r\nHost: h\r\n" + key + "\r\n")) {
             TestVenue.await(slowWorkStarted::isDone);
         }
         web(reader).get("/slow").is(503, "{'error':'overloaded'}");
@@ -210,7 +210,7 @@ class DoorMemoryTest {
     @Test
     void aKeyHasOnlyItsShareOfTheMemoryForQuietStreams() throws IOException {
         openDoor(16 * MIB);
-        String upgrade = "GET /v1/stream?accounts=none HTTP/1.1\r\n" + key
+        String upgrade = "GET /v1/stream?accounts=none HTTP/1.1\r\nHost: h\r\n" + key
                 + "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
         List<Integer> statuses = new ArrayList<>();
         for (int i = 0; i < 40; i++) {

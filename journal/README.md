@@ -56,6 +56,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Warming up](warm-up.md) | How is the first order as fast as the rest? |
 | [The cost of the path](path-cost.md) | What do gateways, links, matching and the generator cost, and why are batches spaced again? |
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
+| [Partitions](partitions.md) | How can an absent partition hold up only its own accounts? |
 | [Recovery](recovery.md), [what a restart costs](restart-cost.md), [long runs](long-runs.md) | How fast is a restart, and does anything grow? |
 
 ## Checking

@@ -10,4 +10,7 @@ Found by a model that read the gateway against RFC 9112 and RFC 6455, and by one
 | A text frame that was not UTF-8 left its stream open | Only the JSON parser saw it | Netty's validator closes the stream |
 | The generated client exported `StreamRequest` twice | The generator names the parameters of the operation `stream` so | The schema is `StreamCommand` |
 
+The first fix lost the last of several pipelined answers. Netty takes a socket whose input has ended out of epoll, and fails when reading is switched on again.
+By the same cause an answer that is too large for the socket's buffer may still be cut short after a half-close, which its `Content-Length` shows. That was not tried.
+
 **Test.** `BadInputTest`.

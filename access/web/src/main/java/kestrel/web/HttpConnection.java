@@ -343,7 +343,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
 
     private void stopListening() {
         deaf = true;
-        channel.config().setAutoRead(true);
+        setReading(true);
+    }
+
+    private void setReading(boolean on) {
+        // Netty's epoll transport closes a channel that is asked to read after its input has ended.
+        if (!inputEnded) {
+            channel.config().setAutoRead(on);
+        }
     }
 
     private void enqueue(Exchange exchange, Runnable start) {
@@ -367,7 +374,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         if (inputEnded && serving == null && waiting.isEmpty()) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> Doors.shut(channel));
         } else if (channel.pipeline().context(this) != null) {
-            channel.config().setAutoRead(deaf || waiting.isEmpty());
+            setReading(deaf || waiting.isEmpty());
             count();
         }
     }

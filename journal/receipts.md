@@ -37,8 +37,8 @@ it answered only about 120,000 a second, and refused the rest as `overloaded`. S
 ## Shares
 
 Counting each key's receipts exactly would cost a field in every row. The leader counts what it gave each key in the last 64 s, and a key may
-hold eight times what is free. A fixed share would waste the room of a venue with one large client. A new leader starts its counts at zero, which lets a
-flooder take [eight ninths of the rest again](bugs/new-leader-gives-a-flooding-key-more-receipts.md), and still never all.
+hold eight times what is free. A fixed share would waste the room of a venue with one large client. The counts are logged in steps of 64, since a new leader that
+started at zero let a flooder take [eight ninths of the rest again](bugs/new-leader-gives-a-flooding-key-more-receipts.md).
 
 ## Too old to judge
 

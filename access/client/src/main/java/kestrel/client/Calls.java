@@ -101,6 +101,7 @@ final class Calls {
     private final long timeoutNanos;
     private final boolean pacesTimers;
     private final boolean refusesStuckReads;
+    private final boolean refusesReadsBeyondRate;
     private final IntPredicate mayCall;
     private final Runnable wake;
     private final TreeMap<Long, Open> open = new TreeMap<>();
@@ -119,6 +120,7 @@ final class Calls {
         timeoutNanos = options.callTimeoutNanos;
         pacesTimers = options.pacesTimers;
         refusesStuckReads = options.refusesStuckReads;
+        refusesReadsBeyondRate = options.refusesReadsBeyondRate;
         this.mayCall = mayCall;
         this.wake = wake;
     }
@@ -260,6 +262,8 @@ final class Calls {
             remove(call)
                     .completeExceptionally(new ClientException(
                             reason, "the account's fills cannot be known while a funds partition is away"));
+        } else if (reason == Reason.RATE_LIMITED && refusesReadsBeyondRate && call.readsAccount()) {
+            remove(call).completeExceptionally(new ClientException(reason, "the key has made too many calls of late"));
         } else if (reason.retryable()) {
             call.inFlight = false;
             call.lastRefusal = reason;

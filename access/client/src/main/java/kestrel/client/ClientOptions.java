@@ -31,6 +31,7 @@ public final class ClientOptions {
     boolean promptAnswers;
     boolean pacesTimers;
     boolean refusesStuckReads;
+    boolean refusesReadsBeyondRate;
     int copyCost = 1;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
@@ -185,6 +186,12 @@ public final class ClientOptions {
     /** For the venue's own doors: a read that funds puts off while a partition is away fails then, and is not sent again. */
     public ClientOptions refusesStuckReads() {
         refusesStuckReads = true;
+        return this;
+    }
+
+    /** For the venue's own doors: a read of an account fails at once as {@code rate_limited}, and does not wait for the rate. */
+    public ClientOptions refusesReadsBeyondRate() {
+        refusesReadsBeyondRate = true;
         return this;
     }
 

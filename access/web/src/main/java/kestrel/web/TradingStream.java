@@ -96,7 +96,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     static void open(Exchange exchange) {
         Fields fields = exchange.query();
         fields.check(0, PARAMETERS);
-        ClientOptions options = exchange.loop().doors().clientOptions(exchange.login());
+        ClientOptions options =
+                exchange.loop().doors().clientOptions(exchange.login()).refusesReadsBeyondRate();
         Key key = exchange.login().key();
         Accounts all = Accounts.range(key.firstAccount(), key.lastAccount());
         Accounts followed = fields.has(Field.ACCOUNTS) ? accounts(fields.text(Field.ACCOUNTS), key) : all;

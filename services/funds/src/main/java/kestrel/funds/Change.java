@@ -126,7 +126,9 @@ enum Change {
     /** Receipt, its request's origin. Follows the change that made the receipt. */
     ORIGIN_NOTED(2),
     /** Receipt of an order, the check of its name. Follows its acceptance. */
-    NAME_NOTED(2);
+    NAME_NOTED(2),
+    /** Key tag, date: the key has been given another step of receipts. */
+    RECEIPTS_COUNTED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -199,6 +199,11 @@ public final class Recorder {
         state.receipts.fileOldest(count, seconds);
     }
 
+    void countReceipts(long keyTag, long seconds) {
+        Change.RECEIPTS_COUNTED.start(body).varint(keyTag).varint(seconds);
+        state.receipts.shares.addStep(keyTag, seconds);
+    }
+
     void dropReceiptPage() {
         Change.RECEIPT_PAGE_DROPPED.start(body);
         state.receipts.dropOldestPage();

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.ReceiptFile;
+import kestrel.funds.tables.ReceiptShares;
 import kestrel.funds.tables.Receipts;
 import kestrel.protocol.Action;
 import kestrel.protocol.History;
@@ -212,7 +213,11 @@ final class RepeatCheck {
             return true;
         }
         long freeBytes = capacity.limits().receiptBytes() - receipts.bytes();
-        return key.receipts.countAt(seconds) * ReceiptFile.USUAL_BYTES < SHARE_OF_FREE * freeBytes;
+        if (freeBytes > receipts.bytes()) {
+            return true;
+        }
+        long held = receipts.shares.countAt(key.keyTag, seconds) + key.uncountedReceipts;
+        return held * ReceiptFile.USUAL_BYTES < SHARE_OF_FREE * freeBytes;
     }
 
     /** Returns the reason to answer with. A rejection that cannot be remembered becomes a refusal. */
@@ -279,7 +284,10 @@ final class RepeatCheck {
     }
 
     private void count(Throttle key) {
-        key.receipts.add();
+        if (++key.uncountedReceipts == ReceiptShares.STEP) {
+            key.uncountedReceipts = 0;
+            recorder.countReceipts(key.keyTag, seconds);
+        }
         issued++;
     }
 }

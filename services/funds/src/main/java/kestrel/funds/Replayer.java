@@ -219,6 +219,7 @@ final class Replayer {
             case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
             case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
             case RECEIPTS_FILED -> state.receipts.fileOldest(count(), number());
+            case RECEIPTS_COUNTED -> state.receipts.shares.addStep(number(), number());
             case RECEIPT_PAGE_DROPPED -> state.receipts.dropOldestPage();
             case RECEIPTS_DATED -> state.receipts.date(number());
             case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());

@@ -32,7 +32,8 @@ public final class Throttle {
     /** Its requests of late, as {@link Throttles} counts them. */
     long recentRequests;
 
-    final ReceiptShare receipts = new ReceiptShare();
+    /** Its receipts that the log has yet to count. */
+    int uncountedReceipts;
 
     private final Waiters clock;
 

@@ -14,6 +14,7 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.SetFrozen;
@@ -65,6 +66,17 @@ class AllowanceTest extends Story {
         assertThat(Stream.of(1, 1, 1, 2, 3)
                         .map(id -> send(limited, buy(id, BTC_USD, 1, 1).with(once))))
                 .containsExactly("locked 1", "repeated", "repeated", "locked 1", "rate_limited");
+    }
+
+    @Test
+    void soIsTheQuestionWhatBecameOfItsFirst() {
+        FakeClient limited = attached(new Allowance(1, 0), 1);
+        for (int i = 0; i < 5; i++) {
+            assertThat(limited.ask(new AccountCall.ReadFate(1, ANN, 1, true))).isInstanceOf(AccountReply.FateOf.class);
+        }
+        assertThat(limited.ask(new AccountCall.ReadFate(1, ANN, 1))).isInstanceOf(AccountReply.FateOf.class);
+        assertThat(limited.ask(new AccountCall.ReadFate(1, ANN, 1)))
+                .isEqualTo(new Reply.Failed(1, Reason.RATE_LIMITED));
     }
 
     @Test

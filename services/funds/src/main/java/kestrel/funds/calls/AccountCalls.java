@@ -91,7 +91,9 @@ public final class AccountCalls {
                 && !state.isListed(read.pair())) {
             return state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
-        return timer || throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
+        // A resend is free, and its answer needs this read.
+        boolean isFree = timer || (call instanceof AccountCall.ReadFate read && read.ofRepeat());
+        return isFree || throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
     }
 
     /** Reads the orders at one moment, and gives a part each time that it is asked. Only the last is returned. */

@@ -56,6 +56,7 @@ public final class Receipts {
     public final ReceiptFile file;
     public final ForgottenIds forgotten;
     public final Successors successors;
+    public final ReceiptShares shares;
     /** The number of the latest history that a leader has served, and the time from which it has. */
     private final LongArray served;
 
@@ -66,6 +67,7 @@ public final class Receipts {
         file = new ReceiptFile(memory.addedIn(Rulebook.V0_3));
         forgotten = new ForgottenIds(memory.addedIn(Rulebook.V0_3), balances, rules);
         successors = new Successors(memory, forgotten);
+        shares = new ReceiptShares(memory);
         served = memory.addedIn(Rulebook.V0_5).newArray();
     }
 

@@ -289,6 +289,12 @@ class WebTradingTest {
                     .findFirst()
                     .orElseThrow()
                     .is(429, "{'event':'refused','error':'rate_limited'}");
+            IntStream.range(0, 20)
+                    .mapToObj(_ -> slow.get("/v1/balances?account=" + taker))
+                    .filter(answer -> answer.status() != 200)
+                    .findFirst()
+                    .orElseThrow()
+                    .is(429, "{'error':'rate_limited'}");
         }
     }
 

@@ -98,7 +98,7 @@ final class MarketSocket implements WebSocket.Listener {
         int at = message.reserve(length);
         part.get(message.array(), at, length);
         if (last) {
-            Decoder in = new Decoder().wrap(message);
+            Decoder in = Decoder.lenient().wrap(message);
             signals.add(new Arrived(ItemCodec.read(in)));
             message.clear();
             return null;

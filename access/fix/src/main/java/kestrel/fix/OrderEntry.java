@@ -16,6 +16,7 @@ import kestrel.client.Report;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -328,7 +329,8 @@ final class OrderEntry {
         Terms.readReplace(message, ticket, context.markets(), request);
         // An engine may repeat the order's own expiry. Funds compares it, and cannot change it.
         long expiresAt = message.has(FIX44Tags.ExpireTime) ? Math.max(1, message.micros(FIX44Tags.ExpireTime)) : 0;
-        offer(ticket, request.with(options.withExpiry(expiresAt)));
+        request.with(options.withExpiry(expiresAt)).with(OrderField.STATES_SIDE, message.has(FIX44Tags.Side) ? 1 : 0);
+        offer(ticket, request);
     }
 
     /** For what the door turns down by what it knows now, which a first copy may not have met. */
@@ -341,14 +343,16 @@ final class OrderEntry {
         next.resent = ticket.possDup;
         next.firstSentMicros = ticket.possDup ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
         // Only copies are compared, and only with what can supersede them.
-        next.sequence = ticket.possDup || next.action != Action.NEW ? ticket.seq : 0;
+        boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
+        next.with(OrderField.SEQUENCE, compared ? ticket.seq : 0);
         offerAsItIs(ticket, next);
     }
 
     void offerAsItIs(Ticket ticket, Request next) {
         undecided.add(ticket);
-        next.origin = ticket.origin;
-        next.nameCheck = next.action == Action.NEW ? Ids.checkOf(ticket.clOrdId) : ticket.targetCheck;
+        next.with(OrderField.ORIGIN, Integer.toUnsignedLong(ticket.origin));
+        int nameCheck = next.action == Action.NEW ? Ids.checkOf(ticket.clOrdId) : ticket.targetCheck;
+        next.with(OrderField.NAME_CHECK, Integer.toUnsignedLong(nameCheck));
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
             ticket.sent = store.sent.add(next);

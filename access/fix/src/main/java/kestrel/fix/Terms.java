@@ -95,7 +95,6 @@ final class Terms {
         replace.replace(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target, 0, 0);
         replace.tif = postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
         replace.side = side(ticket);
-        replace.statesSide = message.has(FIX44Tags.Side);
         new TermsReader().require(replace, new Amounts(message), markets);
     }
 

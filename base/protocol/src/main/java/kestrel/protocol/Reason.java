@@ -1,6 +1,8 @@
 package kestrel.protocol;
 
-/** Why a request was not accepted. Ordinals are stored codes, so new reasons go last. */
+import java.util.List;
+
+/** Why a request was not accepted. Ordinals are stored codes, so new reasons go before {@link #OTHER_REFUSAL}. */
 public enum Reason {
     SHARD_RECOVERING(true),
     OVERLOADED(true),
@@ -46,7 +48,16 @@ public enum Reason {
     /** It was on its way when its account's orders were cancelled on disconnect. */
     TIMER_FIRED(true),
     /** An order marked {@code once} that came after a cancel or replace so marked, which had not found it. */
-    OVERTAKEN(false);
+    OVERTAKEN(false),
+    /** The request has a field that the venue does not know, or that no client may set. */
+    UNSUPPORTED(false),
+    /** The request uses a feature of the installed release, and the upgrade to that has not been finalized. */
+    NOT_ACTIVE(false),
+    /** What a client reads for a refusal of a later release. The venue never writes it. These two stay last. */
+    OTHER_REFUSAL(true),
+    OTHER_REJECTION(false);
+
+    public static final List<Reason> KNOWN = List.of(values()).subList(0, OTHER_REFUSAL.ordinal());
 
     private final boolean retryable;
 
@@ -57,5 +68,18 @@ public enum Reason {
     /** True for a refusal, which may be sent again; false for a rejection, which is final. */
     public boolean retryable() {
         return retryable;
+    }
+
+    /** For clients: twice the code, plus one for a refusal, so that they can act on a reason that they lack. */
+    public void write(Encoder out) {
+        out.varint(2 * ordinal() + (retryable ? 1 : 0));
+    }
+
+    public static Reason read(Decoder in) {
+        int value = in.count();
+        if (value / 2 < KNOWN.size()) {
+            return KNOWN.get(value / 2);
+        }
+        return value % 2 == 1 ? OTHER_REFUSAL : OTHER_REJECTION;
     }
 }

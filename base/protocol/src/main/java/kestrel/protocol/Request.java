@@ -60,27 +60,6 @@ public final class Request {
      */
     public long firstSentMicros;
 
-    /**
-     * Set by the FIX door, on a request marked once: the {@code MsgSeqNum}, which its copies keep, or zero. With it,
-     * {@link #firstSentMicros} is by the venue's clock, and never too late.
-     */
-    public long sequence;
-
-    /**
-     * Set by the FIX door, on a request marked once: a negative number that only the copies of one message share, or zero. Funds
-     * keeps it in the receipt, which so tells a copy from another message with the same id and terms.
-     */
-    public int origin;
-
-    /**
-     * Set by the FIX door, on a request marked once whose {@link #order} is the hash of a text: a second hash of that text, or zero.
-     * Funds keeps an order's, and rejects a cancel or replace that has another.
-     */
-    public int nameCheck;
-
-    /** Set by the FIX door, on a replace: funds rejects it unless {@link #side} is its target's. */
-    public boolean statesSide;
-
     /** Set by the WebSocket door, on a request marked once: its session resends what has no answer in the order first sent. */
     public boolean isStreamed;
 
@@ -139,6 +118,18 @@ public final class Request {
         return this;
     }
 
+    /** As {@link #with(RequestOptions)}, for one field. Zero takes it away. */
+    public Request with(OrderField field, long value) {
+        return value == get(field)
+                ? this
+                : with(options.withFields(options.fields().with(field, value)));
+    }
+
+    /** Zero if the request lacks the field. */
+    public long get(OrderField field) {
+        return options.fields().isEmpty() ? 0 : options.fields().number(field);
+    }
+
     /** A quick test for the usual request. Options that are merely equal to none take the slower path to the same end. */
     public boolean isPlain() {
         return isSame(options, RequestOptions.NONE);
@@ -181,10 +172,6 @@ public final class Request {
         resent = other.resent;
         pastRate = other.pastRate;
         firstSentMicros = other.firstSentMicros;
-        sequence = other.sequence;
-        origin = other.origin;
-        nameCheck = other.nameCheck;
-        statesSide = other.statesSide;
         isStreamed = other.isStreamed;
         return with(other.options);
     }
@@ -212,10 +199,6 @@ public final class Request {
         expiresByTimer = false;
         resent = false;
         firstSentMicros = 0;
-        sequence = 0;
-        origin = 0;
-        nameCheck = 0;
-        statesSide = false;
         isStreamed = false;
         with(RequestOptions.NONE);
     }

@@ -10,7 +10,8 @@ import static kestrel.protocol.Encoder.zigzag;
  * account, and next number of the same session. A first byte whose low two bits are zero is left to other records.
  *
  * <p>Anything unusual is flagged above the 32 bits of the pair's varint, so a plain request spends no byte on it. A mass
- * cancel and a removal are written as cancels with such a flag.
+ * cancel and a removal are written as cancels with such a flag. The last flag says that a block of
+ * {@link Fields} ends the request, and any field that is added goes there.
  */
 public final class RequestCodec {
     private static final Action[] ACTIONS = Action.values();
@@ -34,11 +35,8 @@ public final class RequestCodec {
     private static final long EXPIRES_BY_TIMER = MASS_CANCEL << 2;
     private static final long RESENT = MASS_CANCEL << 3;
     private static final long FIRST_SENT = MASS_CANCEL << 4;
-    private static final long SEQUENCE = MASS_CANCEL << 5;
     private static final long STREAMED = MASS_CANCEL << 6;
-    private static final long ORIGIN = MASS_CANCEL << 7;
-    private static final long STATES_SIDE = MASS_CANCEL << 8;
-    private static final long NAME_CHECK = MASS_CANCEL << 9;
+    private static final long FIELDS = MASS_CANCEL << 10;
 
     private final boolean accepted;
 
@@ -75,6 +73,7 @@ public final class RequestCodec {
 
     public void write(Request request, Encoder out) {
         boolean unusual = !request.isPlain() || request.action.ordinal() > Action.REPLACE.ordinal();
+        Fields fields = unusual ? fieldsOf(request) : Fields.NONE;
         int at = out.reserve(MAX_USUAL_BYTES);
         byte[] bytes = out.array();
         int kind = ((request.cancels() ? Action.CANCEL : request.action).ordinal() + 1)
@@ -83,7 +82,9 @@ public final class RequestCodec {
                 | (request.market ? MARKET : 0);
         at = writeHead(kind, request.account, request.session, request.number, request.clientOrderId, bytes, at);
         at = putVarint(
-                bytes, at, Integer.toUnsignedLong(request.pair) | (unusual ? flagsOf(request) << Integer.SIZE : 0));
+                bytes,
+                at,
+                Integer.toUnsignedLong(request.pair) | (unusual ? flagsOf(request, fields) << Integer.SIZE : 0));
         if (request.action != Action.NEW) {
             at = putVarint(bytes, at, zigzag(request.clientOrderId - request.target));
         }
@@ -98,7 +99,7 @@ public final class RequestCodec {
         }
         out.rewind(at);
         if (unusual) {
-            writeUnusual(request, out);
+            writeUnusual(request, fields, out);
         }
     }
 
@@ -154,26 +155,15 @@ public final class RequestCodec {
         remember(request);
     }
 
-    private long flagsOf(Request request) {
+    private long flagsOf(Request request, Fields fields) {
         return request.options.flags()
                 | (request.action == Action.MASS_CANCEL ? MASS_CANCEL : 0)
                 | (request.action == Action.REMOVE ? REMOVE : 0)
                 | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
                 | (mayBeCopy(request) && request.resent ? RESENT : 0)
                 | (isDated(request) ? FIRST_SENT : 0)
-                | (isNumbered(request) ? SEQUENCE : 0)
                 | (mayBeCopy(request) && request.isStreamed ? STREAMED : 0)
-                | (hasOrigin(request) ? ORIGIN : 0)
-                | (hasNameCheck(request) ? NAME_CHECK : 0)
-                | (isNumbered(request) && request.statesSide ? STATES_SIDE : 0);
-    }
-
-    private boolean hasNameCheck(Request request) {
-        return !accepted && request.options.once() && request.nameCheck != 0;
-    }
-
-    private boolean hasOrigin(Request request) {
-        return !accepted && request.options.once() && request.origin != 0;
+                | (fields.isEmpty() ? 0 : FIELDS);
     }
 
     private boolean mayBeCopy(Request request) {
@@ -184,26 +174,21 @@ public final class RequestCodec {
         return mayBeCopy(request) && request.firstSentMicros != 0;
     }
 
-    private boolean isNumbered(Request request) {
-        return mayBeCopy(request) && request.sequence != 0;
+    private Fields fieldsOf(Request request) {
+        Fields all = request.options.fields();
+        return accepted && !all.isEmpty() ? OrderField.logged(all) : all;
     }
 
-    private void writeUnusual(Request request, Encoder out) {
+    private void writeUnusual(Request request, Fields fields, Encoder out) {
         request.options.write(out);
         if (isDated(request)) {
             out.varint(request.firstSentMicros);
         }
-        if (isNumbered(request)) {
-            out.varint(request.sequence);
-        }
-        if (hasOrigin(request)) {
-            out.i32(request.origin);
-        }
-        if (hasNameCheck(request)) {
-            out.i32(request.nameCheck);
-        }
         if (request.action == Action.REMOVE) {
             out.code(request.removal).varint(request.quantity);
+        }
+        if (!fields.isEmpty()) {
+            fields.write(out);
         }
     }
 
@@ -212,18 +197,19 @@ public final class RequestCodec {
         request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
         request.resent = !accepted && (flags & RESENT) != 0;
         request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
-        request.sequence = !accepted && (flags & SEQUENCE) != 0 ? in.varint() : 0;
-        request.origin = !accepted && (flags & ORIGIN) != 0 ? in.i32() : 0;
-        request.nameCheck = !accepted && (flags & NAME_CHECK) != 0 ? in.i32() : 0;
-        request.statesSide = !accepted && (flags & STATES_SIDE) != 0;
         request.isStreamed = !accepted && (flags & STREAMED) != 0;
-        long kind = (flags - optionFlags)
-                & ~(accepted ? 0 : RESENT | FIRST_SENT | SEQUENCE | STREAMED | ORIGIN | STATES_SIDE | NAME_CHECK);
+        long kind = (flags - optionFlags) & ~(accepted ? FIELDS : FIELDS | RESENT | FIRST_SENT | STREAMED);
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
-
-        if (kind == 0 || request.expiresByTimer) {
-            return;
+        if (kind != 0 && !request.expiresByTimer) {
+            readOtherCancel(kind, in, request);
         }
+        if ((flags & FIELDS) != 0) {
+            // What a client sends is judged by funds, which can reject the one request and keep the connection.
+            request.with(request.options.withFields(accepted ? OrderField.readLogged(in) : Fields.readAny(in)));
+        }
+    }
+
+    private void readOtherCancel(long kind, Decoder in, Request request) {
         if (request.action != Action.CANCEL || kind != (accepted ? REMOVE : MASS_CANCEL)) {
             throw new MalformedException("a request has flags that do not apply");
         }

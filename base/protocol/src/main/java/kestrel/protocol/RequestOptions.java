@@ -8,8 +8,10 @@ package kestrel.protocol;
  * @param validUntil after this time funds rejects the request. It does not apply to a single cancel
  * @param expiresAt when a new order that can rest ends as expired
  * @param selfTrade for a new order, which keeps it through replaces
+ * @param fields every {@link OrderField}. The options before it have flags of their own, which stored logs fix
  */
-public record RequestOptions(boolean once, String label, long validUntil, long expiresAt, SelfTrade selfTrade) {
+public record RequestOptions(
+        boolean once, String label, long validUntil, long expiresAt, SelfTrade selfTrade, Fields fields) {
     public static final int MAX_LABEL_CHARS = 48;
     public static final RequestOptions NONE = new RequestOptions(false, "", 0, 0, SelfTrade.CANCEL_TAKER);
 
@@ -33,6 +35,10 @@ public record RequestOptions(boolean once, String label, long validUntil, long e
         }
     }
 
+    public RequestOptions(boolean once, String label, long validUntil, long expiresAt, SelfTrade selfTrade) {
+        this(once, label, validUntil, expiresAt, selfTrade, Fields.NONE);
+    }
+
     public static boolean isLabel(String text) {
         boolean printable = text.length() <= MAX_LABEL_CHARS;
         for (int i = 0; printable && i < text.length(); i++) {
@@ -42,23 +48,27 @@ public record RequestOptions(boolean once, String label, long validUntil, long e
     }
 
     public RequestOptions withOnce() {
-        return new RequestOptions(true, label, validUntil, expiresAt, selfTrade);
+        return new RequestOptions(true, label, validUntil, expiresAt, selfTrade, fields);
     }
 
     public RequestOptions withLabel(String text) {
-        return new RequestOptions(once, text, validUntil, expiresAt, selfTrade);
+        return new RequestOptions(once, text, validUntil, expiresAt, selfTrade, fields);
     }
 
     public RequestOptions withValidUntil(long epochMicros) {
-        return new RequestOptions(once, label, epochMicros, expiresAt, selfTrade);
+        return new RequestOptions(once, label, epochMicros, expiresAt, selfTrade, fields);
     }
 
     public RequestOptions withExpiry(long epochMicros) {
-        return new RequestOptions(once, label, validUntil, epochMicros, selfTrade);
+        return new RequestOptions(once, label, validUntil, epochMicros, selfTrade, fields);
     }
 
     public RequestOptions withSelfTrade(SelfTrade choice) {
-        return new RequestOptions(once, label, validUntil, expiresAt, choice);
+        return new RequestOptions(once, label, validUntil, expiresAt, choice, fields);
+    }
+
+    public RequestOptions withFields(Fields all) {
+        return all.equals(fields) ? this : new RequestOptions(once, label, validUntil, expiresAt, selfTrade, all);
     }
 
     /** Whether an order with these options has an {@link OrderState} in its reports, and its fills kept by funds. */
@@ -66,7 +76,7 @@ public record RequestOptions(boolean once, String label, long validUntil, long e
         return once || !label.isEmpty();
     }
 
-    /** Which options are set. Zero if none is. */
+    /** Which options are set, apart from the fields. Zero if none is. */
     int flags() {
         return selfTrade.ordinal()
                 | (once ? ONCE : 0)

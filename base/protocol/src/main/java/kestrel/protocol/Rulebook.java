@@ -11,6 +11,10 @@ public enum Rulebook {
 
     public static final Rulebook LATEST = V0_6;
 
+    public boolean includes(Rulebook other) {
+        return compareTo(other) >= 0;
+    }
+
     /** As logs store it. */
     public int version() {
         return ordinal() + 1;

@@ -47,13 +47,24 @@ public final class TermsCheck {
         }
         boolean mayHaveExpiry = request.action == Action.NEW
                 ? request.tif.canRest()
-                : request.action == Action.REPLACE && request.sequence != 0;
+                : request.action == Action.REPLACE && request.get(OrderField.SEQUENCE) != 0;
         if (options.validUntil() < 0 || options.expiresAt() < 0 || (options.expiresAt() != 0 && !mayHaveExpiry)) {
             return Reason.BAD_TIME;
         }
         return request.action == Action.REPLACE && options.selfTrade() != SelfTrade.CANCEL_TAKER
                 ? Reason.BAD_TIF
                 : null;
+    }
+
+    /** Unlike the other verdicts, these can change with an upgrade. */
+    public static @Nullable Reason faultInFields(Request request, Rulebook active) {
+        Fields fields = request.options.fields();
+        if (fields.isEmpty()) {
+            return null;
+        } else if (!OrderField.areSupported(fields)) {
+            return Reason.UNSUPPORTED;
+        }
+        return OrderField.areActive(fields, active) ? null : Reason.NOT_ACTIVE;
     }
 
     /** For factors that are not negative. It spares a flood of bad orders the cost of exceptions. */

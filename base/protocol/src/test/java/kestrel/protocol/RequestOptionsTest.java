@@ -31,11 +31,11 @@ class RequestOptionsTest {
         Request copy = order().with(ALL);
         copy.resent = true;
         copy.firstSentMicros = 1234;
-        copy.sequence = 56;
+        copy.with(OrderField.SEQUENCE, 56);
         copy.isStreamed = true;
-        copy.origin = -78;
-        copy.nameCheck = 9;
-        copy.statesSide = true;
+        copy.with(OrderField.ORIGIN, -78);
+        copy.with(OrderField.NAME_CHECK, 9);
+        copy.with(OrderField.STATES_SIDE, 1);
         survive(RequestCodec.forSent(), copy, order().with(ALL));
     }
 

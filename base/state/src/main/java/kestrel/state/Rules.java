@@ -11,6 +11,8 @@ import kestrel.protocol.Rulebook;
  * passes a stamp only after every partition has.
  */
 public final class Rules {
+    private static final Rulebook[] RULEBOOKS = Rulebook.values();
+
     /** The rulebook's ordinal. */
     private final LongArray begun;
 
@@ -23,6 +25,11 @@ public final class Rules {
         if (!reach(rulebook)) {
             begun.set(0, rulebook.ordinal());
         }
+    }
+
+    /** The latest that have begun. */
+    public Rulebook active() {
+        return RULEBOOKS[(int) begun.get(0)];
     }
 
     /** Whether a new leader has nothing to announce. It gates nothing, since its meaning moves with each release. */

@@ -29,7 +29,7 @@ public final class HostVitals {
 
     /** Every refusal is listed, since Prometheus sees no rise in a series that has just appeared. */
     public static void reportDenials(Host host, Vitals out) {
-        for (Reason reason : Reason.values()) {
+        for (Reason reason : Reason.KNOWN) {
             long count = host.denials[reason.ordinal()];
             if (reason.retryable() || count > 0) {
                 out.add(

@@ -7,6 +7,7 @@ import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -134,6 +135,10 @@ final class Admission {
             if (repeat != null) {
                 return answerDenied(from, request, repeat);
             }
+            Reason unusable = TermsCheck.faultInFields(request, state.rules.active());
+            if (unusable != null) {
+                return reject(from, request, unusable);
+            }
             long validUntil = request.options.validUntil();
             if (validUntil != 0
                     && !state.isPaused()
@@ -171,12 +176,13 @@ final class Admission {
         }
         request.market = false;
         request.maxSpend = 0;
-        boolean isFixReplace = request.action == Action.REPLACE && request.options.once() && request.sequence != 0;
+        boolean isFixReplace =
+                request.action == Action.REPLACE && request.options.once() && request.get(OrderField.SEQUENCE) != 0;
         request.tif = isFixReplace && request.tif == TimeInForce.POST_ONLY ? request.tif : TimeInForce.GTC;
         int target = state.subjectOf(request);
         if (state.isMisnamed(request)
                 || (isFixReplace
-                        && request.statesSide
+                        && request.get(OrderField.STATES_SIDE) != 0
                         && target != NONE
                         && request.side != state.orders.side(target))) {
             return reject(from, request, Reason.BAD_ID);

@@ -158,7 +158,7 @@ enum Change {
     static Change read(int firstByte, Decoder body) {
         long code = firstByte < ESCAPE ? firstByte : (long) ESCAPE + body.count();
         if (code >= VALUES.length) {
-            throw new UnknownFormatException("a record of the funds log", code, VALUES.length - 1);
+            throw UnknownFormatException.ofCode("record", code, "the funds log");
         }
         return VALUES[(int) code];
     }

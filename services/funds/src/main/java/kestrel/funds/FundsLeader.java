@@ -169,8 +169,7 @@ final class FundsLeader implements Leadership {
                 case Call.ReadVenue call ->
                     limitedByVenue(caller, envelope, call.callId(), () -> operators.readVenue(caller, envelope, call));
                 case TapeCall call -> outbox.reply(caller, tapes.answer(caller, call));
-                case Call.Transfers chunk ->
-                    transfer(caller, envelope, chunk, () -> sessions.hasLostItsSession(caller));
+                case Call.Transfers chunk -> transfer(caller, envelope, chunk, () -> false);
                 case Call.SessionTransfers(long session, Call.Transfers chunk) ->
                     transfer(caller, envelope, chunk, () -> sessions.isDisplaced(caller, session));
             }

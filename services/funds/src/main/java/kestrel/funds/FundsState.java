@@ -25,6 +25,7 @@ import kestrel.funds.tables.Tapes;
 import kestrel.funds.tables.TransferBatches;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
@@ -342,17 +343,18 @@ public final class FundsState {
 
     /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
     boolean isMisnamed(Request request) {
-        if (request.nameCheck == 0 || !request.options.once()) {
+        if ((int) request.get(OrderField.NAME_CHECK) == 0 || !request.options.once()) {
             return false;
         }
         int check = receipts.nameCheckOf(request.account, request.target);
         if (check != 0) {
-            return check != request.nameCheck;
+            return check != (int) request.get(OrderField.NAME_CHECK);
         }
         // An order of an earlier release has no check, but its label is its first name until it is replaced.
         int order = orders.find(request.account, request.target);
         return order != NONE
-                && TextIds.onlySharesHash(describe(order).state().label(), request.target, request.nameCheck);
+                && TextIds.onlySharesHash(
+                        describe(order).state().label(), request.target, (int) request.get(OrderField.NAME_CHECK));
     }
 
     /** Whether the order has just had its first fill, of these lots, and may have more. */

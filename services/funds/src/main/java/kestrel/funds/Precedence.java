@@ -3,6 +3,7 @@ package kestrel.funds;
 import kestrel.funds.tables.Sending;
 import kestrel.funds.tables.Successors;
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.funds.Fate;
@@ -90,12 +91,12 @@ final class Precedence {
     }
 
     private Sending sendingOf(Attachment from, Request request, long id, long micros) {
-        boolean isNumbered = request.sequence != 0;
+        boolean isNumbered = request.get(OrderField.SEQUENCE) != 0;
         int source = 31 * Long.hashCode(from.throttle.keyTag) + (isNumbered ? 1 + from.shortNumber : 0);
         return new Sending(
                 Integer.toUnsignedLong(source),
                 request.isStreamed ? from.shortNumber : 0,
-                isNumbered ? request.sequence : datedMicros(request),
+                isNumbered ? request.get(OrderField.SEQUENCE) : datedMicros(request),
                 id,
                 micros);
     }
@@ -105,12 +106,12 @@ final class Precedence {
         long dated = datedMicros(copy);
         long micros = dated == 0
                 ? context.micros() - Fate.MIN_WINDOW_MICROS
-                : copy.sequence != 0 ? dated : dated - Fate.SKEW_MICROS;
+                : copy.get(OrderField.SEQUENCE) != 0 ? dated : dated - Fate.SKEW_MICROS;
         return Math.max(1, micros);
     }
 
     /** A FIX session's numbers can start again. */
     private static boolean isNewest(Request request) {
-        return request.sequence != 0 && !request.resent;
+        return request.get(OrderField.SEQUENCE) != 0 && !request.resent;
     }
 }

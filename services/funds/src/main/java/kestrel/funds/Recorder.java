@@ -9,6 +9,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
@@ -145,10 +146,11 @@ public final class Recorder {
         barriers.onSending(shard, request.account);
         finder.onAdded(state.accept(request, subject));
         noteOrigin(request);
-        if (request.nameCheck != 0 && request.action == Action.NEW && request.options.once()) {
+        int nameCheck = (int) request.get(OrderField.NAME_CHECK);
+        if (nameCheck != 0 && request.action == Action.NEW && request.options.once()) {
             int receipt = state.receipts.find(request.account, request.clientOrderId);
-            Change.NAME_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(request.nameCheck));
-            state.receipts.noteName(receipt, request.nameCheck);
+            Change.NAME_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(nameCheck));
+            state.receipts.noteName(receipt, nameCheck);
         }
     }
 
@@ -172,10 +174,11 @@ public final class Recorder {
     }
 
     private void noteOrigin(Request request) {
-        if (request.origin < 0 && request.options.once()) {
+        int origin = (int) request.get(OrderField.ORIGIN);
+        if (origin < 0 && request.options.once()) {
             int receipt = state.receipts.find(request.account, request.clientOrderId);
-            Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(request.origin));
-            state.receipts.noteOrigin(receipt, request.origin);
+            Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
+            state.receipts.noteOrigin(receipt, origin);
         }
     }
 

@@ -3,8 +3,6 @@ package kestrel.funds;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.stream.Stream;
 import kestrel.funds.calls.KeyOrders;
 import kestrel.funds.tables.Sessions;
@@ -22,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Attaches, fences and evicts sessions, and lets through only the requests of each one's latest attach. */
 public final class SessionRequests {
-    private static final int MAX_LOSERS = 1 << 14;
-
     private final Sessions sessions;
     private final Fences fences;
     private final KeyOrders keyOrders;
@@ -33,8 +29,6 @@ public final class SessionRequests {
     private final RequestQueues queues;
     private final Capacity capacity;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
-    /** The connections that have lately lost a session to another. */
-    private final SequencedSet<Caller> losers = new LinkedHashSet<>();
 
     private final RequestRun reader = new RequestRun();
     private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
@@ -88,7 +82,6 @@ public final class SessionRequests {
                 evict(sessions.evictions.victimForSession(keyTag, attachments::containsKey));
             }
             tellDisplaced(slot, caller);
-            losers.remove(caller);
             slot = recorder.attach(keyTag, attach.session(), attach.epoch());
             keyOrders.onAttached(slot, keyTag);
             detach(slot);
@@ -97,7 +90,6 @@ public final class SessionRequests {
             tellOfFence(slot);
         } else if (attachment(slot, caller.origin(), caller.connection(), attach.epoch()) == null) {
             status = Status.STALE_EPOCH;
-            noteLoser(caller);
         }
         reply(caller, attach.session(), attach.epoch(), slot, status);
     }
@@ -117,11 +109,6 @@ public final class SessionRequests {
     public boolean isDisplaced(Caller caller, long sessionId) {
         int slot = sessionId == 0 ? NONE : sessions.find(caller.keyTag(), sessionId);
         return slot != NONE && attachment(slot, caller.origin(), caller.connection(), sessions.epoch(slot)) == null;
-    }
-
-    /** The same for a call that cannot name a session: whether its connection has lost one, and has no other. */
-    boolean hasLostItsSession(Caller caller) {
-        return losers.contains(caller) && attachments.values().stream().noneMatch(each -> each.caller.equals(caller));
     }
 
     /** For a timer that has fired. See {@link Fences}. */
@@ -232,7 +219,6 @@ public final class SessionRequests {
     }
 
     void onOriginClosed(int origin) {
-        losers.removeIf(caller -> caller.origin() == origin);
         for (var each = attachments.values().iterator(); each.hasNext(); ) {
             Attachment attachment = each.next();
             if (attachment.caller.origin() == origin) {
@@ -305,14 +291,6 @@ public final class SessionRequests {
         Attachment earlier = attachments.get(slot);
         if (earlier != null && !earlier.caller.isAt(successor.origin(), successor.connection())) {
             reply(earlier.caller, earlier.sessionId, sessions.epoch(slot), slot, Status.STALE_EPOCH);
-            noteLoser(earlier.caller);
-        }
-    }
-
-    private void noteLoser(Caller caller) {
-        losers.addLast(caller);
-        if (losers.size() > MAX_LOSERS) {
-            losers.removeFirst();
         }
     }
 

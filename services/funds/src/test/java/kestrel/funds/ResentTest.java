@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -406,7 +407,7 @@ class ResentTest extends Story {
     }
 
     private static Request numbered(Request request, long sequence) {
-        request.sequence = sequence;
+        request.with(OrderField.SEQUENCE, sequence);
         return request;
     }
 

@@ -68,19 +68,6 @@ class TakeoverTest extends Story {
     }
 
     @Test
-    void norDoesOneThatNamesNoSessionUntilItsConnectionHasOneAgain() {
-        Call plain = new Call.Transfers(1, "out", "h", 0, List.of(new Row(BOB, FakeVenue.BTC, -1)));
-        takeOver();
-        assertThat(client.ask(plain)).isEqualTo(NOT_READY);
-        group.failOver();
-        client.ask(new Call.Attach(client.session, ++client.epoch, true));
-        assertThat(client.ask(plain)).isEqualTo(NOT_READY);
-
-        client.ask(new Call.Attach(client.session + 1, 1, false));
-        assertThat(client.ask(plain)).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
-    }
-
-    @Test
     void aRestoreStopsItsTimer() {
         client.ask(timer(200));
         assertThat(group.leadership.clearBooks()).isFalse();

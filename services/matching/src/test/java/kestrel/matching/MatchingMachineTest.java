@@ -81,7 +81,7 @@ class MatchingMachineTest {
             }
         }
         // The limit of work needs a size that has tests of its own.
-        assertThat(seen).containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Outcome.WORK_LIMIT)));
+        assertThat(seen).containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Outcome.WORK_LIMIT, Outcome.OTHER)));
     }
 
     @Example

@@ -10,15 +10,14 @@ import org.jspecify.annotations.Nullable;
  * Writes or reads answers to one session's requests: a zero byte, the session id, and answers to the end of the
  * message. They may be out of number order, and may repeat.
  *
- * <p>An answer is one byte (accepted, too old, or a reason; the top bit says that the number is not the last plus
- * one), then the difference in number if so, then {@code locked} if accepted.
+ * <p>An answer is one byte (accepted, too old, or denied; the top bit says that the number is not the last plus
+ * one), then the difference in number if so, then {@code locked} if accepted, or the reason if denied.
  */
 public final class AnswerRun {
-    private static final Reason[] REASONS = Reason.values();
     private static final int TYPE = 0;
     private static final int ACCEPTED = 0;
     private static final int TOO_OLD = 1;
-    private static final int FIRST_REASON = 2;
+    private static final int DENIED = 2;
     private static final int JUMP = 0x80;
 
     public long session;
@@ -45,7 +44,8 @@ public final class AnswerRun {
     }
 
     public void writeDenied(long number, Reason reason, Encoder out) {
-        write(FIRST_REASON + reason.ordinal(), number, out);
+        write(DENIED, number, out);
+        reason.write(out);
     }
 
     public void writeTooOld(long number, Encoder out) {
@@ -67,13 +67,13 @@ public final class AnswerRun {
         }
         int first = in.u8();
         int code = first & ~JUMP;
-        if (code >= FIRST_REASON + REASONS.length) {
+        if (code > DENIED) {
             throw new MalformedException("unknown answer " + code);
         }
         number += (first & JUMP) != 0 ? in.signed() : 1;
         accepted = code == ACCEPTED;
         locked = accepted ? in.varint() : 0;
-        reason = code >= FIRST_REASON ? REASONS[code - FIRST_REASON] : null;
+        reason = code == DENIED ? Reason.read(in) : null;
         return true;
     }
 

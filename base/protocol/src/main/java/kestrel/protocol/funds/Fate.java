@@ -68,7 +68,7 @@ public record Fate(
     public void write(Encoder out) {
         out.code(state);
         if (reason != null) {
-            out.code(reason);
+            reason.write(out);
         } else if (outcome != null) {
             out.code(outcome);
         }
@@ -79,7 +79,7 @@ public record Fate(
         State state = in.code(State.values());
         return new Fate(
                 state,
-                state == State.REJECTED ? in.code(Reason.values()) : null,
+                state == State.REJECTED ? Reason.read(in) : null,
                 state == State.DONE ? in.openCode(Outcome.values()) : null,
                 in.code(Action.values()),
                 (int) in.signed(),

@@ -32,7 +32,7 @@ public sealed interface Reply
                 new Attached(in.i64(), in.varint(), in.code(Attached.Status.values()), in.count(), in.varint());
             case Fenced.TYPE -> new Fenced(in.varint(), in.varint());
             case Cancelled.TYPE -> new Cancelled(in.varint(), in.varint());
-            case Failed.TYPE -> new Failed(in.varint(), in.code(Reason.values()));
+            case Failed.TYPE -> new Failed(in.varint(), Reason.read(in));
             case Balances.TYPE -> new Balances(in.varint(), in.count(), in.list(Balance::read));
             case Orders.TYPE -> new Orders(in.varint(), in.count(), in.list(OpenOrder::read), ReportCursor.read(in));
             case Transferred.TYPE ->
@@ -40,7 +40,7 @@ public sealed interface Reply
                         in.varint(),
                         in.varint(),
                         in.count(),
-                        in.list(row -> new Transferred.Failure(row.varint(), row.code(Reason.values()))));
+                        in.list(row -> new Transferred.Failure(row.varint(), Reason.read(row))));
             case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag(), in.varint());
             case Places.TYPE ->
                 new Places(in.varint(), in.varint(), ReportCursor.read(in).withStampsFrom(in));
@@ -127,7 +127,7 @@ public sealed interface Reply
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).code(reason);
+            reason.write(out.u8(TYPE).varint(callId));
         }
     }
 
@@ -167,7 +167,7 @@ public sealed interface Reply
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).varint(nextRow).varint(repeated);
-            out.list(failures, (failure, to) -> to.varint(failure.row).code(failure.reason));
+            out.list(failures, (failure, to) -> failure.reason.write(to.varint(failure.row)));
         }
     }
 

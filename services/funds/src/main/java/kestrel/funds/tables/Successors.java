@@ -2,6 +2,7 @@ package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Fate;
@@ -59,7 +60,7 @@ public final class Successors {
     }
 
     public boolean followsMassCancels(Request order, Sending copy) {
-        boolean isNumbered = order.sequence != 0;
+        boolean isNumbered = order.get(OrderField.SEQUENCE) != 0;
         return followsMassCancel(massCancels.find(order.account, order.pair), copy, isNumbered)
                 && followsMassCancel(massCancels.find(order.account, Request.ALL_PAIRS), copy, isNumbered);
     }

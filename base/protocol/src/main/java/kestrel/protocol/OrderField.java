@@ -1,0 +1,81 @@
+package kestrel.protocol;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * What a request may carry in its {@link Fields}. A constant here is all that it takes for a field to pass from a client through
+ * the gateway, funds' log and the shard's log into the reports, and to be refused while its release is not active. Ordinals are
+ * the tags, so new ones go last.
+ */
+public enum OrderField implements Field {
+    /**
+     * On a FIX request marked once: the {@code MsgSeqNum}, which its copies keep. With it, {@link Request#firstSentMicros} is by
+     * the venue's clock, and never too late.
+     */
+    SEQUENCE(Part.IDENTITY, Rulebook.V0_6),
+    /**
+     * On a FIX request marked once: a negative 32-bit number that only the copies of one message share. Funds keeps it in the
+     * receipt, which so tells a copy from another message with the same id and terms.
+     */
+    ORIGIN(Part.IDENTITY, Rulebook.V0_6),
+    /**
+     * On a FIX request marked once, whose {@link Request#order} is the hash of a text: a second hash of that text, in 32 bits.
+     * Funds keeps an order's, and rejects a cancel or replace that has another.
+     */
+    NAME_CHECK(Part.IDENTITY, Rulebook.V0_6),
+    /** On a FIX replace: funds rejects it unless {@link Request#side} is its target's. */
+    STATES_SIDE(Part.IDENTITY, Rulebook.V0_6);
+
+    /** Who sets a field, and how far it goes. */
+    public enum Part {
+        /** What the client asks for, such as a stop price. It is logged and reported. */
+        TERMS,
+        /** What tells a request from its retries, and names its target. It ends at funds. */
+        IDENTITY,
+        /** What funds adds as it accepts the request, such as a fee class. It is logged and reported, and no client may send it. */
+        DECISION
+    }
+
+    private static final List<OrderField> ALL = List.of(values());
+    private static final IntPredicate IS_LOGGED = tag -> ALL.get(tag).part != Part.IDENTITY;
+
+    private final Part part;
+    private final Rulebook since;
+    private final boolean holdsBytes;
+
+    OrderField(Part part, Rulebook since) {
+        this(part, since, false);
+    }
+
+    OrderField(Part part, Rulebook since, boolean holdsBytes) {
+        this.part = part;
+        this.since = since;
+        this.holdsBytes = holdsBytes;
+    }
+
+    @Override
+    public int tag() {
+        return ordinal();
+    }
+
+    /** Whether a client may send all of these fields, each in the form that it has. */
+    static boolean areSupported(Fields sent) {
+        return sent.all((tag, holdsBytes) ->
+                tag < ALL.size() && ALL.get(tag).part != Part.DECISION && ALL.get(tag).holdsBytes == holdsBytes);
+    }
+
+    /** For fields that are supported. */
+    static boolean areActive(Fields sent, Rulebook active) {
+        return sent.all((tag, _) -> active.includes(ALL.get(tag).since));
+    }
+
+    /** For fields that are supported. */
+    static Fields logged(Fields all) {
+        return all.keep(IS_LOGGED);
+    }
+
+    static Fields readLogged(Decoder in) {
+        return Fields.read(in, "an order", ALL.size());
+    }
+}

@@ -312,6 +312,7 @@ final class Desk {
     }
 
     private void run(Request request) {
+        options.ran(request);
         if (request.overtakenBy != 0) {
             violation(Promise.CANCEL_ORDER, request + " was overtaken by request " + request.overtakenBy);
         }

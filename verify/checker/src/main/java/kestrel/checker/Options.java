@@ -12,9 +12,13 @@ final class Options {
 
     private static final int DECIDED = 1;
 
+    // Of an order's id: whether a cancel or replace marked once has named it, and whether one has ended too late.
+    private static final int NAMED = 2;
+    private static final int MISSED = 3;
+
     private final Pair pair;
     private final Workspace workspace;
-    private final Table once = new Table(DECIDED + 1);
+    private final Table once = new Table(MISSED + 1);
 
     Options(Pair pair, Workspace workspace) {
         this.pair = pair;
@@ -24,7 +28,24 @@ final class Options {
     void sent(Request request) {
         if (request.once) {
             once.add(once.findOrAdd(request.account, request.id), COPIES, 1);
+            if (request.action.amends()) {
+                once.add(once.findOrAdd(request.account, request.target), NAMED, 1);
+            }
         }
+    }
+
+    /** In the order of the pair's sequence. */
+    void ran(Request request) {
+        if (request.once && request.action.amends() && request.outcome == Outcome.TOO_LATE) {
+            once.add(once.findOrAdd(request.account, request.target), MISSED, 1);
+        } else if (request.once && !request.action.amends() && has(request, MISSED)) {
+            violation(Promise.CANCEL_ORDER, request + " reached the book after its cancel or replace was too late");
+        }
+    }
+
+    private boolean has(Request request, int field) {
+        int row = once.find(request.account, request.id);
+        return row != Table.NONE && once.get(row, field) > 0;
     }
 
     /** Such a request is a duplicate if its terms differ from the other's. */
@@ -47,6 +68,8 @@ final class Options {
             once.add(row, COPIES, -1);
         } else if (reason == Rejection.REPEATED && !hasCopy(request)) {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as repeated, but had not come before");
+        } else if (reason == Rejection.OVERTAKEN && !(request.once && has(request, NAMED))) {
+            violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as overtaken, but nothing had named it");
         } else if (reason == Rejection.STALE || reason == Rejection.INSUFFICIENT_FUNDS) {
             decided(request);
         }

@@ -8,5 +8,6 @@ public enum Rejection {
     REPEATED,
     /** Below the pair's smallest value, or above its largest quantity. */
     SIZE,
+    OVERTAKEN,
     OTHER
 }

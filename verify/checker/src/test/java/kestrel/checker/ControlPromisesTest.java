@@ -98,6 +98,21 @@ class ControlPromisesTest {
     }
 
     @Test
+    void anOrderMarkedOnceIsOvertakenIfAndOnlyIfItsCancelHasMissedIt() {
+        String funded = "funded 1 1 1000\n";
+        String once = "options once CANCEL_TAKER 0 0\n";
+        String missed = once + "cancel 1 2 0 1\naccepted 1 2 0 0 0\ndone 1 2 0 1 TOO_LATE\n";
+        String order = once + "limit 1 1 0 SELL GTC 100 1\n";
+        String rejected = "rejected 1 1 0 OVERTAKEN\n";
+        assertThat(Script.check(funded + missed + order + rejected).examples()).isEmpty();
+        assertThat(Script.check(funded + order + rejected).examples().toString()).contains("nothing had named it");
+        assertThat(Script.check(funded + missed + order + "accepted 1 1 0 0 100\nresting 1 1 0 2 SELL 100 1\n")
+                        .examples()
+                        .toString())
+                .contains("after its cancel or replace was too late");
+    }
+
+    @Test
     void aRefusalMayBeForEitherOfTwoCopiesInFlight() {
         String sent = """
                 funded 1 1 1000

@@ -92,6 +92,7 @@ public final class Terms {
             case DUPLICATE_ID -> Rejection.DUPLICATE_ID;
             case STALE -> Rejection.STALE;
             case REPEATED -> Rejection.REPEATED;
+            case OVERTAKEN -> Rejection.OVERTAKEN;
             case BELOW_MIN_VALUE, ABOVE_MAX_QUANTITY -> Rejection.SIZE;
             default -> Rejection.OTHER;
         };

@@ -105,7 +105,8 @@ class ControlPromisesTest {
         String order = once + "limit 1 1 0 SELL GTC 100 1\n";
         String rejected = "rejected 1 1 0 OVERTAKEN\n";
         assertThat(Script.check(funded + missed + order + rejected).examples()).isEmpty();
-        assertThat(Script.check(funded + order + rejected).examples().toString()).contains("nothing had named it");
+        assertThat(Script.check(funded + order + rejected).examples().toString())
+                .contains("nothing had named it");
         assertThat(Script.check(funded + missed + order + "accepted 1 1 0 0 100\nresting 1 1 0 2 SELL 100 1\n")
                         .examples()
                         .toString())

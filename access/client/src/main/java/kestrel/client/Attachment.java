@@ -183,7 +183,7 @@ final class Attachment {
     }
 
     /** Sends what is due, and returns whether that included an attach. While {@code gathering}, new requests are not due. */
-    boolean flush(long nowNanos, boolean gathering, Dialer gateway, Calls calls, Encoder out) {
+    boolean flush(long nowNanos, boolean gathering, Dialer gateway, Timers timers, Encoder out) {
         if (progressed || !(attaching || nextToSend > window.answeredUpTo() + 1)) {
             progressed = false;
             progressNanos = nowNanos;
@@ -202,15 +202,7 @@ final class Attachment {
         }
         window.releaseOptions();
         if (fence != null && fence.isLifted()) {
-            // After another attach, funds tells of the fence again.
-            if (fence.told.epoch() == epoch) {
-                sendBefore(fence.liftBefore(), gateway, out);
-                // The renewals go first, so that the orders which follow have a running timer.
-                calls.sendUrgent(out);
-                new Call.LiftFence(session, epoch, fence.told.firings()).write(Frames.startFunds(partition, out));
-                gateway.send(out);
-            }
-            fence = null;
+            passFence(fence, timers.guardIn(partition), gateway, out);
         }
         if (!gathering || attach) {
             sendRequests(gateway, out);
@@ -218,8 +210,25 @@ final class Attachment {
         return attach;
     }
 
+    /** Later requests wait behind a fence that is about to be lifted. */
     void sendRequests(Dialer gateway, Encoder out) {
-        sendBefore(window.nextNumber(), gateway, out);
+        sendBefore(fence == null ? window.nextNumber() : Math.min(window.nextNumber(), fence.liftBefore()), gateway, out);
+    }
+
+    /** Funds lets orders through once the fence is lifted, so that waits until the timers which guard them run again. */
+    private void passFence(Fence heard, Timers.Guard guard, Dialer gateway, Encoder out) {
+        if (heard.told.epoch() != epoch) {
+            // After another attach, funds tells of the fence again.
+            fence = null;
+        } else if (guard == Timers.Guard.MISSING) {
+            // Cancels must not wait for long. The orders among them are refused.
+            heard.lift();
+        } else if (guard == Timers.Guard.RUNNING) {
+            sendBefore(heard.liftBefore(), gateway, out);
+            new Call.LiftFence(session, epoch, heard.told.firings()).write(Frames.startFunds(partition, out));
+            gateway.send(out);
+            fence = null;
+        }
     }
 
     private void sendBefore(long limit, Dialer gateway, Encoder out) {

@@ -49,6 +49,7 @@ final class Calls {
         Runnable onPutOff = () -> {};
         int admittedRows;
         int copiesSent;
+        boolean waitsForRate = true;
         boolean inFlight;
         long sentNanos;
         long retryNanos;
@@ -56,16 +57,16 @@ final class Calls {
         @Nullable
         Reason lastRefusal;
 
-        /** A timer's renewal or a tape's append goes first, and however many reads are waiting for their replies. */
+        /** A timer's call or a tape's append goes first, and however many reads are waiting for their replies. */
         boolean isUrgent() {
-            return call instanceof AccountCall.CancelAfter || call instanceof TapeCall.Append;
+            return call instanceof AccountCall.Timer || call instanceof TapeCall.Append;
         }
 
         boolean hasEffect() {
             return isTransfer()
                     || call instanceof Call.Operate
                     || call instanceof Call.CancelKeyOrders
-                    || call instanceof AccountCall.CancelAfter;
+                    || (call instanceof AccountCall.Timer timer && timer.step() != AccountCall.Timer.Step.RENEW);
         }
 
         boolean readsAccount() {
@@ -73,11 +74,6 @@ final class Calls {
                     || call instanceof AccountCall.ReadOrders
                     || call instanceof AccountCall.ReadFills
                     || (call instanceof AccountCall.ReadFate read && !read.ofRepeat());
-        }
-
-        /** As opposed to renewing one. */
-        boolean setsTimer() {
-            return call instanceof AccountCall.CancelAfter timer && timer.token() != 0;
         }
 
         boolean isTransfer() {
@@ -99,7 +95,6 @@ final class Calls {
     private final Platform platform;
     private final Dialer gateway;
     private final long timeoutNanos;
-    private final boolean pacesTimers;
     private final boolean refusesStuckReads;
     private final boolean refusesReadsBeyondRate;
     private final IntPredicate mayCall;
@@ -118,7 +113,6 @@ final class Calls {
         this.platform = platform;
         this.gateway = gateway;
         timeoutNanos = options.callTimeoutNanos;
-        pacesTimers = options.pacesTimers;
         refusesStuckReads = options.refusesStuckReads;
         refusesReadsBeyondRate = options.refusesReadsBeyondRate;
         this.mayCall = mayCall;
@@ -136,29 +130,48 @@ final class Calls {
 
     /** The partition is asked for at each sending, since an account can move to a new one. */
     <R extends Reply> CompletableFuture<R> make(IntSupplier partition, LongFunction<Call> call, Class<R> replyType) {
-        return make(partition, call, replyType, platform.nanos());
+        return add(new Open(nextId(), partition, call.apply(nextId()), platform.nanos() + timeoutNanos), MAX_OPEN)
+                .thenApply(replyType::cast);
     }
 
-    /** For a call that has waited its turn. Its time counts from when it was asked for. */
-    <R extends Reply> CompletableFuture<R> make(
-            IntSupplier partition, LongFunction<Call> call, Class<R> replyType, long askedNanos) {
+    long nextId() {
+        return lastId + 1;
+    }
+
+    /** The call has {@link #nextId}. Its time counts from when it was asked for, and reads leave it room. */
+    CompletableFuture<AccountReply.TimerState> makeForTimer(
+            IntSupplier partition, AccountCall.Timer call, boolean waitsForRate, long askedNanos) {
+        Open made = new Open(call.callId(), partition, call, askedNanos + timeoutNanos);
+        made.waitsForRate = waitsForRate;
+        return add(made, 2 * MAX_OPEN).thenApply(AccountReply.TimerState.class::cast);
+    }
+
+    /** Sends another copy of a call that has yet to be answered. */
+    void sendAgain(long id) {
+        Open call = open.get(id);
+        if (call != null && call.inFlight) {
+            call.inFlight = false;
+            unsent.put(call.place(), call);
+        }
+    }
+
+    private CompletableFuture<Reply> add(Open made, int mostOpen) {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
-        if (open.size() >= MAX_OPEN) {
+        if (open.size() >= mostOpen) {
             return CompletableFuture.failedFuture(new ClientException(Reason.OVERLOADED, "too many open calls"));
         }
-        long id = ++lastId;
-        Open made = new Open(id, partition, call.apply(id), askedNanos + timeoutNanos);
-        open.put(id, made);
+        lastId = made.id;
+        open.put(made.id, made);
         unsent.put(made.place(), made);
         wake.run();
-        return made.reply.thenApply(replyType::cast);
+        return made.reply;
     }
 
     CompletableFuture<AccountReply.OrdersPart> readOrders(
             IntSupplier partition, LongFunction<Call> call, IntPredicate hasRoom, Runnable onPutOff) {
-        long id = lastId + 1;
+        long id = nextId();
         CompletableFuture<AccountReply.OrdersPart> reply = make(partition, call, AccountReply.OrdersPart.class);
         Open made = open.get(id);
         if (made != null) {
@@ -244,17 +257,11 @@ final class Calls {
             remove(call)
                     .completeExceptionally(new ClientException(
                             reason, "funds has no room for another account or balance until it gets more memory"));
-        } else if (reason == Reason.AT_CAPACITY && call.call instanceof AccountCall.CancelAfter) {
+        } else if (reason == Reason.AT_CAPACITY && call.call instanceof AccountCall.Timer) {
             // And this, until another timer ends.
             remove(call).completeExceptionally(new ClientException(reason, "there is no room for another timer"));
-        } else if (reason == Reason.STALE && call.call instanceof AccountCall.CancelAfter) {
-            fail(
-                    call,
-                    new ClientException(
-                            Reason.OVERLOADED, "the timer may have been set, or have fired, while this call waited"),
-                    1);
-        } else if (reason == Reason.RATE_LIMITED && pacesTimers && call.setsTimer()) {
-            remove(call).completeExceptionally(new ClientException(reason, "the key's rate allows no new timer now"));
+        } else if (reason == Reason.RATE_LIMITED && !call.waitsForRate) {
+            remove(call).completeExceptionally(new ClientException(reason, "the key's rate allows no start of a timer now"));
         } else if (reason == Reason.RESULTS_PENDING
                 && refusesStuckReads
                 && call.readsAccount()
@@ -293,7 +300,7 @@ final class Calls {
             makeRoom(nowNanos);
             due = Math.min(due, makeRoomNanos);
         }
-        return Math.min(due, sendUnsent(nowNanos, MAX_IN_FLIGHT, out));
+        return Math.min(due, sendUnsent(nowNanos, out));
     }
 
     /** Calls to a partition that is away time out early, if they keep those to another from being sent. */
@@ -320,22 +327,17 @@ final class Calls {
 
     /** For a caller that will keep the thread busy, and so delay the end of the turn. */
     void sendNow() {
-        sendUnsent(platform.nanos(), MAX_IN_FLIGHT, new Encoder());
+        sendUnsent(platform.nanos(), new Encoder());
         gateway.flush();
     }
 
-    /** Sends only the calls that may overtake requests. */
-    void sendUrgent(Encoder out) {
-        sendUnsent(platform.nanos(), 0, out);
-    }
-
     /** Returns when a refused call is next due. */
-    private long sendUnsent(long nowNanos, int mostInFlight, Encoder out) {
+    private long sendUnsent(long nowNanos, Encoder out) {
         long due = Agent.IDLE;
         Iterator<Open> waiting = unsent.values().iterator();
         while (gateway.isConnected() && waiting.hasNext()) {
             Open call = waiting.next();
-            if (!call.isUrgent() && open.size() - unsent.size() >= mostInFlight) {
+            if (!call.isUrgent() && open.size() - unsent.size() >= MAX_IN_FLIGHT) {
                 break;
             }
             if (call.deadlineNanos <= nowNanos) {
@@ -350,18 +352,11 @@ final class Calls {
                 call.copiesSent++;
                 call.sentNanos = nowNanos;
                 call.partition = call.destination.getAsInt();
-                aged(call, nowNanos).write(Frames.startFunds(call.partition, out));
+                call.call.write(Frames.startFunds(call.partition, out));
                 gateway.send(out);
             }
         }
         return due;
-    }
-
-    /** No session keeps such a timer's calls in order, so funds needs to know how long each has waited. */
-    private Call aged(Open call, long nowNanos) {
-        return call.call instanceof AccountCall.CancelAfter timer && timer.session() == 0
-                ? timer.withAge(Math.max(0, nowNanos - call.deadlineNanos + timeoutNanos) / 1000)
-                : call.call;
     }
 
     void fail(ClientException cause) {

@@ -67,7 +67,7 @@ public final class Client implements Agent {
     private final ReportValve valve;
     private final Reporter reporter;
     private final GapSweep sweep;
-    private final Timers timers = new Timers(this::setTimer);
+    private final Timers timers;
     private final Supplier<Checkpoint> checkpoints = this::checkpoint;
     private final long session;
     private final OptionalLong rank;
@@ -130,6 +130,13 @@ public final class Client implements Agent {
                 sweep.schedule();
             }
         }
+        timers = new Timers(
+                calls,
+                account -> markets().listing().partitionOf(account),
+                whenReady,
+                sessionOfCalls(),
+                !options.pacesTimers,
+                this::wake);
     }
 
     /** Whether requests can be offered. Once true it stays so, through reconnects, until the client stops. */
@@ -161,7 +168,8 @@ public final class Client implements Agent {
     /**
      * Copies a request, to be sent until it has an answer. The tag comes back with that answer and with its events.
      *
-     * @return false, having done nothing, if the client is not ready or its window is full
+     * @return false, having done nothing, if the client is not ready, if its window is full, or for a new order while the
+     *     account's first {@link #cancelOnDisconnect} is under way
      */
     public boolean offer(Request request, long tag) {
         return offer(request, tag, request.resent);
@@ -171,7 +179,7 @@ public final class Client implements Agent {
         if (request.action == Action.REMOVE) {
             throw new IllegalArgumentException("only the venue makes removals");
         }
-        if (!ready || outstanding() >= window) {
+        if (!ready || outstanding() >= window || (timers.isArming(request.account) && request.action == Action.NEW)) {
             return false;
         }
         Listing listing = markets().listing();
@@ -257,24 +265,22 @@ public final class Client implements Agent {
 
     /**
      * Has funds cancel all the account's orders unless this is called again, with the same key and timer name, within the
-     * timeout. Zero stops the timer. The result is whether it was running.
+     * timeout. Zero stops the timer. The result is whether it has run without a break, so false on a renewal means that it has fired.
      */
     public CompletableFuture<Boolean> cancelAfter(long account, long timerName, Duration timeout) {
-        return cancelAfter(account, timerName, timeout, platform.random().nextLong(), 0);
+        return timers.set(account, timerName, timeout, false, platform.nanos());
     }
 
-    /**
-     * For the venue's own doors. A call that is made again with its token, which is not zero, gets the first one's answer.
-     * {@code waitedNanos} is how long ago the firm may have asked.
-     */
-    public CompletableFuture<Boolean> cancelAfter(
-            long account, long timerName, Duration timeout, long token, long waitedNanos) {
-        return timers.set(account, timerName, timeout, false, token, platform.nanos() - waitedNanos);
-    }
-
-    /** As {@link #cancelAfter}, and the client renews the timer until it stops or the timer is set again. */
+    /** As {@link #cancelAfter}, and the client keeps the timer running until it stops or the timer is set again. */
     public CompletableFuture<Boolean> cancelOnDisconnect(long account, long timerName, Duration grace) {
-        return timers.set(account, timerName, grace, true, platform.random().nextLong(), platform.nanos());
+        return timers.set(account, timerName, grace, true, platform.nanos());
+    }
+
+    /** For the venue's own doors, whose firms keep track of generations themselves. See {@link AccountCall.Timer}. */
+    public CompletableFuture<AccountReply.TimerState> timer(
+            AccountCall.Timer.Step step, long account, long timerName, long generation, long timeoutMillis) {
+        long askedNanos = platform.nanos();
+        return whenReady.thenCompose(_ -> timers.pass(step, account, timerName, generation, timeoutMillis, askedNanos));
     }
 
     /** All the key's balances, read a page at a time. Each partition lists its own part of the fee account. */
@@ -479,7 +485,7 @@ public final class Client implements Agent {
                 gathering.review(gateway.isConnected() ? attachments : List.of(), calls.isWaiting(), nowNanos);
         for (int partition = 0; partition < attachments.size(); partition++) {
             Attachment attachment = attachments.get(partition);
-            if (gateway.isConnected() && attachment.flush(nowNanos, holding, gateway, calls, out)) {
+            if (gateway.isConnected() && attachment.flush(nowNanos, holding, gateway, timers, out)) {
                 calls.resend(partition);
             }
             waiting |= attachment.isWaiting();
@@ -500,14 +506,6 @@ public final class Client implements Agent {
     void wake() {
         workDue = true;
         wake.run();
-    }
-
-    private CompletableFuture<Boolean> setTimer(
-            long account, long name, long millis, long token, boolean onlyRenews, long askedNanos) {
-        return query(queries -> queries.cancelAfter(
-                account,
-                id -> new AccountCall.CancelAfter(id, account, name, millis, sessionOfCalls(), token, onlyRenews, 0),
-                askedNanos));
     }
 
     private long sessionOfCalls() {
@@ -691,9 +689,7 @@ public final class Client implements Agent {
                 onAttached(attachment, attached);
             } else if (reply instanceof Reply.Fenced fenced) {
                 attachment.onFenced(fenced, proxy);
-                if (proxy == null) {
-                    timers.renewNow();
-                }
+                timers.onFenced(partition);
             } else {
                 calls.onReply(reply);
             }

@@ -168,7 +168,7 @@ public final class ClientOptions {
         return this;
     }
 
-    /** For the venue's own doors: setting a timer fails at once as {@code rate_limited}, so that the door chooses which goes next. */
+    /** For the venue's own doors: starting a timer fails at once as {@code rate_limited}, so that the door chooses which goes next. */
     public ClientOptions pacesTimers() {
         pacesTimers = true;
         return this;

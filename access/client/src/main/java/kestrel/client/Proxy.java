@@ -34,7 +34,7 @@ public final class Proxy {
         this.timers = timers;
         this.ask = ask;
         timers.renewUntil(Long.MIN_VALUE);
-        timers.startOnlyWhenTold(this::askAgain);
+        timers.restartOnlyWhenTold(this::askAgain);
     }
 
     /**
@@ -66,7 +66,7 @@ public final class Proxy {
     public void onAnswer(long answeredQuestion) {
         if (answeredQuestion <= asked && answeredQuestion > answered) {
             answered = answeredQuestion;
-            timers.renewNow();
+            timers.allowRestarts();
             client.wake();
         }
     }
@@ -106,7 +106,7 @@ public final class Proxy {
 
     void onNumbered(@Nullable Fence fence, Request request, boolean isCopy) {
         if (fence != null && !fence.isLifted() && !request.cancels() && fence.meet(request, isCopy, answered)) {
-            timers.renewNow();
+            timers.allowRestarts();
         }
     }
 

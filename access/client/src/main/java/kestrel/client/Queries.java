@@ -86,11 +86,6 @@ final class Queries {
         });
     }
 
-    CompletableFuture<Boolean> cancelAfter(long account, LongFunction<Call> call, long askedNanos) {
-        return calls.make(ownerOf(account), call, AccountReply.TimerSet.class, askedNanos)
-                .thenApply(AccountReply.TimerSet::wasRunning);
-    }
-
     CompletableFuture<Void> listBalances(Consumer<Balance> rows) {
         return list(
                 rows,

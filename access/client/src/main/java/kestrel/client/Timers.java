@@ -1,96 +1,118 @@
 package kestrel.client;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
 import kestrel.platform.Agent;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountCall.Timer.Step;
+import kestrel.protocol.funds.AccountReply.TimerState;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sets the timers that cancel an account's orders, and renews those that stand for this client's life. A timer has one
- * call open at a time, so that a resent call cannot undo a later one.
- */
+/** A client's timers that cancel an account's orders. It keeps those running that stand for the client's life. */
 final class Timers {
-    private static final int RENEWALS_PER_TIMEOUT = 4;
-    private static final long NANOS_PER_MILLI = 1_000_000;
-
-    @FunctionalInterface
-    interface Setter {
-        /** The token is zero if nobody waits for the answer. It is not sent once its caller's time, from {@code askedNanos}, is up. */
-        CompletableFuture<Boolean> set(
-                long account, long name, long timeoutMillis, long token, boolean onlyRenews, long askedNanos);
+    /** How it stands with the timers that guard a session's orders. The worst comes last. */
+    enum Guard {
+        RUNNING,
+        /** Funds is being asked whether they run, or to start them again. */
+        STARTING,
+        /** That has been refused, or the firm has gone silent. */
+        MISSING
     }
+
+    record Asked(long callId, long generation, CompletableFuture<TimerState> answer) {}
 
     private record Id(long account, long name) {}
 
-    private static final class Timer {
-        CompletableFuture<Boolean> lastCall = CompletableFuture.completedFuture(false);
-
-        /** Zero unless it is renewed from here. */
-        long renewedMillis;
-
-        long dueNanos;
-
-        /** Whether the firm has answered a question since the last renewal. */
-        boolean mayStart;
-    }
-
-    private final Setter setter;
+    private final Calls calls;
+    private final LongToIntFunction partitionOf;
+    private final CompletableFuture<?> whenReady;
+    private final long session;
+    private final boolean waitsForRate;
+    private final Runnable wakeClient;
     private final Map<Id, Timer> timers = new LinkedHashMap<>();
+    /** By account, how many calls are open that would be the first to guard it. */
+    private final Map<Long, Integer> arming = new HashMap<>();
+
     private long dueNanos = Agent.IDLE;
     private long renewedUntilNanos = Long.MAX_VALUE;
     private boolean hasLapsed;
-    private @Nullable Runnable onStopped;
+    private @Nullable Runnable askFirm;
 
-    Timers(Setter setter) {
-        this.setter = setter;
+    /** {@code session} is the one that a firing fences, or zero. */
+    Timers(Calls calls, LongToIntFunction partitionOf, CompletableFuture<?> whenReady, long session, boolean waitsForRate, Runnable wakeClient) {
+        this.whenReady = whenReady;
+        this.calls = calls;
+        this.partitionOf = partitionOf;
+        this.session = session;
+        this.waitsForRate = waitsForRate;
+        this.wakeClient = wakeClient;
     }
 
-    CompletableFuture<Boolean> set(
-            long account, long name, Duration timeout, boolean renewed, long token, long askedNanos) {
+    CompletableFuture<Boolean> set(long account, long name, Duration timeout, boolean renewed, long askedNanos) {
         // Rounding must not turn a short timeout into the zero that stops a timer.
         long millis = timeout.isZero()
                 ? 0
                 : timeout.compareTo(Duration.ofDays(1)) > 0 || !timeout.isPositive()
                         ? Long.MAX_VALUE
                         : Math.max(1, timeout.toMillis());
-        Id id = new Id(account, name);
-        Timer timer = timers.computeIfAbsent(id, _ -> new Timer());
-        timer.lastCall = timer.lastCall
-                .exceptionally(_ -> false)
-                .thenCompose(_ -> setter.set(account, name, millis, token, false, askedNanos))
-                .thenApply(wasRunning -> {
-                    timer.renewedMillis = renewed ? millis : 0;
-                    timer.dueNanos = 0;
-                    return wasRunning;
+        Timer timer = timers.computeIfAbsent(new Id(account, name), _ -> new Timer(account, name, this, whenReady));
+        if (!renewed || millis == 0 || timer.guards()) {
+            return timer.set(millis, renewed, askedNanos);
+        }
+        arming.merge(account, 1, Integer::sum);
+        return timer.set(millis, true, askedNanos)
+                .whenComplete((_, _) -> arming.computeIfPresent(account, (_, open) -> open == 1 ? null : open - 1));
+    }
+
+    /** One call as it is, for a firm that keeps track of generations itself. */
+    CompletableFuture<TimerState> pass(Step step, long account, long name, long generation, long millis, long nowNanos) {
+        return ask(step, account, name, generation, millis, false, nowNanos)
+                .answer()
+                .thenApply(after -> {
+                    Timer timer = timers.get(new Id(account, name));
+                    if (timer != null && step == Step.STOP && after.applied()) {
+                        timer.release();
+                    }
+                    return after;
                 });
-        watch(timer);
-        return timer.lastCall.copy();
+    }
+
+    /** Whether an order of the account would overtake the start of the timer that is to guard it. */
+    boolean isArming(long account) {
+        return !arming.isEmpty() && arming.containsKey(account);
+    }
+
+    Guard guardIn(int partition) {
+        Guard worst = in(partition)
+                .map(Timer::guard)
+                .max(Guard::compareTo)
+                .orElse(Guard.RUNNING);
+        return hasLapsed && worst == Guard.STARTING ? Guard.MISSING : worst;
+    }
+
+    void onFenced(int partition) {
+        in(partition).forEach(Timer::onFenced);
     }
 
     /**
-     * For a client whose running shows nothing of its firm. A renewal then starts no timer until {@link #renewNow}, and one
-     * that finds its timer stopped runs the task.
+     * For a client whose running shows nothing of its firm. A timer that has ended then runs the task, and starts again only
+     * after {@link #allowRestarts}.
      */
-    void startOnlyWhenTold(Runnable task) {
-        onStopped = task;
+    void restartOnlyWhenTold(Runnable task) {
+        askFirm = task;
     }
 
-    void renewNow() {
-        timers.values().forEach(timer -> {
-            timer.dueNanos = 0;
-            timer.mayStart = true;
-        });
-        dueNanos = 0;
+    void allowRestarts() {
+        timers.values().forEach(Timer::allowRestart);
     }
 
     long shortestRenewedNanos() {
-        return timers.values().stream()
-                .filter(timer -> timer.renewedMillis != 0)
-                .mapToLong(timer -> timer.renewedMillis * NANOS_PER_MILLI)
-                .min()
-                .orElse(Long.MAX_VALUE);
+        return timers.values().stream().mapToLong(Timer::guardNanos).min().orElse(Long.MAX_VALUE);
     }
 
     /** Renewals wait beyond this time. Returns whether some have been waiting. */
@@ -106,33 +128,51 @@ final class Timers {
         }
         if (nowNanos >= dueNanos) {
             dueNanos = Agent.IDLE;
-            timers.values().removeIf(timer -> timer.lastCall.isDone() && timer.renewedMillis == 0);
-            timers.forEach((id, timer) -> renew(id, timer, nowNanos));
+            timers.values().removeIf(timer -> timer.isSpent(nowNanos));
+            for (Timer timer : timers.values()) {
+                long next = timer.step(nowNanos);
+                dueNanos = Math.min(dueNanos, next);
+            }
         }
         return dueNanos;
     }
 
-    private void renew(Id id, Timer timer, long nowNanos) {
-        if (!timer.lastCall.isDone()) {
-            return;
-        }
-        if (nowNanos >= timer.dueNanos) {
-            timer.dueNanos = nowNanos + timer.renewedMillis * NANOS_PER_MILLI / RENEWALS_PER_TIMEOUT;
-            Runnable ifStopped = timer.mayStart ? null : onStopped;
-            timer.mayStart = false;
-            timer.lastCall = setter.set(id.account, id.name, timer.renewedMillis, 0, ifStopped != null, nowNanos);
-            var _ = timer.lastCall.thenAccept(wasRunning -> {
-                if (!wasRunning && ifStopped != null && !timer.mayStart) {
-                    ifStopped.run();
-                }
-            });
-            watch(timer);
-        } else {
-            dueNanos = Math.min(dueNanos, timer.dueNanos);
-        }
+    private Stream<Timer> in(int partition) {
+        return timers.values().stream().filter(timer -> partitionOf.applyAsInt(timer.account) == partition);
     }
 
-    private void watch(Timer timer) {
-        var _ = timer.lastCall.whenComplete((_, _) -> dueNanos = Math.min(dueNanos, timer.dueNanos));
+    // For each timer.
+
+    Asked ask(Step step, long account, long name, long generation, long millis, boolean waits, long askedNanos) {
+        long callId = calls.nextId();
+        return new Asked(
+                callId,
+                generation,
+                calls.makeForTimer(
+                        () -> partitionOf.applyAsInt(account),
+                        new AccountCall.Timer(step, callId, account, name, generation, millis, session),
+                        waits,
+                        askedNanos));
+    }
+
+    void sendAgain(Asked asked) {
+        calls.sendAgain(asked.callId);
+    }
+
+    boolean waitsForRate() {
+        return waitsForRate;
+    }
+
+    boolean mayRestart(boolean isAllowed) {
+        if (askFirm != null && !isAllowed) {
+            askFirm.run();
+            return false;
+        }
+        return true;
+    }
+
+    void wake() {
+        dueNanos = 0;
+        wakeClient.run();
     }
 }

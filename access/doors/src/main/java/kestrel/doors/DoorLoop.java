@@ -75,10 +75,6 @@ public final class DoorLoop implements Agent {
         return runWaitingTasks() ? nowNanos : dueNanos;
     }
 
-    void repeat(long periodNanos, Runnable task) {
-        var _ = loop.netty().scheduleWithFixedDelay(task, 0, periodNanos, TimeUnit.NANOSECONDS);
-    }
-
     ChannelFuture register(Channel channel) {
         channels.add(channel);
         var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));

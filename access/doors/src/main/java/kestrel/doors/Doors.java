@@ -42,7 +42,6 @@ public final class Doors implements AutoCloseable {
     /** To pass a report on takes about 24 times as long as to copy it in the gateway's loop, and the threads share that. */
     private static final int COPY_COST = Math.ceilDiv(24, THREADS);
 
-    private static final AttributeKey<Long> WAITING_SINCE = AttributeKey.valueOf("waiting since");
 
     record Running(LoopThread thread, DoorLoop loop) {}
 
@@ -57,7 +56,6 @@ public final class Doors implements AutoCloseable {
     private final List<Running> threads = new CopyOnWriteArrayList<>();
     private final List<Port> ports = new CopyOnWriteArrayList<>();
     private final Running acceptor;
-    private final Pauses pauses;
     private volatile @Nullable Venue venue;
     private volatile @Nullable Directory directory;
     private @Nullable SslContext tls;
@@ -86,7 +84,6 @@ public final class Doors implements AutoCloseable {
         this.memory = memory;
         this.onFailure = onFailure;
         acceptor = startThread("doors");
-        pauses = new Pauses(acceptor.loop.platform().nanos());
     }
 
     /** Binds a door's port, or throws if it is taken. Does nothing without an address. */
@@ -103,12 +100,7 @@ public final class Doors implements AutoCloseable {
         boolean first = venue == null;
         venue = latest;
         if (first) {
-            acceptor.loop.post(() -> {
-                ports.forEach(Port::open);
-                acceptor.loop.repeat(
-                        Pauses.TICK_NANOS,
-                        () -> pauses.onTick(acceptor.loop.platform().nanos()));
-            });
+            acceptor.loop.post(() -> ports.forEach(Port::open));
         }
     }
 
@@ -185,22 +177,6 @@ public final class Doors implements AutoCloseable {
     /** One for all the gateway's doors, the binary one included. */
     public MemoryBudget memory() {
         return memory;
-    }
-
-    /** How long what is now read from the channel may have lain in its socket. Its first request may be from before it was accepted. */
-    public long waitedNanos(Channel channel, boolean isFirstRequest) {
-        long nowNanos = acceptor.loop.platform().nanos();
-        Long beforeAccept = isFirstRequest ? channel.attr(WAITING_SINCE).get() : null;
-        return nowNanos - (beforeAccept != null ? beforeAccept : pauses.earliestArrivalNanos(nowNanos));
-    }
-
-    /** A door's thread may be slow to come to a connection that has waited through a pause. */
-    void onAccepted(Channel channel) {
-        long nowNanos = acceptor.loop.platform().nanos();
-        long earliestNanos = pauses.earliestArrivalNanos(nowNanos);
-        if (earliestNanos < nowNanos) {
-            channel.attr(WAITING_SINCE).set(earliestNanos);
-        }
     }
 
     public Site site() {

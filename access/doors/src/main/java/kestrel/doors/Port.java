@@ -95,7 +95,6 @@ final class Port extends ChannelInboundHandlerAdapter {
             return;
         }
         try {
-            doors.onAccepted(channel);
             deal(channel);
         } catch (RuntimeException | Error e) {
             channel.unsafe().closeForcibly();

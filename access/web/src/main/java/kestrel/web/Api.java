@@ -40,8 +40,7 @@ final class Api {
                         exchange.login(),
                         exchange::client,
                         share,
-                        "",
-                        shift.nanos() - exchange.arrivedNanos),
+""),
                 body -> {
                     Json out = shift.json().object();
                     body.accept(shift.markets(), out);

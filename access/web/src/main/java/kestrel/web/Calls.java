@@ -49,8 +49,7 @@ final class Calls {
             Login login,
             Supplier<Client> client,
             AnswerShare share,
-            String defaultTimer,
-            long waitedNanos) {
+            String defaultTimer) {
         long account = fields.has(Field.ACCOUNT) ? fields.count(Field.ACCOUNT) : 0;
         Markets listed = shift.markets();
         int pair = fields.has(Field.PAIR) ? listed.pairOrCode(fields.text(Field.PAIR)) : Request.ALL_PAIRS;
@@ -95,19 +94,10 @@ final class Calls {
                                                 : page.next().stamp() + "-"
                                                         + page.next().skipped())));
             }
-            case CANCEL_AFTER ->
-                client.get()
-                        .cancelAfter(
-                                account,
-                                name(fields.text(Field.TIMER, defaultTimer)),
-                                timeout(fields),
-                                token(fields, shift),
-                                waitedNanos)
-                        .thenApply(Calls::timer);
-            case CANCEL_ON_DISCONNECT ->
-                client.get()
-                        .cancelOnDisconnect(account, name(fields.text(Field.TIMER, defaultTimer)), timeout(fields))
-                        .thenApply(Calls::timer);
+            case CANCEL_AFTER -> TimerCalls.make(AccountCall.Timer.Step.START, fields, client.get(), defaultTimer);
+            case RENEW_TIMER -> TimerCalls.make(AccountCall.Timer.Step.RENEW, fields, client.get(), defaultTimer);
+            case STOP_TIMER -> TimerCalls.make(AccountCall.Timer.Step.STOP, fields, client.get(), defaultTimer);
+            case CANCEL_ON_DISCONNECT -> TimerCalls.cancelOnDisconnect(fields, client.get(), defaultTimer);
             case DEPOSIT, WITHDRAW ->
                 Custody.move(operation == Operation.WITHDRAW, fields, shift, login.key(), client.get());
             case SYNC -> client.get().sync().thenApply(_ -> (_, _) -> {});
@@ -156,30 +146,6 @@ final class Calls {
     /** Funds knows timers and sessions by number. */
     static long name(String text) {
         return Long.parseUnsignedLong(Key.hash(text), 0, 2 * Long.BYTES, 16);
-    }
-
-    static Duration timeout(Fields fields) {
-        long millis = fields.count(Field.TIMEOUT_MS);
-        return Duration.ofMillis(
-                millis == 0
-                        ? 0
-                        : fields.count(
-                                Field.TIMEOUT_MS,
-                                AccountCall.CancelAfter.MIN_MILLIS,
-                                AccountCall.CancelAfter.MAX_MILLIS,
-                                0));
-    }
-
-    /** Nothing but a reference tells the firm's own copy of a call from its next renewal. */
-    private static long token(Fields fields, Shift shift) {
-        return 1
-                | (fields.has(Field.REFERENCE)
-                        ? name(fields.text(Field.REFERENCE) + "\n" + timeout(fields))
-                        : shift.loop.platform().random().nextLong());
-    }
-
-    private static Body timer(boolean wasRunning) {
-        return (_, out) -> out.flag("was_running", wasRunning);
     }
 
     private static Body orders(AccountOrders orders) {

@@ -46,9 +46,6 @@ public final class Exchange {
     /** About how much memory the request takes, with the copies that serving it makes. */
     final long heldBytes;
 
-    /** No later than the request came. */
-    final long arrivedNanos;
-
     private final QueryStringDecoder target;
     private final byte[] body;
     private final HttpHeaders answerHeaders =
@@ -59,7 +56,6 @@ public final class Exchange {
     Exchange(HttpConnection connection, HttpRequest request, byte[] body) {
         this.connection = connection;
         this.request = request;
-        arrivedNanos = connection.arrivedNanos();
         this.body = body;
         target = new QueryStringDecoder(withoutOrigin(request.uri()));
         heldBytes = EMPTY_BYTES + sizeOf(request) + 3L * body.length;

@@ -32,6 +32,7 @@ enum Field {
     SELF_TRADE(SelfTrade.values()),
     TIMEOUT_MS,
     TIMER,
+    GENERATION,
     LIMIT,
     SINCE,
     PAGE,

@@ -61,7 +61,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     private long readingSinceNanos;
     private long changedNanos;
     private long answeredNanos = NOT_STARTED;
-    private long arrivedNanos;
     /** Of the request that is being read. */
     private int headerLines;
 
@@ -102,11 +101,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
             headerLines++;
             names.validateName(name);
         });
-    }
-
-    /** The earliest time at which the bytes that were last read can have come. */
-    long arrivedNanos() {
-        return arrivedNanos;
     }
 
     /** The key that the connection counts for, if it has shown one. */
@@ -402,10 +396,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
                 return;
             }
             readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
-            boolean isFirst = answeredNanos == NOT_STARTED;
-            arrivedNanos = shift.nanos() - shift.loop.doors().waitedNanos(channel, isFirst);
-            // A client sends a request only once the one before is answered, unless it pipelines.
-            arrivedNanos = isFirst ? arrivedNanos : Math.max(arrivedNanos, answeredNanos);
             context.fireChannelRead(bytes);
         }
     }

@@ -7,6 +7,7 @@ import static kestrel.web.Field.CLIENT_ORDER_ID;
 import static kestrel.web.Field.CURSOR;
 import static kestrel.web.Field.EXPIRES_AT;
 import static kestrel.web.Field.FIRST_SENT;
+import static kestrel.web.Field.GENERATION;
 import static kestrel.web.Field.LABEL;
 import static kestrel.web.Field.LIMIT;
 import static kestrel.web.Field.MAX_SPEND;
@@ -50,7 +51,9 @@ enum Operation {
             "/v1/mass-cancels",
             mask(ACCOUNT, CLIENT_ORDER_ID),
             mask(PAIR, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
-    CANCEL_AFTER("POST", "/v1/cancel-after", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER, REFERENCE)),
+    CANCEL_AFTER("POST", "/v1/cancel-after", mask(ACCOUNT, TIMEOUT_MS, GENERATION), mask(TIMER)),
+    RENEW_TIMER("POST", "/v1/renew-timer", mask(ACCOUNT, GENERATION), mask(TIMER)),
+    STOP_TIMER("POST", "/v1/stop-timer", mask(ACCOUNT, GENERATION), mask(TIMER)),
     DEPOSIT("POST", "/v1/deposits", mask(REFERENCE, ACCOUNT, ASSET, AMOUNT), mask()),
     WITHDRAW("POST", "/v1/withdrawals", mask(REFERENCE, ACCOUNT, ASSET, AMOUNT), mask()),
     STATUS("GET", "/v1/status", mask(ACCOUNT, CLIENT_ORDER_ID), mask()),
@@ -97,6 +100,10 @@ enum Operation {
             case HISTORY, LEDGER, LISTING, KEY, DEPTH, TRADES -> false;
             default -> true;
         };
+    }
+
+    boolean changesTimer() {
+        return this == CANCEL_ON_DISCONNECT || this == STOP_TIMER;
     }
 
     boolean readsAccount() {

@@ -150,7 +150,7 @@ final class StreamCalls {
     }
 
     private CompletableFuture<Calls.Body> make(Operation operation, Fields fields, AnswerShare share) {
-        return Calls.make(operation, fields, shift, socket.login, () -> client, share, session, 0);
+        return Calls.make(operation, fields, shift, socket.login, () -> client, share, session);
     }
 
     private void await(Operation operation, Fields fields, AnswerShare share, CompletableFuture<Calls.Body> answer) {

@@ -167,9 +167,9 @@ public final class OrderFile {
     }
 
     private static long grace(CsvInput row) {
-        long millis = row.integer(GRACE, 0, AccountCall.CancelAfter.MAX_MILLIS);
-        if (millis != 0 && millis < AccountCall.CancelAfter.MIN_MILLIS) {
-            throw row.badValue(GRACE, "is neither 0 nor at least " + AccountCall.CancelAfter.MIN_MILLIS);
+        long millis = row.integer(GRACE, 0, AccountCall.Timer.MAX_MILLIS);
+        if (millis != 0 && millis < AccountCall.Timer.MIN_MILLIS) {
+            throw row.badValue(GRACE, "is neither 0 nor at least " + AccountCall.Timer.MIN_MILLIS);
         }
         return millis;
     }

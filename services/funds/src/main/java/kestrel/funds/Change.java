@@ -73,7 +73,7 @@ enum Change {
     RENAMED(0),
     /** Key tag, name, account, milliseconds. */
     TIMER_STARTED(4),
-    /** Timer. */
+    /** Timer, which is forgotten. */
     TIMER_STOPPED(1),
     /** Key tag, name, writer. */
     TAPE_OPENED(3),
@@ -95,7 +95,7 @@ enum Change {
     RECEIPTS_FILED(2),
     /** The oldest page of filed receipts. */
     RECEIPT_PAGE_DROPPED(0),
-    /** Timer, the id of the session that set it or zero. */
+    /** Timer, the id of the session that set it or zero. Up to release 0.5.0. */
     TIMER_BOUND(2),
     /** Session, account. */
     FENCE_RAISED(2),

@@ -1,16 +1,20 @@
 package kestrel.funds;
 
+import kestrel.funds.calls.AccountCalls;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.Call;
 import kestrel.funds.tables.Restrictions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
 
-/** Under a backlog, finds the cancels that have nothing of their own account queued ahead of them, to go first. */
+/** Under a backlog, finds what may go first: renewals of timers, and cancels with nothing of their own account queued ahead. */
 final class EarlyCancels {
     private static final int ACCOUNT_BITS = 19;
 
     private final SessionRequests sessions;
+    private final AccountCalls accounts;
     private final Restrictions restrictions;
     private final Envelope sender = new Envelope();
     private final RequestRun run = new RequestRun();
@@ -20,7 +24,8 @@ final class EarlyCancels {
     private long lastSeen = -1;
     private long seenSince;
 
-    EarlyCancels(SessionRequests sessions, Restrictions restrictions) {
+    EarlyCancels(SessionRequests sessions, AccountCalls accounts, Restrictions restrictions) {
+        this.accounts = accounts;
         this.sessions = sessions;
         this.restrictions = restrictions;
     }
@@ -32,6 +37,10 @@ final class EarlyCancels {
         seenSince = serial == lastSeen + 1 ? seenSince : serial;
         lastSeen = serial;
         sender.read(message);
+        if (AccountCall.Timer.isRenewalNext(message) && !restrictions.isRevoked(sender.keyTag())) {
+            accounts.onQueued(Caller.of(origin, sender), sender, (AccountCall.Timer) Call.read(message));
+            return;
+        }
         if (!RequestRun.isNext(message)) {
             return;
         }

@@ -4,8 +4,8 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 
 /**
- * Keeps an order that was on its way from outliving cancel on disconnect. A timer that fires fences the session that last
- * set it, whose orders for that account are then refused until its client shows that it has heard. A client that has gone
+ * Keeps an order that was on its way from outliving cancel on disconnect. A timer that fires fences the sessions that
+ * started it, whose orders for that account are then refused until its client shows that it has heard. A client that has gone
  * never does.
  */
 public final class Fences {
@@ -20,7 +20,7 @@ public final class Fences {
     /** By the session's slot. */
     private final LongArray fences;
 
-    /** By the timer's slot: the id of the session that set it, or zero. */
+    /** Up to release 0.5.0, by the timer's slot: the id of the session that set it, or zero. */
     private final LongArray setters;
 
     Fences(Memory memory) {

@@ -101,7 +101,6 @@ final class FundsLeader implements Leadership {
         DepositRoom room = new DepositRoom(state, context, recorder, waiters);
         feedback = new Feedback(state, recorder, reversals, room, barriers, sessions);
         clearer = new BookClearer(state, recorder);
-        earlyCancels = new EarlyCancels(sessions, state.restrictions);
         freezer = new Freezer(state, recorder, removals, waiters);
         StrayOrders.sweep(state, recorder, waiters);
         strayBalances = new StrayBalances(state, capacity, waiters);
@@ -111,6 +110,7 @@ final class FundsLeader implements Leadership {
         timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
+        earlyCancels = new EarlyCancels(sessions, accounts, state.restrictions);
         transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);
     }
 
@@ -277,6 +277,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public boolean clearBooks() {
+        timers.forgetAll();
         return clearer.clearSome();
     }
 

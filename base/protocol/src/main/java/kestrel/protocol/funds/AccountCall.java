@@ -76,58 +76,43 @@ public sealed interface AccountCall extends Call {
     }
 
     /**
-     * Starts or renews a timer that cancels all the account's orders. Answered by {@link AccountReply.TimerSet}.
+     * Starts, renews or stops a timer that cancels all the account's orders. Each start, stop and firing gives the timer its next
+     * generation, and a call acts only on the generation that it names. So a late or repeated call undoes nothing and hides
+     * nothing. Answered by {@link AccountReply.TimerState}.
      *
      * @param name tells apart the timers that one key has for one account
-     * @param timeoutMillis zero stops the timer
+     * @param timeoutMillis of a start, and otherwise zero
      * @param session whose orders in flight are refused if it fires, or zero. See {@link Reply.Fenced}
-     * @param token random, and the same in every copy of the call, which then gets the first one's answer. Or zero
-     * @param onlyRenews whether a timer that is not running is left so
-     * @param ageMicros how long ago the call may have been asked for, or zero. With an age it fails as {@code stale} if it would
-     *     change a timer that has been set or has fired since
      */
-    record CancelAfter(
-            long callId,
-            long account,
-            long name,
-            long timeoutMillis,
-            long session,
-            long token,
-            boolean onlyRenews,
-            long ageMicros)
+    record Timer(Step step, long callId, long account, long name, long generation, long timeoutMillis, long session)
             implements AccountCall {
         public static final long MIN_MILLIS = 100;
         public static final long MAX_MILLIS = 3_600_000;
 
         static final int TYPE = 19;
 
-        public CancelAfter(long callId, long account, long name, long timeoutMillis) {
-            this(callId, account, name, timeoutMillis, 0, 0);
+        /** Ordinals are sent. */
+        public enum Step {
+            START,
+            RENEW,
+            STOP
         }
 
-        public CancelAfter(long callId, long account, long name, long timeoutMillis, long session) {
-            this(callId, account, name, timeoutMillis, session, 0);
+        public static boolean isRenewalNext(Decoder in) {
+            return in.remaining() > 1
+                    && in.array()[in.offset()] == TYPE
+                    && in.array()[in.offset() + 1] == Step.RENEW.ordinal();
         }
 
-        public CancelAfter(long callId, long account, long name, long timeoutMillis, long session, long token) {
-            this(callId, account, name, timeoutMillis, session, token, false, 0);
-        }
-
-        public CancelAfter withAge(long micros) {
-            return new CancelAfter(callId, account, name, timeoutMillis, session, token, onlyRenews, micros);
+        static Timer read(Decoder in) {
+            return new Timer(
+                    in.code(Step.values()), in.varint(), in.varint(), in.i64(), in.varint(), in.varint(), in.i64());
         }
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE)
-                    .varint(callId)
-                    .varint(account)
-                    .i64(name)
-                    .varint(timeoutMillis)
-                    .i64(session)
-                    .i64(token)
-                    .flag(onlyRenews)
-                    .varint(ageMicros);
+            out.u8(TYPE).code(step).varint(callId).varint(account).i64(name);
+            out.varint(generation).varint(timeoutMillis).i64(session);
         }
     }
 }

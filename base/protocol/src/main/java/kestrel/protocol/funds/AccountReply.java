@@ -83,13 +83,36 @@ public sealed interface AccountReply extends Reply {
         }
     }
 
-    /** A timer that a client had started, and that was not running, has fired. */
-    record TimerSet(long callId, boolean wasRunning) implements AccountReply {
+    /**
+     * A timer as it is after a call.
+     *
+     * @param applied whether this call, or a copy of it, has had its effect, and nothing has happened to the timer since
+     * @param timeoutMillis zero unless it is running
+     */
+    record TimerState(long callId, boolean applied, long generation, State state, long timeoutMillis)
+            implements AccountReply {
         static final int TYPE = 19;
+
+        /** Ordinals are sent. */
+        public enum State {
+            /** It has never run, or ended so long ago that funds has forgotten how. */
+            NONE,
+            RUNNING,
+            FIRED,
+            STOPPED
+        }
+
+        public boolean isRunning() {
+            return state == State.RUNNING;
+        }
+
+        static TimerState read(Decoder in) {
+            return new TimerState(in.varint(), in.flag(), in.varint(), in.code(State.values()), in.varint());
+        }
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).flag(wasRunning);
+            out.u8(TYPE).varint(callId).flag(applied).varint(generation).code(state).varint(timeoutMillis);
         }
     }
 }

@@ -57,16 +57,7 @@ public sealed interface Call
                         in.hasRemaining() ? in.i32() : 0);
             case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
-            case AccountCall.CancelAfter.TYPE ->
-                new AccountCall.CancelAfter(
-                        in.varint(),
-                        in.varint(),
-                        in.i64(),
-                        in.varint(),
-                        in.hasRemaining() ? in.i64() : 0,
-                        in.hasRemaining() ? in.i64() : 0,
-                        in.hasRemaining() && in.flag(),
-                        in.hasRemaining() ? in.varint() : 0);
+            case AccountCall.Timer.TYPE -> AccountCall.Timer.read(in);
             case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64(), in.i64());
             case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());

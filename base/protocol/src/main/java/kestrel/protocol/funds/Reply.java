@@ -52,7 +52,7 @@ public sealed interface Reply
                         in.varint(), in.count(), in.count(), ReportCursor.read(in), in.list(OpenOrder::read));
             case AccountReply.Fills.TYPE -> AccountReply.Fills.read(in);
             case AccountReply.FillsAllowed.TYPE -> AccountReply.FillsAllowed.read(in);
-            case AccountReply.TimerSet.TYPE -> new AccountReply.TimerSet(in.varint(), in.flag());
+            case AccountReply.TimerState.TYPE -> AccountReply.TimerState.read(in);
             case TapeReply.Opened.TYPE ->
                 new TapeReply.Opened(
                         in.varint(),

@@ -58,7 +58,7 @@ public final class AccountCalls {
             return;
         }
         switch (call) {
-            case AccountCall.CancelAfter timer -> outbox.reply(caller, timers.set(caller, throttle, timer));
+            case AccountCall.Timer timer -> outbox.reply(caller, timers.answer(caller, throttle, timer));
             case AccountCall.ReadFate read ->
                 reads.start(caller, call.callId(), null, new FateRead(state, barriers, waiters, read));
             case AccountCall.ReadOrders read ->
@@ -78,8 +78,15 @@ public final class AccountCalls {
         }
     }
 
+    /** See {@link DisconnectTimers#onQueued}. */
+    public void onQueued(Caller caller, Envelope sender, AccountCall.Timer renewal) {
+        if (sender.allows(Key.Access.TRADE, renewal.account())) {
+            timers.onQueued(caller, renewal);
+        }
+    }
+
     private @Nullable Reason obstacle(Envelope sender, Throttle throttle, AccountCall call) {
-        boolean timer = call instanceof AccountCall.CancelAfter;
+        boolean timer = call instanceof AccountCall.Timer;
         if (!sender.allows(timer ? Key.Access.TRADE : Key.Access.READ, call.account())) {
             return Reason.FORBIDDEN;
         }

@@ -6,10 +6,7 @@ import kestrel.funds.tables.Orders;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 
-/**
- * Takes every order off the books of a restored venue, since its owner may have cancelled it in what was lost. It also stops
- * the timers, which nobody could renew, and which would cancel the new history's orders.
- */
+/** Takes every order off the books of a restored venue, since its owner may have cancelled it in what was lost. */
 public final class BookClearer {
     private static final int REMOVALS_PER_BATCH = 8192;
 
@@ -27,7 +24,6 @@ public final class BookClearer {
 
     /** Fills one batch, and returns whether orders are left. */
     public boolean clearSome() {
-        state.timers.forEach(recorder::stopTimer);
         for (int left = REMOVALS_PER_BATCH; left > 0 && next < orders.slotLimit(); next++) {
             if (orders.inUse(next)
                     && orders.canRest(next)

@@ -1,10 +1,14 @@
 package kestrel.funds.calls;
 
+import static kestrel.funds.tables.CancelTimers.FIRED;
+import static kestrel.funds.tables.CancelTimers.FIRING;
+import static kestrel.funds.tables.CancelTimers.STOPPED;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.SequencedMap;
-import java.util.function.IntConsumer;
+import java.util.SequencedSet;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Recorder;
@@ -18,27 +22,30 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.funds.AccountCall;
-import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.AccountCall.Timer.Step;
+import kestrel.protocol.funds.AccountReply.TimerState;
+import kestrel.protocol.funds.AccountReply.TimerState.State;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.Deadlines;
 import kestrel.state.LeaderContext;
 import kestrel.state.Memory;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the timers that cancel an account's orders. The log holds which are running, and not their renewals, so a new
+ * Runs the timers that cancel an account's orders. The log holds each start, stop and firing, and no renewal, so a new
  * leader gives each its whole time again. A failover can therefore delay a timer, but neither loses nor hastens it.
  */
 public final class DisconnectTimers {
     public static final int MAX_TIMERS_OF_KEY = 4096;
 
-    static final int MAX_TIMERS = 1 << 18;
+    /** So many that have ended are remembered, to tell their owners how. */
+    public static final int MAX_ENDED = 1 << 16;
 
-    static final int FEW_TIMERS = 64;
-
+    private static final int MAX_TIMERS = 1 << 18;
+    private static final int FEW_TIMERS = 64;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** For clients to find a new leader. */
@@ -49,17 +56,17 @@ public final class DisconnectTimers {
     private final FundsState state;
     private final LeaderContext context;
     private final CancelTimers timers;
-    private final TimerAnswers answers;
-    private final TimerOrder order = new TimerOrder();
-    private final TimerCopies copies = new TimerCopies();
     private final Recorder recorder;
     private final Removals removals;
     private final RequestQueues queues;
     private final SessionRequests sessions;
     private final Waiters clock;
     private final Deadlines deadlines = new Deadlines(new Memory());
-    private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
-    /** By timer, who last set it in this term. */
+    /** Of those that have not ended. */
+    private final Long2LongCounterMap countsByKey = new Long2LongCounterMap(0);
+    /** Oldest first. */
+    private final SequencedSet<Integer> ended = new LinkedHashSet<>();
+    /** By timer, who last renewed it in this term. */
     private final Int2ObjectHashMap<Caller> renewers = new Int2ObjectHashMap<>();
 
     /** Due, and set aside for one turn while their accounts' orders are searched for or wait to be sent, or while a renewal may be held back. */
@@ -67,12 +74,9 @@ public final class DisconnectTimers {
 
     /**
      * Those whose last call has its reply in a batch that has yet to commit, with a stamp that only that batch and later ones
-     * exceed. A client renews only once it has the reply, so they do not run meanwhile.
+     * exceed. A client may renew only once it has the reply, so they do not run meanwhile.
      */
     private final SequencedMap<Integer, Long> unanswered = new LinkedHashMap<>();
-
-    /** Likewise, those whose start has yet to be told. */
-    private final SequencedMap<Integer, Long> untoldStarts = new LinkedHashMap<>();
 
     public DisconnectTimers(
             FundsState state,
@@ -90,87 +94,55 @@ public final class DisconnectTimers {
         this.queues = queues;
         this.clock = clock;
         this.context = context;
-        answers = new TimerAnswers(state, recorder, clock);
-        forEachTimer(timer -> {
-            count(countsByKey, timers.keyTag(timer), 1);
-            schedule(timer, FAILOVER_NANOS);
-        });
+        timers.forEach(this::upgrade);
+        timers.forEach(this::track);
+        restartAll();
     }
 
-    /** For a sender that may trade the account. No limit refuses a renewal or a stop. */
-    Reply set(Caller caller, Throttle throttle, AccountCall.CancelAfter call) {
-        if (sessions.isDisplaced(caller, call.session())) {
-            return new Reply.Failed(call.callId(), Reason.NOT_READY);
+    /** For a sender that may trade the account. No limit refuses a renewal, or the stop of a timer that runs. */
+    Reply answer(Caller caller, Throttle throttle, AccountCall.Timer call) {
+        int timer = timers.find(caller.keyTag(), call.name(), call.account());
+        Reason fault = fault(caller, call, timer);
+        if (fault != null) {
+            return new Reply.Failed(call.callId(), fault);
         }
-        long keyTag = caller.keyTag();
-        long millis = call.timeoutMillis();
-        if (millis != 0
-                && (millis < AccountCall.CancelAfter.MIN_MILLIS || millis > AccountCall.CancelAfter.MAX_MILLIS)) {
-            return new Reply.Failed(call.callId(), Reason.BAD_TIME);
-        }
-        int timer = timers.find(keyTag, call.name(), call.account());
-        if (timers.timeoutMillis(timer) == CancelTimers.FIRING) {
-            return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
-        }
-        boolean wasRunning = timer != NONE && !timers.isAnswer(timer);
-        boolean changes = millis != timers.timeoutMillis(timer);
-        if (call.onlyRenews() && !wasRunning) {
-            return new AccountReply.TimerSet(call.callId(), false);
-        }
-        long askedNanos = clock.now() - 1000L * Math.clamp(call.ageMicros(), 0, Integer.MAX_VALUE);
-        Boolean firstAnswer = copies.firstAnswerTo(keyTag, call, clock.now());
-        // A copy that would undo a later call fails, since its first answer would say that the timer is as it asks.
-        if (changes && (firstAnswer != null || order.isOvertaken(keyTag, call.name(), call.account(), askedNanos))) {
-            return new Reply.Failed(call.callId(), Reason.STALE);
-        }
-        if (changes && state.isPaused()) {
-            return new Reply.Failed(call.callId(), Reason.SHARD_RECOVERING);
-        }
-        Reason obstacle = changes && millis != 0 ? obstacle(keyTag, throttle, call, wasRunning) : null;
-        if (obstacle != null) {
-            return new Reply.Failed(call.callId(), obstacle);
-        }
-        if (call.token() != 0) {
-            order.note(keyTag, call.name(), call.account(), clock.now());
-        }
-        // Nobody can be renewing on the strength of a start that has not been told, so this may be a copy of that call.
-        boolean mayBeCopy = call.session() == 0
-                && !changes
-                && untoldStarts.containsKey(timer)
-                && untoldStarts.get(timer) >= context.committedStamp();
-        boolean answer = firstAnswer != null ? firstAnswer : answers.wasRunning(keyTag, call, wasRunning && !mayBeCopy);
-        if (changes && timer != NONE) {
-            stop(timer);
-        }
-        if (changes && millis != 0) {
-            timer = start(keyTag, call.name(), call.account(), millis);
-        }
-        if (wasRunning != (millis != 0)) {
-            answers.keep(keyTag, call, answer);
-        } else if (mayBeCopy && !state.isPaused()) {
-            answers.keepFollower(keyTag, call);
-        }
-        if (millis != 0) {
-            if (state.fences.setterOf(timer) != call.session() && !state.isPaused()) {
-                recorder.bindTimer(timer, call.session());
+        long generation = generationOf(timer, caller.keyTag());
+        if (call.step() != Step.RENEW && call.generation() == generation) {
+            Reason obstacle = obstacle(caller.keyTag(), throttle, call, timer);
+            if (obstacle != null) {
+                return new Reply.Failed(call.callId(), obstacle);
             }
-            deadlines.remove(timer, 0);
-            unanswered.putLast(timer, context.stampFloor());
-            renewers.put(timer, caller);
-            if (!wasRunning) {
-                untoldStarts.putLast(timer, context.stampFloor());
-            }
+            timer = change(timer, caller.keyTag(), call);
         }
-        if (firstAnswer == null) {
-            copies.onTaken(keyTag, call, answer, clock.now());
+        boolean applied = timer != NONE && isAsAsked(timer, call);
+        if (applied && timers.isRunning(timer)) {
+            renew(timer, caller);
         }
-        return new AccountReply.TimerSet(call.callId(), answer);
+        State now = stateOf(timer);
+        return new TimerState(
+                call.callId(),
+                applied,
+                generationOf(timer, caller.keyTag()),
+                now,
+                now == State.RUNNING ? timers.timeoutMillis(timer) : 0);
     }
 
-    /** Gives each timer its whole time again, since renewals may have gone to another partition. */
+    /** A renewal counts from when it joins a backlog. It is answered in its turn. */
+    void onQueued(Caller caller, AccountCall.Timer renewal) {
+        int timer = timers.find(caller.keyTag(), renewal.name(), renewal.account());
+        if (timer != NONE && fault(caller, renewal, timer) == null && isAsAsked(timer, renewal)) {
+            renew(timer, caller);
+        }
+    }
+
+    /** Gives each timer its whole time again, since renewals may have gone to another leader or partition. */
     public void restartAll() {
         unanswered.clear();
-        forEachTimer(timer -> schedule(timer, FAILOVER_NANOS));
+        timers.forEach(timer -> {
+            if (!ended.contains(timer)) {
+                schedule(timer, FAILOVER_NANOS);
+            }
+        });
     }
 
     /** Fires what is due, and returns whether there is more to do at once. */
@@ -178,28 +150,13 @@ public final class DisconnectTimers {
         while (!unanswered.isEmpty() && unanswered.firstEntry().getValue() < context.committedStamp()) {
             schedule(unanswered.pollFirstEntry().getKey(), 0);
         }
-        while (!untoldStarts.isEmpty() && untoldStarts.firstEntry().getValue() < context.committedStamp()) {
-            untoldStarts.pollFirstEntry();
-        }
-        answers.dropExpired(WORK_PER_TURN);
         for (int left = WORK_PER_TURN; left > 0 && deadlines.isDue(clock.now()); left--) {
             int timer = (int) deadlines.firstKeyA();
-            long account = timers.account(timer);
-            if (!state.owns(account)) {
+            if (!state.owns(timers.account(timer))) {
                 // It runs on in the partition that has the account now.
-                stop(timer);
-            } else if (!mayBeRenewed(timer) && removals.isReady(account, Request.ALL_PAIRS)) {
-                queues.refuseWaitingOrders(account);
-                int sent = removals.removeAll(account, Request.ALL_PAIRS, Removal.DISCONNECT);
-                left -= sent;
-                if (sent < Removals.MAX_AT_ONCE) {
-                    sessions.fence(timers.keyTag(timer), state.fences.setterOf(timer), account);
-                    order.note(timers.keyTag(timer), timers.name(timer), account, clock.now());
-                    copies.onFired(timers.keyTag(timer), timers.name(timer), account);
-                    stop(timer);
-                } else if (timers.timeoutMillis(timer) != CancelTimers.FIRING) {
-                    markFiring(timer);
-                }
+                forget(timer);
+            } else if (!mayBeRenewed(timer) && removals.isReady(timers.account(timer), Request.ALL_PAIRS)) {
+                left -= fire(timer);
             } else {
                 deadlines.remove(timer, 0);
                 searching.addInt(timer);
@@ -212,16 +169,105 @@ public final class DisconnectTimers {
         return more;
     }
 
-    private @Nullable Reason obstacle(long keyTag, Throttle throttle, AccountCall.CancelAfter call, boolean running) {
+    /** After a restore nobody could renew them, and they would cancel the new history's orders. */
+    public void forgetAll() {
+        timers.forEach(this::forget);
+    }
+
+    private @Nullable Reason fault(Caller caller, AccountCall.Timer call, int timer) {
+        if (sessions.isDisplaced(caller, call.session())) {
+            return Reason.NOT_READY;
+        }
+        long millis = call.timeoutMillis();
+        if (call.step() == Step.START
+                ? millis < AccountCall.Timer.MIN_MILLIS || millis > AccountCall.Timer.MAX_MILLIS
+                : millis != 0) {
+            return Reason.BAD_TIME;
+        }
+        // A firing that has begun is finished, by this leader or the next, before any call can touch the timer.
+        return timer != NONE && timers.timeoutMillis(timer) == FIRING ? Reason.RESULTS_PENDING : null;
+    }
+
+    private @Nullable Reason obstacle(long keyTag, Throttle throttle, AccountCall.Timer call, int timer) {
+        boolean running = stateOf(timer) == State.RUNNING;
+        if (state.isPaused()) {
+            return Reason.SHARD_RECOVERING;
+        }
+        if (call.step() == Step.STOP && running) {
+            return null;
+        }
         if (state.balances.findAccount(call.account()) == NONE) {
             return Reason.UNKNOWN_ACCOUNT;
         }
-        if (!running
-                && !(hasRoom(timers.size() - answers.size(), countsByKey.get(keyTag), MAX_TIMERS_OF_KEY)
-                        && answers.hasRoomFor(keyTag, call))) {
+        if (call.step() == Step.START && !running && !hasRoom(keyTag)) {
             return Reason.AT_CAPACITY;
         }
-        return throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
+        if (timer == NONE) {
+            return throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
+        }
+        // A session starts all its timers again at once, after a firing or a reconnect, and cannot trade until it has.
+        if (throttle.isInDebt(Throttle.Kind.CALL)) {
+            return Reason.RATE_LIMITED;
+        }
+        throttle.chargeRows(Throttle.Kind.CALL, 1);
+        return null;
+    }
+
+    /** The last sixteenth of the room is for keys that have few, so that several which have many cannot shut those out. */
+    private boolean hasRoom(long keyTag) {
+        int all = timers.size() - ended.size();
+        return all < MAX_TIMERS
+                && countsByKey.get(keyTag) < (all < MAX_TIMERS / 16 * 15 ? MAX_TIMERS_OF_KEY : FEW_TIMERS);
+    }
+
+    /** A stop takes a generation although nothing runs, so that a start which is still on its way comes too late. */
+    private int change(int found, long keyTag, AccountCall.Timer call) {
+        int timer = found;
+        if (timer == NONE) {
+            timer = recorder.startTimer(keyTag, call.name(), call.account(), STOPPED);
+        }
+        if (call.step() == Step.STOP) {
+            advance(timer, call.generation() + 1, STOPPED, 0);
+        } else {
+            // The timer could not stop that session's orders later.
+            sessions.fence(keyTag, timers.sessionDroppedFor(timer, call.session()), call.account());
+            advance(timer, call.generation() + 1, call.timeoutMillis(), call.session());
+        }
+        return timer;
+    }
+
+    /** True of a call's copies too, until the timer changes again. */
+    private boolean isAsAsked(int timer, AccountCall.Timer call) {
+        long steps = timers.generation(timer) - call.generation();
+        return switch (call.step()) {
+            case RENEW -> steps == 0 && timers.isRunning(timer);
+            case STOP -> steps == 1 && timers.timeoutMillis(timer) == STOPPED;
+            case START ->
+                steps == 1
+                        && timers.timeoutMillis(timer) == call.timeoutMillis()
+                        && (call.session() == 0 || timers.hasSession(timer, call.session()));
+        };
+    }
+
+    private void renew(int timer, Caller caller) {
+        deadlines.remove(timer, 0);
+        unanswered.putLast(timer, context.stampFloor());
+        renewers.put(timer, caller);
+    }
+
+    /** Returns how many removals it sent. */
+    private int fire(int timer) {
+        long account = timers.account(timer);
+        queues.refuseWaitingOrders(account);
+        int sent = removals.removeAll(account, Request.ALL_PAIRS, Removal.DISCONNECT);
+        if (sent < Removals.MAX_AT_ONCE) {
+            timers.sessions(timer).forEach(session -> sessions.fence(timers.keyTag(timer), session, account));
+            advance(timer, timers.generation(timer) + 1, FIRED, 0);
+        } else if (timers.isRunning(timer)) {
+            advance(timer, timers.generation(timer), FIRING, 0);
+            deadlines.set(timer, 0, clock.now());
+        }
+        return sent;
     }
 
     private boolean mayBeRenewed(int timer) {
@@ -234,52 +280,64 @@ public final class DisconnectTimers {
         deadlines.set(timer, 0, clock.now() + timers.timeoutMillis(timer) * NANOS_PER_MILLI + extraNanos);
     }
 
-    /** A firing that has begun is finished, by this leader or the next, before any call can touch the timer. */
-    private void markFiring(int timer) {
-        long keyTag = timers.keyTag(timer);
-        long name = timers.name(timer);
-        long account = timers.account(timer);
-        long setter = state.fences.setterOf(timer);
-        stop(timer);
-        int firing = start(keyTag, name, account, CancelTimers.FIRING);
-        recorder.bindTimer(firing, setter);
-        deadlines.set(firing, 0, clock.now());
+    private long generationOf(int timer, long keyTag) {
+        return timer == NONE ? timers.generationOfAbsent(keyTag) : timers.generation(timer);
     }
 
-    private void forEachTimer(IntConsumer action) {
-        timers.forEach(row -> {
-            if (!timers.isAnswer(row)) {
-                action.accept(row);
-            }
-        });
+    private State stateOf(int timer) {
+        if (timer == NONE) {
+            return State.NONE;
+        }
+        return timers.isRunning(timer)
+                ? State.RUNNING
+                : timers.timeoutMillis(timer) == STOPPED ? State.STOPPED : State.FIRED;
     }
 
-    private int start(long keyTag, long name, long account, long millis) {
-        count(countsByKey, keyTag, 1);
-        return recorder.startTimer(keyTag, name, account, millis);
-    }
-
-    private void stop(int row) {
-        if (timers.isAnswer(row)) {
-            answers.drop(row);
+    /** Gives a timer of an earlier release its first generation. That release's other rows held the answers to calls. */
+    private void upgrade(int row) {
+        if (timers.generation(row) != 0) {
             return;
         }
-        count(countsByKey, timers.keyTag(row), -1);
-        deadlines.remove(row, 0);
-        unanswered.remove(row);
-        untoldStarts.remove(row);
-        recorder.stopTimer(row);
-    }
-
-    /** The last sixteenth of the rows is for keys that have few, so that several which have many cannot shut those out. */
-    static boolean hasRoom(int rows, long rowsOfKey, int mostOfKey) {
-        return rows < MAX_TIMERS && rowsOfKey < (rows < MAX_TIMERS / 16 * 15 ? mostOfKey : FEW_TIMERS);
-    }
-
-    static void count(Long2LongHashMap counts, long keyTag, int change) {
-        long count = counts.remove(keyTag) + change;
-        if (count > 0) {
-            counts.put(keyTag, count);
+        if (isLive(row)) {
+            recorder.advanceTimer(row, 1, timers.timeoutMillis(row), state.fences.setterOf(row));
+        } else {
+            recorder.stopTimer(row);
         }
+    }
+
+    private void advance(int timer, long generation, long timeoutMillis, long session) {
+        untrack(timer);
+        recorder.advanceTimer(timer, generation, timeoutMillis, session);
+        track(timer);
+        if (ended.size() > MAX_ENDED) {
+            forget(ended.getFirst());
+        }
+    }
+
+    private void forget(int timer) {
+        untrack(timer);
+        recorder.stopTimer(timer);
+    }
+
+    private boolean isLive(int timer) {
+        return timers.isRunning(timer) || timers.timeoutMillis(timer) == FIRING;
+    }
+
+    private void track(int timer) {
+        if (isLive(timer)) {
+            countsByKey.incrementAndGet(timers.keyTag(timer));
+        } else {
+            ended.add(timer);
+        }
+    }
+
+    private void untrack(int timer) {
+        if (isLive(timer)) {
+            countsByKey.decrementAndGet(timers.keyTag(timer));
+        }
+        ended.remove(timer);
+        deadlines.remove(timer, 0);
+        unanswered.remove(timer);
+        renewers.remove(timer);
     }
 }

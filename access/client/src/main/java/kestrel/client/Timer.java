@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import kestrel.protocol.Reason;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountCall.Timer.Step;
 import kestrel.protocol.funds.AccountReply.TimerState;
@@ -59,6 +60,7 @@ final class Timer {
             if (renewed && !guards) {
                 // One that an earlier connection left must not fire while the start waits for the key's rate.
                 renewedMillis = millis;
+                wake();
             }
             TimerState before = known;
             return ask(Step.RENEW, 0, askedNanos)
@@ -72,6 +74,11 @@ final class Timer {
                         guards = renewedMillis != 0;
                         dueNanos = guards || millis == 0 ? 0 : askedNanos + UNUSED_NANOS;
                         return wasRunning;
+                    })
+                    .whenComplete((_, failure) -> {
+                        if (!guards && failure != null && !isPutOff(failure)) {
+                            renewedMillis = 0;
+                        }
                     });
         });
     }
@@ -156,6 +163,11 @@ final class Timer {
                 .thenCompose(after -> after.applied()
                         ? completedFuture(found.isRunning() && named == found.generation())
                         : change(after, millis, askedNanos).thenApply(unbroken -> unbroken && hasRunSince(found, after)));
+    }
+
+    private static boolean isPutOff(Throwable failure) {
+        return failure.getCause() instanceof ClientException cause
+                && (cause.timedOut() || cause.reason() == Reason.RATE_LIMITED);
     }
 
     /** Each firing and each stop takes a generation, so there was none between two that follow each other and both run. */

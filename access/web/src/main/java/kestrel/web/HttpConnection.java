@@ -60,7 +60,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     private @Nullable Directory knownDirectory;
     private long readingSinceNanos;
     private long changedNanos;
-    private long answeredNanos = NOT_STARTED;
     /** Of the request that is being read. */
     private int headerLines;
 
@@ -166,7 +165,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         }
         serving = null;
         changedNanos = shift.nanos();
-        answeredNanos = changedNanos;
         footprint.onWrite(response.content().readableBytes());
         if (closing) {
             stopListening();

@@ -5,21 +5,33 @@ import kestrel.client.ClientException;
 import kestrel.marketdata.MarketDataException;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
 
 /** Thrown by a handler to answer with an error. It has no stack trace, so that bad input is cheap to refuse. */
 public final class HttpError extends RuntimeException {
     private final int status;
     private final String code;
+    /** The latest, of a timer whose call has named another. */
+    final @Nullable Long generation;
 
     /** {@code code} is a fixed word for programs, and {@code message} a sentence for people. */
     public HttpError(int status, String code, String message) {
+        this(status, code, message, null);
+    }
+
+    private HttpError(int status, String code, String message, @Nullable Long generation) {
         super(message, null, false, false);
+        this.generation = generation;
         this.status = status;
         this.code = code;
     }
 
     public static HttpError malformed(String message) {
         return new HttpError(400, "malformed", message);
+    }
+
+    static HttpError ofTimer(String code, String message, long generation) {
+        return new HttpError(409, code, message, generation);
     }
 
     static HttpError badKey() {

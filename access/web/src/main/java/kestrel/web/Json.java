@@ -141,7 +141,8 @@ public final class Json {
     }
 
     Json error(HttpError error) {
-        return text("error", error.code()).text("message", String.valueOf(error.getMessage()));
+        text("error", error.code()).text("message", String.valueOf(error.getMessage()));
+        return error.generation == null ? this : number("generation", error.generation);
     }
 
     ByteBuf copy(ByteBufAllocator buffers) {

@@ -128,7 +128,9 @@ enum Change {
     /** Receipt of an order, the check of its name. Follows its acceptance. */
     NAME_NOTED(2),
     /** Key tag, date: the key has been given another step of receipts. */
-    RECEIPTS_COUNTED(2);
+    RECEIPTS_COUNTED(2),
+    /** Timer, its generation, its milliseconds or how it has ended, the id of a session that has started it or zero. */
+    TIMER_ADVANCED(4);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

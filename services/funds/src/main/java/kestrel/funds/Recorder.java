@@ -291,9 +291,9 @@ public final class Recorder {
         state.tapes.remove(tape);
     }
 
-    public void bindTimer(int timer, long sessionId) {
-        Change.TIMER_BOUND.start(body).varint(timer).varint(sessionId);
-        state.fences.bind(timer, sessionId);
+    public void advanceTimer(int timer, long generation, long timeoutMillis, long sessionId) {
+        Change.TIMER_ADVANCED.start(body).varint(timer).varint(generation).varint(timeoutMillis).varint(sessionId);
+        state.timers.advance(timer, generation, timeoutMillis, sessionId);
     }
 
     void raiseFence(int session, long account) {

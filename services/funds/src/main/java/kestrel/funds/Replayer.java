@@ -225,6 +225,7 @@ final class Replayer {
             case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());
             case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
+            case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
             case TIMER_BOUND -> state.fences.bind(count(), number());
             case FENCE_RAISED -> state.fences.raise(count(), number());
             case FENCE_LIFTED -> state.fences.lift(count());

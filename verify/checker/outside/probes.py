@@ -42,18 +42,20 @@ def racing_copies(venue):
 def timer(venue):
     order = venue.order(TIMED, "Q0")
     venue.expect("timers", order, ["accepted"])
-    fields, started = {"account": TIMED, "timeout_ms": 1500, "timer": "outside"}, now()
-    venue.decided("POST", "cancel-after", fields)
+    fields, started, status = {"account": TIMED, "timer": "outside", "generation": 0}, now(), 409
+    while status == 409:
+        status, answer = venue.decided("POST", "cancel-after", {**fields, "timeout_ms": 1500})
+        fields["generation"] = answer["generation"]
+        if status == 409 and not venue.decided("GET", "orders", {"account": TIMED})[1]["orders"]:
+            break  # It has fired before its start was answered.
     for _ in range(3):
         time.sleep(0.5)
         sent = now()
-        if not venue.decided("POST", "cancel-after", fields)[1]["was_running"]:
+        if venue.decided("POST", "renew-timer", fields)[0] != 200:
             break
-        # A resent renewal may find the timer that its own first copy started.
-        started = sent if now() - sent < 40_000 else started
+        started = sent
     venue.note("timer", order=order["client_order_id"], not_before=started + 1_500_000, timeout_ms=1500)
     venue.await_no_orders(TIMED, "timers")
-    venue.decided("POST", "cancel-after", {**fields, "timeout_ms": 0})
 
 
 def disconnect(venue):

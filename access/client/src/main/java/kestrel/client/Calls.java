@@ -300,7 +300,7 @@ final class Calls {
             makeRoom(nowNanos);
             due = Math.min(due, makeRoomNanos);
         }
-        return Math.min(due, sendUnsent(nowNanos, out));
+        return Math.min(due, sendUnsent(nowNanos, MAX_IN_FLIGHT, out));
     }
 
     /** Calls to a partition that is away time out early, if they keep those to another from being sent. */
@@ -327,17 +327,22 @@ final class Calls {
 
     /** For a caller that will keep the thread busy, and so delay the end of the turn. */
     void sendNow() {
-        sendUnsent(platform.nanos(), new Encoder());
+        sendUnsent(platform.nanos(), MAX_IN_FLIGHT, new Encoder());
         gateway.flush();
     }
 
+    /** Sends only the calls that may overtake requests. */
+    void sendUrgent(Encoder out) {
+        sendUnsent(platform.nanos(), 0, out);
+    }
+
     /** Returns when a refused call is next due. */
-    private long sendUnsent(long nowNanos, Encoder out) {
+    private long sendUnsent(long nowNanos, int mostInFlight, Encoder out) {
         long due = Agent.IDLE;
         Iterator<Open> waiting = unsent.values().iterator();
         while (gateway.isConnected() && waiting.hasNext()) {
             Open call = waiting.next();
-            if (!call.isUrgent() && open.size() - unsent.size() >= MAX_IN_FLIGHT) {
+            if (!call.isUrgent() && open.size() - unsent.size() >= mostInFlight) {
                 break;
             }
             if (call.deadlineNanos <= nowNanos) {

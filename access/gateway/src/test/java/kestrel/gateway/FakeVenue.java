@@ -88,7 +88,7 @@ final class FakeVenue {
 
     long lastAllowedAccount = Long.MAX_VALUE;
 
-    final List<AccountCall.CancelAfter> timerCalls = new ArrayList<>();
+    final List<AccountCall.Timer> timerCalls = new ArrayList<>();
 
     private final Map<SessionId, Session> sessions = new HashMap<>();
     private final Map<Integer, ArrayDeque<Request>> bids = new HashMap<>();
@@ -182,9 +182,15 @@ final class FakeVenue {
                 read.account() > lastAllowedAccount
                         ? new Reply.Failed(read.callId(), Reason.FORBIDDEN)
                         : new AccountReply.FateOf(read.callId(), Fate.UNKNOWN);
-            case AccountCall.CancelAfter timer -> {
+            case AccountCall.Timer timer -> {
                 timerCalls.add(timer);
-                yield new AccountReply.TimerSet(timer.callId(), true);
+                boolean starts = timer.step() == AccountCall.Timer.Step.START;
+                yield new AccountReply.TimerState(
+                        timer.callId(),
+                        starts || timer.generation() > 0,
+                        timer.generation() + (starts ? 1 : 0),
+                        starts || timer.generation() > 0 ? AccountReply.TimerState.State.RUNNING : AccountReply.TimerState.State.NONE,
+                        AccountCall.Timer.MAX_MILLIS);
             }
             case Call.ReadPlaces(long id) -> new Reply.Places(id, stamp, places());
             case Call.ReadProgress(long id) ->

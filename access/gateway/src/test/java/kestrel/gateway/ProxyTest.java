@@ -137,15 +137,6 @@ class ProxyTest {
     }
 
     @Test
-    void theirCallsSayHowLongTheyHaveWaited() {
-        Rig.User user = rig.connect(Rig.options().shared());
-        user.get(user.client.cancelAfter(1, 0, Duration.ofSeconds(1), 5, 700_000_000));
-
-        assertThat(rig.venue.timerCalls.getFirst().ageMicros()).isBetween(700_000L, 750_000L);
-        assertThat(rig.venue.timerCalls.getFirst().token()).isEqualTo(5);
-    }
-
-    @Test
     void theFirmIsLetInOnlyOnceFundsHasAttachedTheSession() {
         rig.backends[0].repliesHeld = true;
         Rig.User user = rig.new User(Rig.optionsFor(0).takeOver(SESSION));

@@ -23,6 +23,7 @@ import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountCall.Timer.Step;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Envelope;
@@ -142,8 +143,8 @@ class HostileClientTest {
                             new AccountCall.ReadFate(1, account, number(lastId + 1)),
                             new AccountCall.ReadOrders(1, account, (int) number(3)),
                             new AccountCall.ReadFills(1, account, (int) number(9), FillsMark.NEWEST),
-                            new AccountCall.CancelAfter(
-                                    1, account, number(2), 100 * number(9), client.session, number(3)),
+                            new AccountCall.Timer(Step.START, 1, account, number(2), number(9), 100 * number(9), client.session),
+new AccountCall.Timer(random.nextBoolean() ? Step.RENEW : Step.STOP, 1, account, number(2), number(9), 0, 0),
                             new Call.LiftFence(client.session, client.epoch, number(3)),
                             new Call.CancelKeyOrders(1, key.id()),
                             new TapeCall.Open(1, number(2), number(2), number(2), 0),

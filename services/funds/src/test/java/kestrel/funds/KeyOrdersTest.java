@@ -68,7 +68,7 @@ class KeyOrdersTest extends Story {
 
     @Test
     void anOrderInFlightWhenItsTimerFiresIsRefusedOnAnyLeaderUntilItsClientHasHeard() {
-        client.ask(new AccountCall.CancelAfter(1, ANN, 0, 100, client.session));
+        client.ask(startTimer(ANN, 0, 100, client.session));
         passMillis(150);
         assertThat(client.replies).containsExactly(new Reply.Fenced(client.epoch, 1));
         assertThat(answers(buy(1, BTC_USD, 1, 1), sell(2, BTC_USD, 9, 1), cancel(3, BTC_USD, 9)))
@@ -86,8 +86,8 @@ class KeyOrdersTest extends Story {
 
     @Test
     void hearingOfOneFiringDoesNotLiftTheFenceOfTheNext() {
-        client.ask(new AccountCall.CancelAfter(1, ANN, 0, 100, client.session));
-        client.ask(new AccountCall.CancelAfter(1, BOB, 0, 200, client.session));
+        client.ask(startTimer(ANN, 0, 100, client.session));
+        client.ask(startTimer(BOB, 0, 200, client.session));
         passMillis(300);
         client.call(new Call.LiftFence(client.session, client.epoch, 1));
 

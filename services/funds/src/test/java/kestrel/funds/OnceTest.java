@@ -177,7 +177,7 @@ class OnceTest extends Story {
                 new AccountCall.ReadFate(1, ANN, 1),
                 new AccountCall.ReadOrders(1, ANN, BTC_USD),
                 new AccountCall.ReadFills(1, ANN, 1, FillsMark.NEWEST),
-                new AccountCall.CancelAfter(1, ANN, 0, 100))) {
+                startTimer(ANN, 0, 100, 0))) {
             assertThat(bob.ask(call)).isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
         }
     }

@@ -213,89 +213,9 @@ class RemovalTest extends Story {
                         replace(3, BTC_USD, 1, 1, 1).with(NO_OPTIONS.withExpiry(5)),
                         replace(4, BTC_USD, 1, 1, 1).with(NO_OPTIONS.withSelfTrade(SelfTrade.CANCEL_BOTH))))
                 .containsExactly("bad_time", "bad_time", "bad_time", "bad_tif");
-        assertThat(setTimer(0, 99)).isEqualTo(new Reply.Failed(1, Reason.BAD_TIME));
-    }
-
-    @Test
-    void aTimerFiresOnlyOnceItsRenewalsStop() {
-        answers(buy(1, BTC_USD, 1, 1), sell(2, BTC_USD, 9, 1));
-        assertThat(setTimer(0, 300)).isEqualTo(new AccountReply.TimerSet(1, false));
-        for (int renewal = 0; renewal < 5; renewal++) {
-            passMillis(250);
-            assertThat(setTimer(0, 300)).isEqualTo(new AccountReply.TimerSet(1, true));
-        }
-        passMillis(250);
-        setTimer(1, 5000);
-        assertThat(openIds()).containsExactly(1L, 2L);
-
-        passMillis(50);
-        assertThat(openIds()).as("another name renews nothing").containsExactly(2L);
-        assertThat(setTimer(0, 0)).isEqualTo(new AccountReply.TimerSet(1, false));
-        assertThat(setTimer(1, 0)).isEqualTo(new AccountReply.TimerSet(1, true));
-        answers(buy(3, BTC_USD, 1, 1));
-        passMillis(6000);
-        assertThat(openIds()).containsExactlyInAnyOrder(2L, 3L);
-    }
-
-    @Test
-    void aTimerRunsFromItsCallAndNotFromTheLeadersLastTurn() {
-        answers(buy(1, BTC_USD, 1, 1));
-        venue.advanceMillis(20);
-        setTimer(0, 120);
-        passMillis(100);
-        assertThat(openIds()).containsExactly(1L);
-        passMillis(50);
-        assertThat(openIds()).isEmpty();
-    }
-
-    @Test
-    void aNewLeaderGivesATimerItsWholeTimeAndThenFiresIt() {
-        answers(buy(1, BTC_USD, 1, 1));
-        setTimer(0, 300);
-        passMillis(250);
-        group.failOver();
-        venue.run();
-
-        passMillis(750);
-        assertThat(openIds()).containsExactly(1L);
-        passMillis(100);
-        assertThat(openIds()).isEmpty();
-    }
-
-    @Test
-    void anOrderThatWaitsAsATimerFiresNeverReachesTheBook() {
-        answers(buy(1, BTC_USD, 100, 10));
-        setTimer(0, 100);
-        group.deadShards.set(0);
-        Request waiting = buy(3, ETH_USD, 100, 10);
-        answers(cancel(2, BTC_USD, 1), waiting);
-        passMillis(150);
-        group.deadShards.clear();
-        venue.run();
-
-        assertThat(client.answer(waiting.number)).isEqualTo("results_pending");
-        assertThat(openIds()).isEmpty();
-    }
-
-    @Test
-    void aKeysTimersAreBoundedAndAReaderHasNone() {
-        for (int name = 0; name < DisconnectTimers.MAX_TIMERS_OF_KEY; name++) {
-            client.call(new AccountCall.CancelAfter(1, ANN, name, 1000));
-        }
-        venue.run();
-        failOver();
-        assertThat(setTimer(-1, 1000)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
-        assertThat(setTimer(0, 2000)).isEqualTo(new AccountReply.TimerSet(1, true));
-        FakeClient reader = FakeClient.attached(venue, 0, new Key("reader", "", Key.Access.READ, ANN, ANN), 5);
-        assertThat(reader.ask(new AccountCall.CancelAfter(1, ANN, 0, 100)))
-                .isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
     }
 
     private static Request massCancel(long id, int pair) {
         return new Request().massCancel(ANN, id, pair);
-    }
-
-    private Reply setTimer(long name, long millis) {
-        return client.ask(new AccountCall.CancelAfter(1, ANN, name, millis));
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
@@ -44,6 +45,11 @@ abstract class Story {
 
     static Request replace(long id, int pair, long target, long price, long quantity) {
         return new Request().replace(ANN, id, pair, target, price, quantity);
+    }
+
+    /** Of the account's timer named zero. */
+    static Call startTimer(long account, long follows, long millis, long session) {
+        return new AccountCall.Timer(AccountCall.Timer.Step.START, 1, account, 0, follows, millis, session);
     }
 
     /** Sends the requests without waiting, runs the venue, and returns their answers. */

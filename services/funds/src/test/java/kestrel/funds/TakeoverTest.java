@@ -8,6 +8,8 @@ import java.util.List;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.AccountCall.Timer.Step;
+import kestrel.protocol.funds.AccountReply.TimerState.State;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
@@ -38,8 +40,8 @@ class TakeoverTest extends Story {
         takeOver();
         passMillis(100);
 
-        assertThat(client.ask(timer(200))).isEqualTo(NOT_READY);
-        assertThat(client.ask(timer(0))).isEqualTo(NOT_READY);
+        assertThat(client.ask(call(Step.RENEW, client.session))).isEqualTo(NOT_READY);
+        assertThat(client.ask(call(Step.STOP, client.session))).isEqualTo(NOT_READY);
         passMillis(150);
         assertThat(openIds()).isEmpty();
     }
@@ -78,13 +80,16 @@ class TakeoverTest extends Story {
         FakeClient later = takeOver();
         later.send(buy(1, BTC_USD, 1, 1));
         passMillis(1000);
-        assertThat(later.ask(new AccountCall.CancelAfter(1, ANN, 0, 0, 0)))
-                .isEqualTo(new AccountReply.TimerSet(1, false));
+        assertThat(later.ask(call(Step.RENEW, 0))).isEqualTo(new AccountReply.TimerState(1, false, 1, State.NONE, 0));
         assertThat(((Reply.Orders) later.ask(new Call.ListOrders(1, 0))).rows()).hasSize(1);
     }
 
     private Call timer(long millis) {
-        return new AccountCall.CancelAfter(1, ANN, 0, millis, client.session);
+        return startTimer(ANN, 0, millis, client.session);
+    }
+
+    private static Call call(Step step, long session) {
+        return new AccountCall.Timer(step, 1, ANN, 0, 1, 0, session);
     }
 
     private Call withdrawal() {

@@ -55,7 +55,9 @@ class AccessTest {
                 "POST /v1/replaces",
                 "account=@&client_order_id=#&pair=BTC-USD&target_client_order_id=1&price=2&quantity=1"),
         MASS_CANCEL(Need.TRADE, "POST /v1/mass-cancels", "account=@&client_order_id=#"),
-        CANCEL_AFTER(Need.TRADE, "POST /v1/cancel-after", "account=@&timeout_ms=3600000"),
+        CANCEL_AFTER(Need.TRADE, "POST /v1/cancel-after", "account=@&timeout_ms=3600000&generation=0&timer=t#"),
+        RENEW_TIMER(Need.TRADE, "POST /v1/renew-timer", "account=@&generation=1&timer=t#"),
+        STOP_TIMER(Need.TRADE, "POST /v1/stop-timer", "account=@&generation=0&timer=t#"),
         CANCEL_ON_DISCONNECT(Need.TRADE, "", "account=@&timeout_ms=3600000"),
         DEPOSIT(Need.TRANSFER, "POST /v1/deposits", "reference=r#&account=@&asset=USD&amount=1"),
         WITHDRAW(Need.TRANSFER, "POST /v1/withdrawals", "reference=r#&account=@&asset=USD&amount=1"),
@@ -232,13 +234,13 @@ class AccessTest {
     }
 
     private static Verdict verdict(int status) {
-        assertThat(status).isIn(101, 200, 401, 403);
+        assertThat(status).isIn(101, 200, 401, 403, 409);
         return status == 401 ? Verdict.NO_ENTRY : status == 403 ? Verdict.FORBIDDEN : Verdict.ALLOWED;
     }
 
     private static Verdict verdict(String error) {
-        assertThat(error).isIn("", "bad_key", "forbidden");
-        return error.isEmpty() ? Verdict.ALLOWED : error.equals("bad_key") ? Verdict.NO_ENTRY : Verdict.FORBIDDEN;
+        assertThat(error).isIn("", "no_timer", "bad_key", "forbidden");
+        return error.isEmpty() || error.equals("no_timer") ? Verdict.ALLOWED : error.equals("bad_key") ? Verdict.NO_ENTRY : Verdict.FORBIDDEN;
     }
 
     private final class Http implements Way {
@@ -375,7 +377,8 @@ class AccessTest {
 
         private void call(Op op, BlockingClient client) {
             switch (op) {
-                case CANCEL_AFTER -> client.cancelAfter(account, 1, Duration.ofHours(1));
+                case CANCEL_AFTER, RENEW_TIMER -> client.cancelAfter(account, 1, Duration.ofHours(1));
+case STOP_TIMER -> client.cancelAfter(account, 1, Duration.ZERO);
                 case CANCEL_ON_DISCONNECT -> client.cancelOnDisconnect(account, 1, Duration.ofHours(1));
                 case STATUS -> client.fate(account, 1);
                 case ORDERS -> client.openOrders(account, Request.ALL_PAIRS);

@@ -232,7 +232,7 @@ class WebTradingTest {
     void anOrderFromAClientThatHasNotHeardOfItsTimersFiringIsRefusedAndSoIsItsResend() throws InterruptedException {
         Socket deaf = web.stream("session=deaf&accounts=none");
         post(maker, 1, "sell", "10", "1", pair, "").is(200, "{}");
-        deaf.sendAndTurnDeaf("{'op':'cancel_after','account':" + maker + ",'timeout_ms':2000}");
+        deaf.sendAndTurnDeaf("{'op':'cancel_after','account':" + maker + ",'timeout_ms':2000,'generation':0}");
         TestVenue.await(() -> Jsons.has(status(maker, 1).body(), Jsons.parse(Jsons.quote("{'state':'done'}"))));
         deaf.send(op("new", order(maker, 2, "sell", "10", "1", pair, "")));
         deaf.listenAgain();
@@ -263,13 +263,16 @@ class WebTradingTest {
         stream.awaitReport("{'event':'done','client_order_id':4,'reason':'applied','cancelled':1}");
 
         post(maker, 5, "sell", "10", "1", pair, "").is(200, "{}");
-        String start = "{'account':" + maker + ",'timer':'long','timeout_ms':3600000,'reference':'";
-        web.post("/v1/cancel-after", start + "a'}").is(200, "{'was_running':false}");
-        web.post("/v1/cancel-after", start + "a'}").is(200, "{'was_running':false}");
-        web.post("/v1/cancel-after", start + "b'}").is(200, "{'was_running':true}");
-        web.post("/v1/cancel-after", "{'account':" + maker + ",'timeout_ms':100}")
-                .is(200, "{'was_running':false}");
+        String timer = "{'account':" + maker + ",'timer':'mine','generation':";
+        web.post("/v1/renew-timer", timer + "0}").is(409, "{'error':'no_timer','generation':0}");
+        web.post("/v1/cancel-after", timer + "0,'timeout_ms':3600000}").is(200, "{'generation':1}");
+        other.post("/v1/cancel-after", timer + "0,'timeout_ms':3600000}").is(200, "{'generation':1}");
+        web.post("/v1/renew-timer", timer + "1}").is(200, "{'generation':1}");
+        web.post("/v1/stop-timer", timer + "0}").is(409, "{'error':'superseded','generation':1}");
+        web.post("/v1/cancel-after", timer + "1,'timeout_ms':100}").is(200, "{'generation':2}");
         stream.awaitReport("{'event':'done','client_order_id':5,'removal':'disconnect'}");
+        web.post("/v1/renew-timer", timer + "2}").is(409, "{'error':'fired','generation':3}");
+        web.post("/v1/stop-timer", timer + "3}").is(200, "{'generation':4}");
 
         long soon = (System.currentTimeMillis() + 3000) * 1000;
         post(maker, 6, "sell", "10", "1", pair, ",'expires_at':" + soon).is(200, "{}");
@@ -303,7 +306,7 @@ class WebTradingTest {
         Socket doomed = other.stream("accounts=none&session=quotes");
         post(maker, 1, "sell", "10", "1", pair, "").is(200, "{}");
         doomed.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':2000}");
-        assertHas(doomed.next("reply"), "{'was_running':false}");
+        assertHas(doomed.next("reply"), "{'op':'cancel_on_disconnect'}");
         Socket watcher = web.stream("accounts=" + maker);
         venue.cluster().processes().kill(List.of("gateway-1"));
         try {

@@ -307,7 +307,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
 
     @Override
     public int reply(Operation operation, Fields fields, Calls.Body body) {
-        if (operation == Operation.CANCEL_ON_DISCONNECT || operation == Operation.CANCEL_AFTER) {
+        if (operation.changesTimer()) {
             proxy.onHeard(socket.limitSilence(proxy.shortestTimeoutNanos()));
         }
         sendReports();

@@ -226,7 +226,7 @@ class DisconnectTimersTest extends Story {
 
     @Test
     void theRateHoldsUpNewTimersAndNeitherRenewalsNorAStopNorAFewRestarts() {
-        Key key = new Key("slow", "", Key.Access.TRADE, ANN, ANN).with(new Allowance(2, 0));
+        Key key = new Key("slow", "", Key.Access.TRADE, ANN, ANN, new Allowance(2, 0), false);
         FakeClient slow = FakeClient.attached(venue, 0, key, 1);
         slow.ask(named(Step.START, 0, 0, 5000));
         for (long follows = 1; follows <= 30; follows++) {

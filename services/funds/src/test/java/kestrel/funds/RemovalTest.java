@@ -113,7 +113,7 @@ class RemovalTest extends Story {
         assertThat(client.ask(new AccountCall.ReadOrders(1, ANN, BTC_USD)))
                 .isEqualTo(new Reply.Failed(1, Reason.TOO_MANY_ORDERS));
 
-        setTimer(0, 100);
+        client.ask(startTimer(ANN, 0, 100, 0));
         passMillis(150);
         assertThat(openIds()).isEmpty();
     }

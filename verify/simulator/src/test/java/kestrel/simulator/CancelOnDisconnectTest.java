@@ -1,0 +1,182 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import kestrel.client.Client;
+import kestrel.client.ClientOptions;
+import kestrel.client.Event;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
+import kestrel.simworld.Host;
+import org.junit.jupiter.api.Test;
+
+/** An order is accepted under cancel on disconnect only while its timer runs, and a timer fires only for a silent client. */
+class CancelOnDisconnectTest extends FixScene {
+    private static final Duration GRACE = Duration.ofMillis(500);
+
+    private final ScriptedFirm firm = limited(firm("GUARDED"), 1);
+    private final Program program = new Program("program");
+
+    @Test
+    void aFixOrderIsRefusedWhileTheRateKeepsItsFiredTimerFromStarting() {
+        firm.logOn(0, "|9001=500").send(buy("first", 1, 1, 10)).expect("150=0");
+        program.useUpCalls();
+        gateway(0).host.pause(Duration.ofMillis(1500));
+        run(2000);
+        firm.skipToLast();
+        firm.send(buy("second", 1, 1, 10)).expect("150=8|58=timer_fired retry=Y");
+
+        run(20_000);
+        firm.skipToLast();
+        firm.send(buy("third", 1, 1, 10)).expect("150=0");
+        firm.hangUp();
+        run(2000);
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    @Test
+    void soIsAProgramsOrderThoughItsCancelGoesThrough() {
+        program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        program.send(order(2, 1));
+        program.useUpCalls();
+        program.host.pause(Duration.ofMillis(1500));
+        run(2000);
+
+        assertThat(program.send(order(1, 2))).isEqualTo("timer_fired");
+        assertThat(program.send(new Request().cancel(2, 3, 0, 1))).isEmpty();
+        run(20_000);
+        assertThat(program.send(order(1, 4))).isEmpty();
+        program.host.kill();
+        run(2000);
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    @Test
+    void noOrderOvertakesTheFirstStartOfItsTimer() {
+        program.useUpCalls();
+        var _ = program.ask(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        List<Boolean> taken = new ArrayList<>();
+        program.host.post(() -> taken.add(program.client.offer(order(1, 1), 0)));
+        run(1000);
+
+        assertThat(taken).containsExactly(false);
+    }
+
+    @Test
+    void aTimerIsRenewedWhileItsChangeWaitsForTheRate() {
+        program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        program.send(order(1, 1));
+        program.useUpCalls();
+
+        assertThat(program.get(client -> client.cancelOnDisconnect(1, 0, Duration.ofSeconds(30))))
+                .isTrue();
+        assertThat(labelsOf(1)).hasSize(1);
+    }
+
+    @Test
+    void soIsTheOneThatAnEarlierConnectionLeft() {
+        firm.logOn(0, "|9001=1000").send(buy("quote", 1, 1, 10)).expect("150=0");
+        program.useUpCalls();
+        firm.logOn(1, "|9001=2000");
+        run(20_000);
+
+        assertThat(labelsOf(1)).containsExactly("quote");
+    }
+
+    @Test
+    void renewalsDoNotWaitForTheirAnswers() {
+        program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        program.send(order(1, 1));
+        world.network().cut(gateway(1).host, program.host);
+        run(1000);
+        var _ = program.ask(client -> client.cancelOnDisconnect(1, 0, GRACE.multipliedBy(2)));
+        run(2000);
+        world.network().healAll();
+        run(1000);
+
+        assertThat(labelsOf(1)).hasSize(1);
+    }
+
+    @Test
+    void aRenewalTellsOfAFiringThoughAnotherProgramHasStartedTheTimerSince() {
+        Program other = new Program("other");
+        assertThat(program.get(client -> client.cancelAfter(1, 0, GRACE))).isFalse();
+        assertThat(program.get(client -> client.cancelAfter(1, 0, GRACE))).isTrue();
+        run(1000);
+        assertThat(other.get(client -> client.cancelAfter(1, 0, GRACE))).isFalse();
+
+        assertThat(program.get(client -> client.cancelAfter(1, 0, GRACE))).isFalse();
+        assertThat(program.get(client -> client.cancelAfter(1, 0, Duration.ZERO))).isTrue();
+        assertThat(program.get(client -> client.cancelAfter(1, 0, Duration.ZERO))).isFalse();
+    }
+
+    @Test
+    void aTimerThatTwoProgramsShareRunsUntilBothAreGone() {
+        Program other = new Program("other");
+        program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        other.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        program.send(order(1, 1));
+        run(1000);
+        other.host.kill();
+        run(2000);
+        assertThat(labelsOf(1)).hasSize(1);
+
+        program.host.kill();
+        run(1000);
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    private static Request order(long account, long id) {
+        return new Request().limit(account, id, 0, Side.BUY, TimeInForce.GTC, 10, 1);
+    }
+
+    /** A user of the Java client with the firm's key, on the second gateway alone. */
+    private final class Program {
+        final Host host;
+        final Client client;
+        private final List<String> answers = new ArrayList<>();
+
+        Program(String name) {
+            ClientOptions options = new ClientOptions(
+                            List.of(Objects.requireNonNull(gateway(1).process.clientAddress())), "slow", Blueprint.SECRET)
+                    .accounts(Accounts.none());
+            host = world.host(name);
+            client = host.start(platform ->
+                    new Client(platform, options, report -> answers.add(report.event == Event.ACCEPTED ? "" : report.reasonText())));
+            await(client::isReady);
+        }
+
+        /** For about 15 seconds. */
+        void useUpCalls() {
+            get(asked -> asked.fills(1, 1000));
+        }
+
+        /** Returns why it was not accepted, if it was not. */
+        String send(Request request) {
+            answers.clear();
+            host.post(() -> assertThat(client.offer(request, 0)).isTrue());
+            await(() -> !answers.isEmpty());
+            return answers.getFirst();
+        }
+
+        <T> CompletableFuture<T> ask(Function<Client, CompletableFuture<T>> question) {
+            CompletableFuture<Client> turn = new CompletableFuture<>();
+            host.post(() -> turn.complete(client));
+            return turn.thenCompose(question);
+        }
+
+        <T> T get(Function<Client, CompletableFuture<T>> question) {
+            CompletableFuture<T> answer = ask(question);
+            await(answer::isDone);
+            return answer.join();
+        }
+    }
+}

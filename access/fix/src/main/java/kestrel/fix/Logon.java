@@ -56,8 +56,8 @@ record Logon(
         long graceMillis = message.has(Kestrel.CANCEL_ON_DISCONNECT)
                 ? message.number(
                         Kestrel.CANCEL_ON_DISCONNECT,
-                        AccountCall.CancelAfter.MIN_MILLIS,
-                        AccountCall.CancelAfter.MAX_MILLIS)
+                        AccountCall.Timer.MIN_MILLIS,
+                        AccountCall.Timer.MAX_MILLIS)
                 : 0;
         Logon logon = new Logon(
                 login,

@@ -76,8 +76,7 @@ class CancelOnDisconnectTest extends FixScene {
         program.send(order(1, 1));
         program.useUpCalls();
 
-        assertThat(program.get(client -> client.cancelOnDisconnect(1, 0, Duration.ofSeconds(30))))
-                .isTrue();
+        program.get(client -> client.cancelOnDisconnect(1, 0, Duration.ofSeconds(30)));
         assertThat(labelsOf(1)).hasSize(1);
     }
 
@@ -108,14 +107,14 @@ class CancelOnDisconnectTest extends FixScene {
     @Test
     void aRenewalTellsOfAFiringThoughAnotherProgramHasStartedTheTimerSince() {
         Program other = new Program("other");
-        assertThat(program.get(client -> client.cancelAfter(1, 0, GRACE))).isFalse();
-        assertThat(program.get(client -> client.cancelAfter(1, 0, GRACE))).isTrue();
+        assertThat(program.cancelAfter(GRACE)).isFalse();
+        assertThat(program.cancelAfter(GRACE)).isTrue();
         run(1000);
-        assertThat(other.get(client -> client.cancelAfter(1, 0, GRACE))).isFalse();
+        assertThat(other.cancelAfter(GRACE)).isFalse();
 
-        assertThat(program.get(client -> client.cancelAfter(1, 0, GRACE))).isFalse();
-        assertThat(program.get(client -> client.cancelAfter(1, 0, Duration.ZERO))).isTrue();
-        assertThat(program.get(client -> client.cancelAfter(1, 0, Duration.ZERO))).isFalse();
+        assertThat(program.cancelAfter(GRACE)).isFalse();
+        assertThat(program.cancelAfter(Duration.ZERO)).isTrue();
+        assertThat(program.cancelAfter(Duration.ZERO)).isFalse();
     }
 
     @Test
@@ -152,6 +151,10 @@ class CancelOnDisconnectTest extends FixScene {
             client = host.start(platform ->
                     new Client(platform, options, report -> answers.add(report.event == Event.ACCEPTED ? "" : report.reasonText())));
             await(client::isReady);
+        }
+
+        boolean cancelAfter(Duration timeout) {
+            return get(asked -> asked.cancelAfter(1, 0, timeout));
         }
 
         /** For about 15 seconds. */

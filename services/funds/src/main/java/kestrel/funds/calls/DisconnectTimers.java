@@ -130,8 +130,11 @@ public final class DisconnectTimers {
     /** A renewal counts from when it joins a backlog. It is answered in its turn. */
     void onQueued(Caller caller, AccountCall.Timer renewal) {
         int timer = timers.find(caller.keyTag(), renewal.name(), renewal.account());
-        if (timer != NONE && fault(caller, renewal, timer) == null && isAsAsked(timer, renewal)) {
-            renew(timer, caller);
+        if (timer != NONE
+                && fault(caller, renewal, timer) == null
+                && isAsAsked(timer, renewal)
+                && !unanswered.containsKey(timer)) {
+            schedule(timer, 0);
         }
     }
 

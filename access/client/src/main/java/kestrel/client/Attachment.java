@@ -212,7 +212,8 @@ final class Attachment {
 
     /** Later requests wait behind a fence that is about to be lifted. */
     void sendRequests(Dialer gateway, Encoder out) {
-        sendBefore(fence == null ? window.nextNumber() : Math.min(window.nextNumber(), fence.liftBefore()), gateway, out);
+        sendBefore(
+                fence == null ? window.nextNumber() : Math.min(window.nextNumber(), fence.liftBefore()), gateway, out);
     }
 
     /** Funds lets orders through once the fence is lifted, so that waits until the timers which guard them run again. */

@@ -261,7 +261,9 @@ final class Calls {
             // And this, until another timer ends.
             remove(call).completeExceptionally(new ClientException(reason, "there is no room for another timer"));
         } else if (reason == Reason.RATE_LIMITED && !call.waitsForRate) {
-            remove(call).completeExceptionally(new ClientException(reason, "the key's rate allows no start of a timer now"));
+            remove(call)
+                    .completeExceptionally(
+                            new ClientException(reason, "the key's rate allows no start of a timer now"));
         } else if (reason == Reason.RESULTS_PENDING
                 && refusesStuckReads
                 && call.readsAccount()

@@ -130,8 +130,12 @@ final class Timer {
         if (nowNanos < dueNanos) {
             return dueNanos;
         }
-        long millis = known != null && known.isRunning() ? Math.min(renewedMillis, known.timeoutMillis()) : renewedMillis;
-        dueNanos = nowNanos + Math.clamp(millis, AccountCall.Timer.MIN_MILLIS, AccountCall.Timer.MAX_MILLIS) * NANOS_PER_MILLI / RENEWALS_PER_TIMEOUT;
+        long millis =
+                known != null && known.isRunning() ? Math.min(renewedMillis, known.timeoutMillis()) : renewedMillis;
+        dueNanos = nowNanos
+                + Math.clamp(millis, AccountCall.Timer.MIN_MILLIS, AccountCall.Timer.MAX_MILLIS)
+                        * NANOS_PER_MILLI
+                        / RENEWALS_PER_TIMEOUT;
         if (start != null) {
             // It may have acted, and then only its copies renew the generation that it made.
             owner.sendAgain(start);
@@ -162,7 +166,8 @@ final class Timer {
         return (millis == 0 ? ask(Step.STOP, 0, askedNanos).answer() : start(millis, owner.waitsForRate(), askedNanos))
                 .thenCompose(after -> after.applied()
                         ? completedFuture(found.isRunning() && named == found.generation())
-                        : change(after, millis, askedNanos).thenApply(unbroken -> unbroken && hasRunSince(found, after)));
+                        : change(after, millis, askedNanos)
+                                .thenApply(unbroken -> unbroken && hasRunSince(found, after)));
     }
 
     private static boolean isPutOff(Throwable failure) {
@@ -190,12 +195,13 @@ final class Timer {
     private Timers.Asked ask(Step step, long millis, boolean waitsForRate, long askedNanos) {
         long fencesBefore = fences;
         Timers.Asked asked = owner.ask(step, account, name, generation(), millis, waitsForRate, askedNanos);
-        return new Timers.Asked(asked.callId(), asked.generation(), asked.answer().whenComplete((state, failure) -> {
-            isRefused = failure != null;
-            if (failure == null) {
-                learn(state, fencesBefore);
-            }
-        }));
+        return new Timers.Asked(
+                asked.callId(), asked.generation(), asked.answer().whenComplete((state, failure) -> {
+                    isRefused = failure != null;
+                    if (failure == null) {
+                        learn(state, fencesBefore);
+                    }
+                }));
     }
 
     private void learn(TimerState state, long fencesBefore) {

@@ -44,7 +44,13 @@ final class Timers {
     private @Nullable Runnable askFirm;
 
     /** {@code session} is the one that a firing fences, or zero. */
-    Timers(Calls calls, LongToIntFunction partitionOf, CompletableFuture<?> whenReady, long session, boolean waitsForRate, Runnable wakeClient) {
+    Timers(
+            Calls calls,
+            LongToIntFunction partitionOf,
+            CompletableFuture<?> whenReady,
+            long session,
+            boolean waitsForRate,
+            Runnable wakeClient) {
         this.whenReady = whenReady;
         this.calls = calls;
         this.partitionOf = partitionOf;
@@ -70,7 +76,8 @@ final class Timers {
     }
 
     /** One call as it is, for a firm that keeps track of generations itself. */
-    CompletableFuture<TimerState> pass(Step step, long account, long name, long generation, long millis, long nowNanos) {
+    CompletableFuture<TimerState> pass(
+            Step step, long account, long name, long generation, long millis, long nowNanos) {
         return ask(step, account, name, generation, millis, false, nowNanos)
                 .answer()
                 .thenApply(after -> {
@@ -88,10 +95,7 @@ final class Timers {
     }
 
     Guard guardIn(int partition) {
-        Guard worst = in(partition)
-                .map(Timer::guard)
-                .max(Guard::compareTo)
-                .orElse(Guard.RUNNING);
+        Guard worst = in(partition).map(Timer::guard).max(Guard::compareTo).orElse(Guard.RUNNING);
         return hasLapsed && worst == Guard.STARTING ? Guard.MISSING : worst;
     }
 

@@ -6,7 +6,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +40,6 @@ public final class Doors implements AutoCloseable {
 
     /** To pass a report on takes about 24 times as long as to copy it in the gateway's loop, and the threads share that. */
     private static final int COPY_COST = Math.ceilDiv(24, THREADS);
-
 
     record Running(LoopThread thread, DoorLoop loop) {}
 

@@ -55,9 +55,7 @@ record Logon(
         boolean reset = message.flag(FIX44Tags.ResetSeqNumFlag);
         long graceMillis = message.has(Kestrel.CANCEL_ON_DISCONNECT)
                 ? message.number(
-                        Kestrel.CANCEL_ON_DISCONNECT,
-                        AccountCall.Timer.MIN_MILLIS,
-                        AccountCall.Timer.MAX_MILLIS)
+                        Kestrel.CANCEL_ON_DISCONNECT, AccountCall.Timer.MIN_MILLIS, AccountCall.Timer.MAX_MILLIS)
                 : 0;
         Logon logon = new Logon(
                 login,

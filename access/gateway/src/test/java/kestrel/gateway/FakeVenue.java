@@ -189,7 +189,9 @@ final class FakeVenue {
                         timer.callId(),
                         starts || timer.generation() > 0,
                         timer.generation() + (starts ? 1 : 0),
-                        starts || timer.generation() > 0 ? AccountReply.TimerState.State.RUNNING : AccountReply.TimerState.State.NONE,
+                        starts || timer.generation() > 0
+                                ? AccountReply.TimerState.State.RUNNING
+                                : AccountReply.TimerState.State.NONE,
                         AccountCall.Timer.MAX_MILLIS);
             }
             case Call.ReadPlaces(long id) -> new Reply.Places(id, stamp, places());

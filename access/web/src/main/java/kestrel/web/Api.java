@@ -33,14 +33,7 @@ final class Api {
         }
         exchange.askWithShare(
                 Calls.answerBytes(operation, fields),
-                share -> Calls.make(
-                        operation,
-                        fields,
-                        shift,
-                        exchange.login(),
-                        exchange::client,
-                        share,
-""),
+                share -> Calls.make(operation, fields, shift, exchange.login(), exchange::client, share, ""),
                 body -> {
                     Json out = shift.json().object();
                     body.accept(shift.markets(), out);

@@ -48,7 +48,9 @@ final class TimerCalls {
             case NONE -> HttpError.ofTimer("no_timer", "funds knows of no such timer" + advice, now.generation());
             case RUNNING ->
                 HttpError.ofTimer(
-                        "superseded", "the timer runs in another generation, and may have fired before", now.generation());
+                        "superseded",
+                        "the timer runs in another generation, and may have fired before",
+                        now.generation());
         };
     }
 }

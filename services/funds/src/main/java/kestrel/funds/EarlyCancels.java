@@ -1,11 +1,11 @@
 package kestrel.funds;
 
 import kestrel.funds.calls.AccountCalls;
-import kestrel.protocol.funds.AccountCall;
-import kestrel.protocol.funds.Call;
 import kestrel.funds.tables.Restrictions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
 

@@ -292,7 +292,12 @@ public final class Recorder {
     }
 
     public void advanceTimer(int timer, long generation, long timeoutMillis, long sessionId) {
-        Change.TIMER_ADVANCED.start(body).varint(timer).varint(generation).varint(timeoutMillis).varint(sessionId);
+        Change.TIMER_ADVANCED
+                .start(body)
+                .varint(timer)
+                .varint(generation)
+                .varint(timeoutMillis)
+                .varint(sessionId);
         state.timers.advance(timer, generation, timeoutMillis, sessionId);
     }
 

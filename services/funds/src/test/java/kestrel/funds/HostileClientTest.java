@@ -143,8 +143,16 @@ class HostileClientTest {
                             new AccountCall.ReadFate(1, account, number(lastId + 1)),
                             new AccountCall.ReadOrders(1, account, (int) number(3)),
                             new AccountCall.ReadFills(1, account, (int) number(9), FillsMark.NEWEST),
-                            new AccountCall.Timer(Step.START, 1, account, number(2), number(9), 100 * number(9), client.session),
-new AccountCall.Timer(random.nextBoolean() ? Step.RENEW : Step.STOP, 1, account, number(2), number(9), 0, 0),
+                            new AccountCall.Timer(
+                                    Step.START, 1, account, number(2), number(9), 100 * number(9), client.session),
+                            new AccountCall.Timer(
+                                    random.nextBoolean() ? Step.RENEW : Step.STOP,
+                                    1,
+                                    account,
+                                    number(2),
+                                    number(9),
+                                    0,
+                                    0),
                             new Call.LiftFence(client.session, client.epoch, number(3)),
                             new Call.CancelKeyOrders(1, key.id()),
                             new TapeCall.Open(1, number(2), number(2), number(2), 0),

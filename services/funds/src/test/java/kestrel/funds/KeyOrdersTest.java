@@ -8,7 +8,6 @@ import java.util.List;
 import kestrel.funds.calls.KeyOrders;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
-import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;

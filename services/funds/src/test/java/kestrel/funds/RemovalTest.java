@@ -5,9 +5,7 @@ import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import kestrel.funds.calls.DisconnectTimers;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -31,11 +32,11 @@ class CancelOnDisconnectTest extends FixScene {
         program.useUpCalls();
         gateway(0).host.pause(Duration.ofMillis(1500));
         run(2000);
-        firm.skipToLast();
+        answerTestRequests();
         firm.send(buy("second", 1, 1, 10)).expect("150=8|58=timer_fired retry=Y");
 
         run(20_000);
-        firm.skipToLast();
+        answerTestRequests();
         firm.send(buy("third", 1, 1, 10)).expect("150=0");
         firm.hangUp();
         run(2000);
@@ -133,6 +134,16 @@ class CancelOnDisconnectTest extends FixScene {
         assertThat(labelsOf(1)).isEmpty();
     }
 
+    /** A sync would wait for the key's rate. */
+    private void answerTestRequests() {
+        firm.send("35=1|112=end");
+        for (Map<Integer, String> message = firm.next(); !"end".equals(message.get(112)); message = firm.next()) {
+            if ("1".equals(message.get(35))) {
+                firm.send("35=0|112=" + message.get(112));
+            }
+        }
+    }
+
     private static Request order(long account, long id) {
         return new Request().limit(account, id, 0, Side.BUY, TimeInForce.GTC, 10, 1);
     }
@@ -145,11 +156,15 @@ class CancelOnDisconnectTest extends FixScene {
 
         Program(String name) {
             ClientOptions options = new ClientOptions(
-                            List.of(Objects.requireNonNull(gateway(1).process.clientAddress())), "slow", Blueprint.SECRET)
+                            List.of(Objects.requireNonNull(gateway(1).process.clientAddress())),
+                            "slow",
+                            Blueprint.SECRET)
                     .accounts(Accounts.none());
             host = world.host(name);
-            client = host.start(platform ->
-                    new Client(platform, options, report -> answers.add(report.event == Event.ACCEPTED ? "" : report.reasonText())));
+            client = host.start(platform -> new Client(
+                    platform,
+                    options,
+                    report -> answers.add(report.event == Event.ACCEPTED ? "" : report.reasonText())));
             await(client::isReady);
         }
 

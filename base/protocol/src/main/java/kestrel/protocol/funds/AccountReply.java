@@ -112,7 +112,12 @@ public sealed interface AccountReply extends Reply {
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).flag(applied).varint(generation).code(state).varint(timeoutMillis);
+            out.u8(TYPE)
+                    .varint(callId)
+                    .flag(applied)
+                    .varint(generation)
+                    .code(state)
+                    .varint(timeoutMillis);
         }
     }
 }

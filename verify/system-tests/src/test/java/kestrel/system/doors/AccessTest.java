@@ -240,7 +240,9 @@ class AccessTest {
 
     private static Verdict verdict(String error) {
         assertThat(error).isIn("", "no_timer", "bad_key", "forbidden");
-        return error.isEmpty() || error.equals("no_timer") ? Verdict.ALLOWED : error.equals("bad_key") ? Verdict.NO_ENTRY : Verdict.FORBIDDEN;
+        return error.isEmpty() || error.equals("no_timer")
+                ? Verdict.ALLOWED
+                : error.equals("bad_key") ? Verdict.NO_ENTRY : Verdict.FORBIDDEN;
     }
 
     private final class Http implements Way {
@@ -378,7 +380,7 @@ class AccessTest {
         private void call(Op op, BlockingClient client) {
             switch (op) {
                 case CANCEL_AFTER, RENEW_TIMER -> client.cancelAfter(account, 1, Duration.ofHours(1));
-case STOP_TIMER -> client.cancelAfter(account, 1, Duration.ZERO);
+                case STOP_TIMER -> client.cancelAfter(account, 1, Duration.ZERO);
                 case CANCEL_ON_DISCONNECT -> client.cancelOnDisconnect(account, 1, Duration.ofHours(1));
                 case STATUS -> client.fate(account, 1);
                 case ORDERS -> client.openOrders(account, Request.ALL_PAIRS);

@@ -17,6 +17,7 @@ does not say whose it is. No stored key changes: rights are checked by the leade
 |---|---|
 | Withdraw, also in the halt after a restore, which is meant for the operator alone | Forbidden |
 | Freeze 20,000 unused accounts of a wide range, and so fill the configuration: the venue could then freeze nobody | 1,024 for each key, and never the room that is kept for the venue |
+| Make 65,536 empty unfreezes, so that funds forgot the venue's decisions, and a rerun of an old command acted again | Firms' decisions have a ring of their own |
 | Lift another firm key's freeze | Declined |
 | Read the configuration and the console | Unchanged. Both show only its own keys and accounts |
 | Any other action, and `key cancel-orders` | Needed all accounts before too |
@@ -24,5 +25,5 @@ does not say whose it is. No stored key changes: rights are checked by the leade
 **Options.** To refuse such keys altogether is simpler, but takes the firm's kill switch away, and leaves the keys that exist. To let a firm freeze and never
 unfreeze needs no table, but makes every drill a call to the venue. The venue's key keeps the right to deposit: it can issue a `transfer` key to itself anyway.
 
-**Tests.** In `OperatorTest`: `aFirmLiftsOnlyAFreezeThatNoOtherKeyHasSet`, `aFreezeOfAnEarlierReleaseIsTheVenues`, `aFirmCannotFillTheVenueWithFreezes` and
+**Tests.** In `OperatorTest`: `aFirmLiftsOnlyAFreezeThatNoOtherKeyHasSet`, `aFreezeOfAnEarlierReleaseIsTheVenues`, `aFirmCannotFillTheVenueWithFreezes`, `aFirmCannotMakeFundsForgetTheVenuesDecisions` and
 `aFirmsOperateKeyMovesNoMoney`. Each failed before.

@@ -92,8 +92,8 @@ public final class Rules {
         return reach(Rulebook.V0_5);
     }
 
-    /** Funds notes which key has set each freeze. */
-    public boolean noteWhoFroze() {
+    /** Funds notes which key has set each freeze, and keeps firms' decisions apart from the venue's. */
+    public boolean setFirmsApart() {
         return reach(Rulebook.V0_6);
     }
 

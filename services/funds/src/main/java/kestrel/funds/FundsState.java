@@ -121,7 +121,7 @@ public final class FundsState {
         sessions = new Sessions(memory);
         batches = new TransferBatches(memory, rules);
         lanes = new Lanes(memory, rules);
-        decisions = new Decisions(memory);
+        decisions = new Decisions(memory, keyTag -> rules.setFirmsApart() && !isVenuesKey(keyTag));
         reversal = new PendingReversal(memory.addedIn(Rulebook.V0_3));
         retiredKeys = new RetiredKeys(memory);
         clearings = new Clearings(memory);
@@ -263,9 +263,9 @@ public final class FundsState {
 
     void beginRules(Rulebook rulebook) {
         boolean countedAll = rules.countAllUnsettled();
-        boolean notedWhoFroze = rules.noteWhoFroze();
+        boolean notedWhoFroze = rules.setFirmsApart();
         rules.begin(rulebook);
-        if (!notedWhoFroze && rules.noteWhoFroze() && venue != null) {
+        if (!notedWhoFroze && rules.setFirmsApart() && venue != null) {
             freezes.inherit(venue.frozen());
         }
         if (!countedAll && rules.countAllUnsettled() && listing != null) {
@@ -542,7 +542,7 @@ public final class FundsState {
             balances.addRoom(step.asset(), -step.units());
         } else if (operation instanceof SetFrozen set && !set.frozen()) {
             freezes.lift(set.account());
-        } else if (operation instanceof SetFrozen set && rules.noteWhoFroze()) {
+        } else if (operation instanceof SetFrozen set && rules.setFirmsApart()) {
             freezes.freeze(set.account(), Envelope.keyTagOf(operated.keyId()));
         }
         lanes.move(listing().transferLane(), 1);
@@ -579,6 +579,11 @@ public final class FundsState {
                 sink.post(account, asset, units);
             }
         });
+    }
+
+    private boolean isVenuesKey(long keyTag) {
+        return venue != null
+                && venue.keys().stream().anyMatch(key -> key.isVenues() && Envelope.keyTagOf(key) == keyTag);
     }
 
     /** For a movement of the transfer lane. */

@@ -141,6 +141,19 @@ class OperatorTest extends Story {
     }
 
     @Test
+    void aFirmCannotMakeFundsForgetTheVenuesDecisions() {
+        operate(new IssueKey(CLIENT_TRAFFIC));
+        Call lift = new Call.Operate(1, -1, new SetFrozen(BOB, false));
+        Reply first = client.ask(lift);
+        operate(new SetFrozen(BOB, true));
+        operate(new SetFrozen(ANN, true));
+        for (int i = 0; i < Decisions.REMEMBERED; i++) {
+            ask(CLIENT_TRAFFIC, new SetFrozen(ANN, false));
+        }
+        assertThat(client.ask(lift)).isEqualTo(first);
+    }
+
+    @Test
     void aFirmsOperateKeyMovesNoMoney() {
         FakeClient firm = new FakeClient(venue, 0, CLIENT_TRAFFIC, 1);
         for (long units : new long[] {1, -1}) {
@@ -385,7 +398,7 @@ class OperatorTest extends Story {
 
     @Test
     void onlyTheLatestDecisionsAreRemembered() {
-        Decisions decisions = new Decisions(new Memory());
+        Decisions decisions = new Decisions(new Memory(), _ -> false);
         for (int id = 0; id <= Decisions.REMEMBERED; id++) {
             decisions.remember(7, id, id + 2L);
         }

@@ -2,6 +2,8 @@ package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.function.LongPredicate;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -15,13 +17,20 @@ public final class Decisions {
 
     private final RecordTable decisions;
     /** The count of decisions, and then a ring of their slots. */
-    private final LongArray ring;
+    private final LongArray venuesRing;
+    /** The same for firms' keys, which could otherwise make funds forget the venue's decisions. */
+    private final LongArray firmsRing;
+
+    private final LongPredicate isOfFirm;
 
     private final RecordTable reversed;
 
-    public Decisions(Memory memory) {
+    /** The predicate takes a key's tag. */
+    public Decisions(Memory memory, LongPredicate isOfFirm) {
+        this.isOfFirm = isOfFirm;
+        firmsRing = memory.addedIn(Rulebook.V0_6).newArray();
         decisions = memory.newTable(VERSION + 1);
-        ring = memory.newArray();
+        venuesRing = memory.newArray();
         reversed = memory.newTable(0);
     }
 
@@ -32,6 +41,7 @@ public final class Decisions {
     }
 
     public void remember(long keyTag, long operationId, long version) {
+        LongArray ring = isOfFirm.test(keyTag) ? firmsRing : venuesRing;
         int place = 1 + (int) (ring.add(0, 1) % REMEMBERED);
         if (ring.get(place) != NONE) {
             decisions.remove((int) ring.get(place));

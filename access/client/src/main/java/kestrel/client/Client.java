@@ -238,6 +238,15 @@ public final class Client implements Agent {
         return query(queries -> queries.fate(account, clientOrderId, true, origin));
     }
 
+    /**
+     * For the venue's own doors: the fate of the open order that had this trade under this id, or an unknown one if that order is over.
+     * The caller checks its pair. A shard that is down does not hold it up.
+     */
+    public CompletableFuture<Fate> orderThatHad(long account, long clientOrderId, long tradeSeq) {
+        return query(queries ->
+                queries.fate(account, id -> new AccountCall.ReadFate(id, account, clientOrderId, false, 0, tradeSeq)));
+    }
+
     /** One account's resting orders, in one pair or {@link Request#ALL_PAIRS}, and the cursor at which they are true. */
     public CompletableFuture<AccountOrders> openOrders(long account, int pair) {
         return openOrders(account, pair, _ -> true, () -> {})

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,11 +52,11 @@ final class Queries {
     }
 
     CompletableFuture<Fate> fate(long account, long clientOrderId, boolean ofRepeat, int origin) {
-        return calls.make(
-                        ownerOf(account),
-                        id -> new AccountCall.ReadFate(id, account, clientOrderId, ofRepeat, origin),
-                        AccountReply.FateOf.class)
-                .thenApply(AccountReply.FateOf::fate);
+        return fate(account, id -> new AccountCall.ReadFate(id, account, clientOrderId, ofRepeat, origin, 0));
+    }
+
+    CompletableFuture<Fate> fate(long account, LongFunction<Call> read) {
+        return calls.make(ownerOf(account), read, AccountReply.FateOf.class).thenApply(AccountReply.FateOf::fate);
     }
 
     CompletableFuture<AccountOrders> openOrders(long account, int pair, IntPredicate hasRoom, Runnable onPutOff) {

@@ -73,8 +73,14 @@ public final class Report {
     /** The request that this answers or that caused it. Null on a maker's events and on removals. Reused like the report. */
     public @Nullable Request request;
 
-    /** The order after this event, if it or the request that acts on it is tracked. The {@code DONE} of a cancel or replace has its target's. */
+    /**
+     * The order after this event, if it or the request that acts on it is tracked, or if it has traded and this is not its end as
+     * filled. The {@code DONE} of a tracked cancel or replace has its target's.
+     */
     public @Nullable OrderState order;
+
+    /** On a reversal: the order as the trade left it, without its label. All is zero for a trade of a release before 0.6.0. */
+    public @Nullable OrderState orderAtTrade;
 
     /** On the {@code DONE} of an order that the venue took off its book. */
     public @Nullable Removal removal;
@@ -82,7 +88,7 @@ public final class Report {
     /** For {@link Reason#REPEATED}: what became of the first request. Null if funds could not be asked in time. */
     public @Nullable Fate fate;
 
-    /** On a fill from a {@link Gap}, which has no request and no order state. */
+    /** On a fill from a {@link Gap}, which has no request, and whose order has no label. */
     public @Nullable MissedFill missed;
 
     /** For a maker's fill: the order's whole quantity in lots. */
@@ -112,6 +118,7 @@ public final class Report {
         copy.continued = continued;
         copy.request = request == null ? null : new Request().copyFrom(request);
         copy.order = order;
+        copy.orderAtTrade = orderAtTrade;
         copy.removal = removal;
         copy.fate = fate;
         copy.missed = missed;
@@ -151,6 +158,7 @@ public final class Report {
         continued = false;
         request = null;
         order = null;
+        orderAtTrade = null;
         removal = null;
         fate = null;
         missed = null;

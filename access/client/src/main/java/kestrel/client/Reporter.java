@@ -162,6 +162,7 @@ final class Reporter {
         for (MissedFill fill : missed.fills()) {
             report.start(Event.FILL, fill.account(), fill.clientOrderId(), fill.pair());
             report.missed = fill;
+            report.order = fill.order();
             report.timeMicros = Stamp.micros(missed.stamp());
             report.tradeTimeMicros = report.timeMicros;
             report.pairSeq = fill.pairSeq();
@@ -344,6 +345,7 @@ final class Reporter {
         Fill fill = reversed.fill();
         report.start(Event.REVERSAL, reversed.account(), fill.clientOrderId(), fill.pair());
         report.pairSeq = reversed.pairSeq();
+        report.orderAtTrade = reversed.order();
         report.tradeSeq = fill.tradeSeq();
         report.side = fill.side();
         report.maker = fill.maker();

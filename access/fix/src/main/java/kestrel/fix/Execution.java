@@ -34,6 +34,9 @@ final class Execution {
     /** Added to the stored type when the event's time follows. Releases before 0.3.0 kept none. */
     private static final int TIMED = 0x80;
 
+    /** Added to the stored status when {@link #firstTrade} follows. Releases before 0.6.0 kept none. */
+    private static final int TRADED = 0x80;
+
     private static final Side[] SIDES = Side.values();
     private static final int AVERAGE_EXTRA_DIGITS = 8;
 
@@ -49,7 +52,10 @@ final class Execution {
 
     Side side = Side.BUY;
     /** Its label is the ClOrdID, or empty for an order known by its number. */
-    OrderState order = new OrderState("", 0, 0, 0, 0);
+    OrderState order = OrderState.NONE;
+
+    /** For an event: see {@link OrderTable#firstTradeAfter}. It is not sent. */
+    long firstTrade;
 
     String origClOrdId = "";
     /** Why the order ended. */
@@ -84,6 +90,7 @@ final class Execution {
         order = state;
         status = openStatus(state);
         pairSeq = 0;
+        firstTrade = 0;
         timeMicros = 0;
         origClOrdId = "";
         reason = "";
@@ -146,7 +153,7 @@ final class Execution {
 
     void write(Encoder out, long madeMillis) {
         out.u8(timeMicros == 0 ? type : type | TIMED)
-                .u8(status)
+                .u8(firstTrade == 0 ? status : status | TRADED)
                 .varint(account)
                 .varint(orderId)
                 .varint(pair)
@@ -157,6 +164,9 @@ final class Execution {
         }
         if (type == ExecTypeValues.TradeCancel) {
             out.varint(tradeTimeMicros);
+        }
+        if (firstTrade != 0) {
+            out.varint(firstTrade);
         }
         order.write(out);
         out.text(origClOrdId).text(reason);
@@ -178,7 +188,8 @@ final class Execution {
     void read(Decoder in, long madeMillis) {
         int stored = in.u8();
         type = (char) (stored & ~TIMED);
-        status = (char) in.u8();
+        int storedStatus = in.u8();
+        status = (char) (storedStatus & ~TRADED);
         account = in.varint();
         orderId = in.varint();
         pair = in.count();
@@ -186,6 +197,7 @@ final class Execution {
         side = in.code(SIDES);
         timeMicros = (stored & TIMED) == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(madeMillis) - in.signed();
         tradeTimeMicros = type == ExecTypeValues.TradeCancel ? in.varint() : timeMicros;
+        firstTrade = (storedStatus & TRADED) == 0 ? 0 : in.varint();
         order = OrderState.read(in);
         origClOrdId = in.text();
         reason = in.text();
@@ -303,7 +315,7 @@ final class Execution {
         };
     }
 
-    /** The field is required, and zero is FIX's custom for an average that is not known. */
+    /** The field is required, and zero is FIX's custom for an average that is not known, as after a fill under an earlier release. */
     private TextBuffer averagePrice(TextBuffer text, Step tick) {
         long filled = order.filled();
         if (filled == 0 || order.filledValue() == 0 || order.filledValue() == Long.MAX_VALUE) {

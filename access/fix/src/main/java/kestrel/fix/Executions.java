@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Executions {
     private static final long NO_REPORT = -1;
-    private static final OrderState UNTOUCHED = new OrderState("", 0, 0, 0, 0);
 
     private final MessageStore store;
     private final OrderTable orders;
@@ -37,19 +36,15 @@ final class Executions {
     private boolean announced;
     private long lastReport;
 
+    /** Of the order whose event is being reported. */
+    private long firstTrade;
+
     Executions(MessageStore store, Rejects rejects, Reversals reversals, boolean dropCopy) {
         this.store = store;
         this.orders = store.orders;
         this.rejects = rejects;
         this.reversals = reversals;
         this.dropCopy = dropCopy;
-    }
-
-    /** Zero stands for a value that is not known, and so stays. */
-    static long valueAfter(OrderState before, long price, long lots) {
-        return before.filled() > 0 && before.filledValue() == 0
-                ? 0
-                : OrderState.addValue(before.filledValue(), price, lots);
     }
 
     static OrderState labelled(OrderState state, String label) {
@@ -85,6 +80,7 @@ final class Executions {
         }
         OrderState state = row != NONE || (cause != null && own) || dropCopy ? stateAfter(event, cause, row) : null;
         if (state != null && side != null) {
+            firstTrade = orders.firstTradeAfter(row, event, state);
             report(event, cause, side, asKnown(state, row), row != NONE);
         }
     }
@@ -105,34 +101,36 @@ final class Executions {
                 && store.sent.labelOf(event.account, event.clientOrderId) != null;
     }
 
-    /** An order without a row has had no fill before the gap, unless it is not this session's. */
     private void onMissed(Report event, MissedFill fill) {
         long account = fill.account();
         long id = fill.clientOrderId();
         int row = orders.find(account, id, event.pair);
-        // An order that has ended in the gap leaves its id free for another.
-        boolean known = row != NONE
-                && orders.side(row) == fill.side()
-                && orders.state(row).filled() + fill.quantity() <= fill.total();
+        if (row != NONE && !mayBeOf(fill, row)) {
+            // Its order has ended in the gap, and left its id to another.
+            orders.removeOrder(account, id, event.pair);
+            row = NONE;
+        }
         String sentAs = store.sent.labelOf(account, id);
-        if (!known && !dropCopy && sentAs == null) {
+        if (row == NONE && !dropCopy && sentAs == null) {
             return;
         }
-        OrderState before = known ? orders.state(row) : labelled(UNTOUCHED, sentAs == null ? "" : sentAs);
-        OrderState after = new OrderState(
-                before.label(),
-                fill.limit(),
-                fill.total(),
-                before.filled() + fill.quantity(),
-                valueAfter(before, fill.price(), fill.quantity()));
+        OrderState before = row == NONE ? labelled(OrderState.NONE, sentAs == null ? "" : sentAs) : orders.state(row);
+        OrderState told = event.order == null ? counted(before, fill.limit(), fill.total(), event) : event.order;
+        OrderState after = labelled(valued(told, row, event), before.label());
+        firstTrade = orders.firstTradeAfter(row, event, after);
         startFill(event, fill.side(), after.label().isEmpty() ? labelled(after, Ids.textOf(id)) : after).reason =
                 Execution.MISSED;
         send(event);
-        orders.putOrder(account, id, event.pair, fill.side(), after, 0);
+        orders.putOrder(account, id, event.pair, fill.side(), after, firstTrade);
         orders.doubtTerms(orders.find(account, id, event.pair));
         if (after.filled() == after.total()) {
             orders.removeOrder(account, id, event.pair);
         }
+    }
+
+    private boolean mayBeOf(MissedFill fill, int row) {
+        long filled = fill.filled() == 0 ? fill.total() : fill.filled();
+        return orders.side(row) == fill.side() && orders.state(row).filled() + fill.quantity() <= filled;
     }
 
     private void begin(Report event, Request request) {
@@ -153,49 +151,43 @@ final class Executions {
         }
         execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side, state);
         execution.locked = request.locked;
+        firstTrade = 0;
         lastReport = send(event);
     }
 
     /** Null for a plain order that ended before a drop copy began. */
     private @Nullable OrderState stateAfter(Report event, @Nullable Request cause, int row) {
-        OrderState told = event.order;
-        if (!dropCopy || (told != null && (row == NONE || !told.label().isEmpty()))) {
-            // The venue keeps no value for a plain order, and one from a gap has no row yet.
-            boolean isFirstFill = told != null && event.event == Event.FILL && told.filled() == event.quantity;
-            return (told != null && isFirstFill && told.filledValue() == 0)
-                    ? new OrderState(
-                            told.label(),
-                            told.price(),
-                            told.total(),
-                            told.filled(),
-                            valueAfter(UNTOUCHED, event.price, event.quantity))
-                    : told;
+        if (event.order != null) {
+            return valued(event.order, row, event);
         }
-        if (row == NONE && !store.tableState().isGap()) {
+        boolean inGap = store.tableState().isGap();
+        if (!dropCopy || (row == NONE && !inGap)) {
             return null;
         }
-        // Without a row it was placed in the gap, and has had no fill.
-        OrderState before = row == NONE ? UNTOUCHED : orders.state(row);
-        long lots = event.event == Event.FILL ? event.quantity : 0;
-        if (store.tableState().isGap() && told != null && told.filled() != before.filled() + lots) {
-            // The row has counted the fills of an earlier order with the id.
-            return told;
+        // An event without a state is of a plain order that has not traded, whose terms only its requests give. In a
+        // gap it may
+        // have been replaced, or have taken another's id.
+        OrderState before =
+                row == NONE || (inGap && !orders.hasCurrentTerms(row)) ? OrderState.NONE : orders.state(row);
+        if (cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED) {
+            return counted(before, cause.price, cause.quantity, event);
         }
-        boolean endsLater = event.event == Event.DONE && (cause == null || cause.action != Action.NEW);
-        if (event.makerTotal != 0) {
-            before = new OrderState("", event.price, event.makerTotal, before.filled(), before.filledValue());
-        } else if (endsLater && store.tableState().isGap() && row != NONE && !orders.hasCurrentTerms(row)) {
-            // It may have been replaced in the gap, and a plain order's end does not give its terms.
-            OrderState terms = told == null ? UNTOUCHED : told;
-            before = new OrderState("", terms.price(), terms.total(), before.filled(), before.filledValue());
-        }
-        boolean amended = cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED;
-        return new OrderState(
-                "",
-                cause != null && amended ? cause.price : before.price(),
-                cause != null && amended ? cause.quantity : before.total(),
-                before.filled() + lots,
-                valueAfter(before, event.price, lots));
+        return counted(before, before.price(), before.total(), event);
+    }
+
+    /** Only the fills of releases before 0.6.0 lack their totals, and have to be added up. */
+    private static OrderState counted(OrderState before, long price, long total, Report event) {
+        long lots = lotsOf(event);
+        long value = OrderState.valueAfter(before.filled(), before.filledValue(), event.price, lots);
+        return new OrderState("", price, total, before.filled() + lots, value);
+    }
+
+    private OrderState valued(OrderState state, int row, Report event) {
+        return row == NONE ? state : orders.valued(state, row, event.price, lotsOf(event));
+    }
+
+    private static long lotsOf(Report event) {
+        return event.event == Event.FILL ? event.quantity : 0;
     }
 
     /** {@code cause} is the request if the event is about that request's own order. */
@@ -233,7 +225,7 @@ final class Executions {
                 && (held || (dropCopy && (state.filled() > 0 || state.label().isEmpty())))) {
             // A replace does not give a plain order a label.
             OrderState kept = state.label().isEmpty() ? state : named;
-            orders.putOrder(account, id, event.pair, side, kept, event.event == Event.FILL ? event.tradeSeq : 0);
+            orders.putOrder(account, id, event.pair, side, kept, firstTrade);
         }
         if (cause != null && position != NO_REPORT) {
             lastReport = position;
@@ -242,7 +234,7 @@ final class Executions {
 
     private void announceReplace(Report event, Request replace, Side side, OrderState after, String before) {
         announced = true;
-        long lots = event.event == Event.FILL ? event.quantity : 0;
+        long lots = lotsOf(event);
         long value = after.filledValue() == Long.MAX_VALUE ? 0 : Math.max(0, after.filledValue() - lots * event.price);
         OrderState state = new OrderState(after.label(), after.price(), after.total(), after.filled() - lots, value);
         execution.start(ExecTypeValues.Replaced, event.account, event.clientOrderId, pair, side, state);
@@ -285,6 +277,7 @@ final class Executions {
 
     private long send(Report event) {
         execution.setCause(event);
+        execution.firstTrade = execution.order.filled() == 0 ? 0 : firstTrade;
         reversals.onReport(execution);
         if (event.missed == null && store.predatesReports(event.shard, event.position)) {
             return NO_REPORT;

@@ -107,7 +107,6 @@ final class GapRepair {
                 update(order);
             }
         });
-        orders.forgetFirstTrades();
         store.sent.dropDecidedBy(done.sentMark, logon.accounts());
         if (store.tableState().isGap()) {
             store.send(StatusMessages.news(

@@ -334,6 +334,7 @@ final class MessageStore {
         Set<Long> after = accountsInUse();
         if (tableState == TableState.EXACT && !before.containsAll(after)) {
             tableState = TableState.OLD_ROWS;
+            orders.forgetFirstTrades();
         }
         restate();
         return !before.equals(after);

@@ -13,6 +13,8 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import kestrel.client.Event;
+import kestrel.client.Report;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -29,8 +31,8 @@ import kestrel.state.RecordTable;
  * What a session knows by account and id. Each change goes to its tape. A row is one of:
  *
  * <ul>
- *   <li>an open order of a trading session, or one that a drop copy must follow: because its reports carry no state, or
- *       because it has fills, which those from a gap would have to be added to;
+ *   <li>an open order of a trading session, or one that a drop copy must follow: because its events carry no terms until it trades, or
+ *       because it has fills, which may be reversed;
  *   <li>an <em>alias</em>: the id of the label that a replace gave a trading session's order, for as long as the order has it;
  *   <li>a <em>guard</em>: an account that has a timer running, to cancel its orders on disconnect.
  * </ul>
@@ -62,8 +64,7 @@ final class OrderTable {
     private static final int FIRST_NAME = 7;
 
     /**
-     * The lowest bit is set if the order is known not to be post only. The rest are the {@code trade_seq} of the first fill since
-     * which the session has followed it without a gap, or zero.
+     * The lowest bit is set if the order is known not to be post only. The rest are its {@link #firstTradeAfter first trade}.
      */
     private static final int SEEN = 8;
 
@@ -196,11 +197,18 @@ final class OrderTable {
                 label(row), rows.get(row, PRICE), rows.get(row, TOTAL), rows.get(row, FILLED), rows.get(row, VALUE));
     }
 
-    /** {@code tradeSeq} is that of the fill in the shard's log which has changed the order, or zero. */
-    void putOrder(long account, long id, int pair, Side side, OrderState state, long tradeSeq) {
-        int old = find(account, id, pair);
-        long firstTrade = old == NONE || firstTrade(old) == 0 ? tradeSeq : firstTrade(old);
+    void putOrder(long account, long id, int pair, Side side, OrderState state, long firstTrade) {
         putOrder(account, id, pair, side, state, 0, false, firstTrade);
+    }
+
+    /**
+     * The {@code trade_seq} of the first fill that is known to be of the order that an event leaves in this state, or zero. The row is
+     * that of its id before the event, if any.
+     */
+    long firstTradeAfter(int row, Report event, OrderState state) {
+        long lots = event.event == Event.FILL ? event.quantity : 0;
+        boolean goesOn = row != NONE && firstTrade(row) != 0 && rows.get(row, FILLED) + lots == state.filled();
+        return goesOn ? firstTrade(row) : lots == 0 ? 0 : event.tradeSeq;
     }
 
     void putPlaced(Request order, OrderState state) {
@@ -225,12 +233,9 @@ final class OrderTable {
         return firstTrade(row) != 0 && firstTrade(row) <= tradeSeq;
     }
 
-    /** For the end of a gap, in which any id may have passed to another order. */
+    /** For when fills may have been left out, so that an id may have passed to another order unnoticed. */
     void forgetFirstTrades() {
-        slots().filter(row -> firstTrade(row) != 0).forEach(row -> {
-            rows.set(row, SEEN, rows.get(row, SEEN) & 1);
-            log(row);
-        });
+        slots().forEach(row -> rows.set(row, SEEN, rows.get(row, SEEN) & 1));
     }
 
     /** While the table has a gap: whether the order's price and total are from after it. */
@@ -256,11 +261,11 @@ final class OrderTable {
         long account = order.account();
         long id = order.clientOrderId();
         int row = find(account, id, order.pair());
-        OrderState state = row == NONE ? order.state() : valued(order.state(), row);
+        OrderState state = row == NONE ? order.state() : valued(order.state(), row, 0, 0);
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(account, id, order.pair(), order.side(), state, position, false, 0);
+        putOrder(account, id, order.pair(), order.side(), state, position, false, order.firstTradeSeq());
         putAlias(account, state.label(), id);
     }
 
@@ -300,11 +305,14 @@ final class OrderTable {
         }
     }
 
-    /** The venue keeps no value for a plain order's fills, but the row has one if it has counted them all. */
-    OrderState valued(OrderState state, int row) {
-        return state.filledValue() != 0 || rows.get(row, FILLED) != state.filled()
-                ? state
-                : new OrderState(state.label(), state.price(), state.total(), state.filled(), rows.get(row, VALUE));
+    /** Releases before 0.6.0 kept no value for a plain order's fills, but its row has one if it has had all those before this. */
+    OrderState valued(OrderState state, int row, long price, long lots) {
+        long filled = rows.get(row, FILLED);
+        if (state.filledValue() != 0 || filled + lots != state.filled()) {
+            return state;
+        }
+        long value = OrderState.valueAfter(filled, rows.get(row, VALUE), price, lots);
+        return new OrderState(state.label(), state.price(), state.total(), state.filled(), value);
     }
 
     /** With their aliases. */

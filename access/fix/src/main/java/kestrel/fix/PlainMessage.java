@@ -102,19 +102,6 @@ final class PlainMessage {
                         .raw(in);
     }
 
-    /** Takes a record from its type on. Empty if it has no such field. */
-    static String valueOf(int tag, Decoder in) {
-        in.text();
-        while (in.hasRemaining()) {
-            boolean isIt = in.count() == tag;
-            String value = in.text();
-            if (isIt) {
-                return value;
-            }
-        }
-        return "";
-    }
-
     /** Takes what follows the type. */
     static void render(Decoder in, Wire wire) {
         while (in.hasRemaining()) {

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import kestrel.client.Report;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.OrderState;
-import org.jspecify.annotations.Nullable;
+import kestrel.protocol.funds.Fate;
 
 /**
  * Reports a reversed trade as a trade cancel. Its order may have ended long ago, so the tape is searched for the fill.
@@ -22,13 +22,7 @@ final class Reversals {
     /** How far a gateway's clock may have been behind the venue's. */
     private static final long CLOCK_MARGIN_MILLIS = Logon.MAX_SKEW_MICROS / 1000;
 
-    /** For funds' and the ledger's word on an order. The session's other reports wait that long too. */
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
-
-    private static final int MAX_FILLS = 32_000;
-
-    /** The key pays one call for 64 fills, so this takes a sixteenth of its calls for one second. */
-    private static final int FILLS_FOR_EACH_CALL_A_SECOND = 4;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
     private final VenueSession venue;
     private final SessionContext context;
@@ -44,11 +38,7 @@ final class Reversals {
         final ReversedOrder order;
         long firstMillis = Long.MAX_VALUE;
         boolean isOwn;
-        boolean awaitsFunds;
-        boolean isOver;
-
-        @Nullable
-        FillCount count;
+        boolean mayBeAnother;
 
         Inquiry(Report reversal) {
             order = new ReversedOrder(reversal);
@@ -72,12 +62,6 @@ final class Reversals {
         advance();
     }
 
-    /** Waits for funds and the ledger no longer. */
-    void tellAll() {
-        waiting.forEach(inquiry -> inquiry.isOver = true);
-        advance();
-    }
-
     /** Takes the report of each event, since an order goes on while its trade cancel waits. */
     void onReport(Execution report) {
         if (!waiting.isEmpty()) {
@@ -91,21 +75,19 @@ final class Reversals {
         if (!dropCopy && !order.hasFill() && reachesTrade(inquiry)) {
             return;
         }
-        int row = exactRow(reversal);
-        if (row == NONE) {
-            order.loseTrack();
-        } else if (order.isUnknown() && store.orders.hasHadTrade(row, reversal.tradeSeq)) {
-            order.follow(store.orders.state(row));
-            inquiry.isOwn = true;
+        if (order.isUnknown() && store.tableState() == TableState.EXACT) {
+            int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
+            if (row != NONE && store.orders.hasHadTrade(row, reversal.tradeSeq)) {
+                follow(inquiry, row);
+            } else if (row == NONE && (dropCopy || order.hasFill())) {
+                order.end();
+            }
         }
         waiting.add(inquiry);
         if (order.isUnknown()) {
             askFunds(inquiry);
         }
         advance();
-        if (!inquiry.isOver) {
-            venue.then(venue.pause(PATIENCE), _ -> giveUp(inquiry));
-        }
     }
 
     /** A tape starts with its session, unless funds dropped an earlier one, or a restore did. */
@@ -117,64 +99,47 @@ final class Reversals {
                 || TimeUnit.MICROSECONDS.toMillis(tradeMicros) - CLOCK_MARGIN_MILLIS > inquiry.firstMillis;
     }
 
-    /** Of the open order that has the id, or {@code NONE} if there is none or it may have ended unannounced. */
-    private int exactRow(Report reversal) {
-        return store.tableState() == TableState.EXACT
-                ? store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair)
-                : NONE;
+    private void follow(Inquiry inquiry, int row) {
+        inquiry.order.follow(store.orders.state(row));
+        inquiry.isOwn = true;
     }
 
+    /** The session's later reports wait for the answer, since no report could be true both of an open order and of one that is over. */
     private void askFunds(Inquiry inquiry) {
         Report reversal = inquiry.order.reversal;
-        inquiry.awaitsFunds = true;
-        venue.then(Answer.ofRead(venue.client().fate(reversal.account, reversal.clientOrderId)), answer -> {
-            inquiry.awaitsFunds = false;
+        var call = venue.client().orderThatHad(reversal.account, reversal.clientOrderId, reversal.tradeSeq);
+        venue.then(Answer.ofRead(call), answer -> {
             if (answer.value() != null) {
-                inquiry.order.onFate(answer.value());
+                onFate(inquiry, answer.value());
+                advance();
+            } else {
+                venue.then(venue.pause(RETRY_DELAY), _ -> askFunds(inquiry));
             }
-            advance();
         });
     }
 
-    private void askLedger(Inquiry inquiry, ReversedOrder.Candidate candidate) {
+    private void onFate(Inquiry inquiry, Fate fate) {
         ReversedOrder order = inquiry.order;
-        long affordable = context.rate() == 0 ? MAX_FILLS : (long) context.rate() * FILLS_FOR_EACH_CALL_A_SECOND;
-        inquiry.count = new FillCount(venue, order.reversal, (int) Math.min(MAX_FILLS, affordable), lots -> {
-            inquiry.count = null;
-            if (lots == null) {
-                giveUp(inquiry);
-                return;
-            }
-            order.weigh(candidate, lots);
-            int row = exactRow(order.reversal);
-            if (order.isUnknown()) {
-                askFunds(inquiry);
-            } else if (order.isOpen() && row != NONE) {
-                // Funds may be ahead of the session's reports, or behind them by now.
-                order.follow(store.orders.state(row));
-                inquiry.isOwn = true;
-            }
-            advance();
-        });
-        inquiry.count.start();
+        Report reversal = order.reversal;
+        if (!order.isUnknown()) {
+            return;
+        }
+        if (fate.state() == Fate.State.UNKNOWN || fate.pair() != reversal.pair || fate.side() != reversal.side) {
+            order.end();
+            return;
+        }
+        inquiry.mayBeAnother = !order.hasTotals();
+        int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
+        if (row != NONE && store.tableState() == TableState.EXACT) {
+            // Funds may be ahead of the session's reports, or behind them by now.
+            follow(inquiry, row);
+        } else {
+            order.follow(order.state().filled() > fate.order().filled() ? order.state() : fate.order());
+        }
     }
 
-    private void giveUp(Inquiry inquiry) {
-        inquiry.isOver = true;
-        advance();
-    }
-
-    /** Only the first asks the ledger, which serves few at once. */
     private void advance() {
-        while (!waiting.isEmpty()) {
-            Inquiry first = waiting.element();
-            ReversedOrder.Candidate candidate = first.order.candidate();
-            if (!first.isOver && (candidate != null || (first.awaitsFunds && first.order.isUnknown()))) {
-                if (candidate != null && first.count == null) {
-                    askLedger(first, candidate);
-                }
-                return;
-            }
+        while (!waiting.isEmpty() && !waiting.element().order.isUnknown()) {
             tell(waiting.remove());
         }
         while (waiting.isEmpty() && !sequels.isEmpty()) {
@@ -183,10 +148,6 @@ final class Reversals {
     }
 
     private void tell(Inquiry inquiry) {
-        inquiry.isOver = true;
-        if (inquiry.count != null) {
-            inquiry.count.abandon();
-        }
         ReversedOrder order = inquiry.order;
         Report reversal = order.reversal;
         OrderState state = order.state();
@@ -199,7 +160,7 @@ final class Reversals {
                 state.label().isEmpty() ? Executions.labelled(state, Ids.textOf(reversal.clientOrderId)) : state);
         execution.status = order.status();
         execution.reason = "reversed"
-                + (order.isUnknown() ? " order=unknown" : "")
+                + (inquiry.mayBeAnother ? " order=unknown" : "")
                 + (dropCopy || order.hasFill() || inquiry.isOwn ? "" : " own=unknown");
         execution.setTrade(reversal);
         execution.tradeTimeMicros = reversal.tradeTimeMicros;
@@ -223,8 +184,6 @@ final class Reversals {
             if (kind == TapeRecord.EXECUTION) {
                 execution.read(in, madeMillis);
                 inquiry.order.onReport(execution);
-            } else if (inquiry.order.isOpen() && StatusMessages.tellsOfLostReports(in)) {
-                inquiry.order.loseTrack();
             }
         }
         return inquiry;

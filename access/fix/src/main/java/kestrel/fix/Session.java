@@ -238,7 +238,8 @@ final class Session implements SessionContext, Inbound.Listener {
 
     @Override
     public void logOut(String why) {
-        if (parts == null) {
+        // Without a last block, the next connection makes the reports since the one before again.
+        if (parts == null || !parts.venue.maySeal()) {
             abort();
         } else if (stage.compareTo(Stage.ENDING) < 0) {
             resetting = null;
@@ -330,11 +331,6 @@ final class Session implements SessionContext, Inbound.Listener {
     @Override
     public long nanos() {
         return thread.platform().nanos();
-    }
-
-    @Override
-    public int rate() {
-        return logon.login().key().allowance().requestsPerSecond();
     }
 
     @Override

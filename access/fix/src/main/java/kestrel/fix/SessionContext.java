@@ -32,9 +32,6 @@ interface SessionContext {
     /** Takes a listing that may be later than the gateway's. */
     void learn(Markets other);
 
-    /** The key's requests a second, or zero for no limit. */
-    int rate();
-
     long nowMicros();
 
     long nanos();

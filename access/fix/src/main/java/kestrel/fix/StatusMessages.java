@@ -3,9 +3,7 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityTradingStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.Set;
 import kestrel.client.Markets;
-import kestrel.protocol.Decoder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
@@ -16,14 +14,7 @@ final class StatusMessages {
     static final String GAP_CLOSED = "gap_closed";
     static final String CURSOR_EXPIRED = "cursor_expired";
 
-    private static final Set<String> OF_LOST_REPORTS = Set.of(GAP, GAP_CLOSED, CURSOR_EXPIRED);
-
     private StatusMessages() {}
-
-    /** Takes a stored {@link PlainMessage}, from its type on. */
-    static boolean tellsOfLostReports(Decoder in) {
-        return OF_LOST_REPORTS.contains(PlainMessage.valueOf(FIX44Tags.Headline, in));
-    }
 
     static PlainMessage news(String headline, String text) {
         return withText(new PlainMessage(FIX44MsgTypes.News), headline, text);

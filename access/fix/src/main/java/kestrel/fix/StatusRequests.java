@@ -120,7 +120,11 @@ final class StatusRequests {
         }
         watches.forEach((ticket, watch) -> {
             if (watch.account == event.account && (ticket.target == 0 || ticket.target == event.clientOrderId)) {
-                watch.events.put(event.clientOrderId, event.copy());
+                Report latest = event.copy();
+                Report before = watch.events.put(event.clientOrderId, latest);
+                if (latest.order == null && latest.outcome == Outcome.FILLED && before != null) {
+                    latest.order = before.order;
+                }
             }
         });
     }
@@ -204,13 +208,10 @@ final class StatusRequests {
         store.send(execution);
     }
 
-    /** A plain order's events carry no state, but a drop copy's row has counted them. */
+    /** A plain order's end as filled has no state, but the fill before it had. Its other events have none until it trades. */
     private OrderState notBefore(OrderState state, Report event) {
         int row = store.orders.find(event.account, event.clientOrderId, event.pair);
         OrderState told = row != NONE ? store.orders.state(row) : event.order;
-        if (told == null && event.outcome == Outcome.FILLED) {
-            return new OrderState(state.label(), state.price(), state.total(), state.total(), 0);
-        }
         return told == null || told.filled() < state.filled() ? state : told;
     }
 
@@ -305,7 +306,7 @@ final class StatusRequests {
 
     private void start(Ticket ticket, long id, int pair, Side side, String label, OrderState order) {
         int row = store.orders.find(ticket.account, id, pair);
-        OrderState state = Executions.labelled(row == NONE ? order : store.orders.valued(order, row), label);
+        OrderState state = Executions.labelled(row == NONE ? order : store.orders.valued(order, row, 0, 0), label);
         execution.start(ExecTypeValues.OrderStatus, ticket.account, id, pair, side, state);
         execution.statusRequestId = ticket.statusRequestId;
         execution.count = 0;

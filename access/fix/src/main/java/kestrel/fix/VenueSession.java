@@ -204,7 +204,7 @@ final class VenueSession implements ReportListener {
 
     /** Whether every request has had its first report. */
     boolean isSettled() {
-        return entry.isIdle() && client != null && client.outstanding() == 0;
+        return entry.isIdle() && !reversals.isWaiting() && client != null && client.outstanding() == 0;
     }
 
     /** Ends the reports, and the renewal of timers. */
@@ -214,7 +214,6 @@ final class VenueSession implements ReportListener {
         }
         stopped = true;
         writeAhead.drop();
-        reversals.tellAll();
         if (onOpen == null
                 && caughtUp
                 && isSettled()
@@ -370,8 +369,9 @@ final class VenueSession implements ReportListener {
         if (stopped) {
             return;
         }
-        reversals.tellAll();
-        if (onOpen != null && failure.code().equals("session_taken")) {
+        if (reversals.isWaiting()) {
+            context.onFailure(failure);
+        } else if (onOpen != null && failure.code().equals("session_taken")) {
             // If the tape is still this connection's, an earlier one was ranked by a clock that is ahead.
             leadMicros = 2 * leadMicros + LEAD_MICROS;
             connectAgain();

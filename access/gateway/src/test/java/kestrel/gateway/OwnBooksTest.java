@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import kestrel.client.Checkpoint;
 import kestrel.client.Event;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
@@ -55,8 +56,9 @@ class OwnBooksTest {
         assertThat(maker.of(Event.REVERSAL)).singleElement().satisfies(reversal -> {
             assertThat(reversal)
                     .usingRecursiveComparison()
-                    .ignoringFields("event", "timeMicros", "shard", "position", "makerTotal")
+                    .ignoringFields("event", "timeMicros", "shard", "position", "makerTotal", "order", "orderAtTrade")
                     .isEqualTo(maker.of(Event.FILL).getFirst());
+            assertThat(reversal.orderAtTrade).isEqualTo(new OrderState("", 100, 5, 5, 500));
             assertThat(reversal.timeMicros).isEqualTo(Stamp.micros(rig.venue.stamp()));
         });
         assertThat(stranger.reports).isEmpty();
@@ -196,7 +198,16 @@ class OwnBooksTest {
                 1,
                 new ReverseTrade.Leg(0, 2, 1, 5, 1),
                 new ReverseTrade.Leg(1, 1, 2, 500, 2),
-                new ReverseTrade.Match(stamp, 2, Side.SELL, 100, 5, 10, 20));
+                new ReverseTrade.Match(
+                        stamp,
+                        2,
+                        Side.SELL,
+                        100,
+                        5,
+                        10,
+                        20,
+                        new ReverseTrade.Orders(
+                                new OrderState("", 100, 5, 5, 500), new OrderState("", 100, 5, 5, 500))));
         rig.venue.announce(lane -> lane.operation(new Operated("operator", 1, reversal)));
     }
 }

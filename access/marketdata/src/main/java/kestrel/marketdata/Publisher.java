@@ -324,7 +324,7 @@ final class Publisher implements Agent {
         if (event instanceof Notice.PairChanged notice) {
             Market market = mirror.market(notice.pair().id());
             market.offer(new PairNews(market.seq(), notice));
-        } else if (event instanceof ReversedFill(long timeMicros, long _, long pairSeq, Fill fill)) {
+        } else if (event instanceof ReversedFill(long timeMicros, long _, long pairSeq, Fill fill, var _)) {
             Market market = mirror.market(fill.pair());
             if (market.seq() < pairSeq || mirror.timeMicros() < fill.timeMicros()) {
                 return false;

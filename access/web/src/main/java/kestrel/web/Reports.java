@@ -190,7 +190,10 @@ final class Reports {
             out.number("history", markets.listing().historyAt(report.tradeTimeMicros));
         }
         if (report.missed != null) {
-            out.flag("missed", true).amount("total", report.missed.total(), markets.lotSize(report.pair));
+            out.flag("missed", true);
+            if (report.order == null) {
+                out.amount("total", report.missed.total(), markets.lotSize(report.pair));
+            }
         }
         if (report.removal != null) {
             out.word("removal", report.removal);

@@ -10,6 +10,9 @@ package kestrel.protocol;
  *     {@linkplain RequestOptions#isTracked tracked} and had a fill under a release before 0.6.0
  */
 public record OrderState(String label, long price, long total, long filled, long filledValue) {
+    /** Nothing has filled, and nothing else is known. */
+    public static final OrderState NONE = new OrderState("", 0, 0, 0, 0);
+
     /** In a shard's log and in reports, a record with this first byte gives the next event its requester's order. */
     public static final int OF_REQUESTER = 7 << 2;
 

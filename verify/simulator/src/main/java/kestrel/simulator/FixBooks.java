@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import kestrel.client.Markets;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -22,7 +23,15 @@ import kestrel.protocol.operate.ReverseTrade;
 final class FixBooks {
     private record Trade(String pair, long tradeSeq) {}
 
-    private record Fill(Trade trade, String account, String order, String price, String quantity, String time) {}
+    private record Fill(
+            Trade trade,
+            String account,
+            String order,
+            String price,
+            String quantity,
+            String filled,
+            String left,
+            String time) {}
 
     private final String name;
     private final Markets markets;
@@ -77,12 +86,15 @@ final class FixBooks {
         for (Side side : Side.values()) {
             long order = side == trade.takerSide ? trade.takerOrder : trade.makerOrder;
             if (follows.test(trade.account(side), order)) {
+                OrderState state = trade.stateAfter(side);
                 Fill settled = new Fill(
                         new Trade(markets.pair(trade.pair).name(), trade.tradeSeq),
                         Long.toString(trade.account(side)),
                         Long.toString(order),
                         markets.priceText(trade.pair, trade.price),
                         markets.quantityText(trade.pair, trade.quantity),
+                        markets.quantityText(trade.pair, state.filled()),
+                        markets.quantityText(trade.pair, state.total() - state.filled()),
                         FixEngine.TIME.format(Instant.EPOCH.plus(Stamp.micros(stamp), ChronoUnit.MICROS)));
                 Fill told = fillsOf(settled).poll();
                 if (!settled.equals(told) || rejected.contains(settled.order)) {
@@ -115,14 +127,17 @@ final class FixBooks {
                 report.getOrDefault(37, ""),
                 report.getOrDefault(31, ""),
                 report.getOrDefault(32, ""),
+                report.getOrDefault(14, ""),
+                report.getOrDefault(151, ""),
                 report.getOrDefault(60, ""));
         fillsOf(fill).add(fill);
         tradesByExecId.put(report.getOrDefault(17, ""), trade);
         unreversedFills.merge(trade, 1, Integer::sum);
         BigDecimal sum = filled.merge(order, new BigDecimal(fill.quantity), BigDecimal::add);
-        // Other doors use an id again, and a copy cannot see that in a gap.
+        // Other doors use an id again, which a gap hides, so only the ledger can say what theirs have filled.
         boolean unique = Long.parseLong(fill.order) >= FixFirms.FIRST_ID;
         require(!unique || sum.compareTo(new BigDecimal(report.getOrDefault(14, ""))) == 0, "CumQty is wrong", report);
+        require(new BigDecimal(report.getOrDefault(6, "")).signum() > 0, "a fill has no AvgPx", report);
     }
 
     private void onTradeCancel(Map<Integer, String> report) {

@@ -80,7 +80,7 @@ class FixGapTest extends FixScene {
         copy.logOn(1, "|9002=1").expectOnly("148=gap", "150=F|58=missed", "148=gap_closed");
 
         reverse(1);
-        copy.expectOnly("150=H|39=B|38=|44=|151=0|58=reversed");
+        copy.expectOnly("150=H|39=B|38=5|44=10|14=1|151=0|58=reversed");
         reverse(2);
         copy.expectOnly("150=H|39=1|38=50|14=1|151=49|58=reversed");
     }
@@ -111,6 +111,64 @@ class FixGapTest extends FixScene {
         fromDesk(new Request().cancel(1, 11, 0, 10));
         copy.expect("150=0");
         copy.expect("150=4|37=10|38=2|44=3");
+    }
+
+    @Test
+    void aMissedFillHasItsOwnOrdersTotalsAlthoughAnotherHadItsId() {
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        fromDesk(new Request().limit(1, 5, 0, Side.BUY, TimeInForce.GTC, 10, 10));
+        bobSells(3, 10);
+        copy.expectOnly("150=0", "150=F");
+        copy.logOut();
+        bobSells(1, 10);
+        fromDesk(new Request().cancel(1, 6, 0, 5));
+        fromDesk(new Request().limit(1, 5, 0, Side.BUY, TimeInForce.GTC, 20, 10));
+        bobSells(2, 20);
+        fromDesk(new Request().replace(1, 7, 0, 5, 23, 10));
+        bobSells(1, 23);
+        outlastLogs();
+
+        copy.logOn(1, "|9002=1")
+                .expectOnly(
+                        "148=gap",
+                        "58=missed|14=4|151=6|6=10",
+                        "58=missed|14=2|151=8|6=20",
+                        "58=missed|14=3|151=7|6=21",
+                        "148=gap_closed");
+        fromDesk(new Request().cancel(1, 8, 0, 5));
+        copy.expectOnly("150=4|38=10|44=23|14=3|151=0|6=21");
+    }
+
+    @Test
+    void anOrderThatTookAnIdInTheGapAndEndsBeforeItIsClosedHasNoFills() {
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        fromDesk(new Request().limit(1, 5, 0, Side.BUY, TimeInForce.GTC, 10, 10));
+        bobSells(3, 10);
+        copy.expectOnly("150=0", "150=F");
+        copy.logOut();
+        fromDesk(new Request().cancel(1, 6, 0, 5));
+        fromDesk(new Request().limit(1, 5, 0, Side.BUY, TimeInForce.GTC, 20, 10));
+        outlastLogs();
+        // The gap is not repaired until this has been answered.
+        cluster.holders("shard-1").forEach(twin -> twin.host.pause(Duration.ofMillis(1800)));
+        fromDesk(new Request().cancel(3, 1, 1, 77));
+        copy.logOn(1, "|9002=1").expect("35=B|148=gap");
+
+        fromDesk(new Request().cancel(1, 7, 0, 5));
+        copy.expect("150=4|37=5|14=0|6=0");
+    }
+
+    @Test
+    void aPlainOrderHasItsAverageForSessionsThatNeverSawItsFills() {
+        fromDesk(new Request().limit(2, 1, 0, Side.SELL, TimeInForce.GTC, 7, 1));
+        fromDesk(new Request().limit(1, 5, 0, Side.BUY, TimeInForce.GTC, 10, 10));
+        bobSells(2, 10);
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+
+        ann.send("35=H|11=5|1=1").expectOnly("150=I|14=3|6=9");
+        ann.send("35=AF|584=all|585=7|1=1").expectOnly("150=I|14=3|6=9");
+        bobSells(3, 10);
+        copy.expectOnly("150=F|14=6|6=9.5");
     }
 
     private void outlastLogs() {

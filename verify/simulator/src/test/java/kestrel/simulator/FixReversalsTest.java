@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trade cancel has the state of the order that traded, and never that of another with the same id, pair and side. */
 class FixReversalsTest extends FixScene {
-    private static final String ENDED = "150=H|39=B|38=|44=|14=0|151=0|58=reversed";
+    private static final String FILLED_ONE = "150=H|39=2|38=1|44=10|14=1|151=0|6=10|58=reversed";
 
     @Test
     void aLaterOrderThatIsOpenIsNotTakenForTheTrades() {
@@ -21,7 +21,7 @@ class FixReversalsTest extends FixScene {
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
 
         reverse(1);
-        copy.expectOnly(ENDED);
+        copy.expectOnly(FILLED_ONE);
         reverse(2);
         copy.expectOnly("150=H|39=1|38=50|14=1|151=49|6=10|58=reversed");
     }
@@ -35,7 +35,7 @@ class FixReversalsTest extends FixScene {
         copy.expectOnly("150=F|39=2");
 
         reverse(1);
-        copy.expectOnly(ENDED);
+        copy.expectOnly(FILLED_ONE);
         reverse(2);
         copy.expectOnly("150=H|39=2|38=50|14=50|151=0|58=reversed");
     }
@@ -48,7 +48,7 @@ class FixReversalsTest extends FixScene {
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
 
         reverse(2);
-        copy.expectOnly(ENDED);
+        copy.expectOnly("150=H|39=B|38=50|14=1|151=0|58=reversed");
     }
 
     @Test
@@ -59,37 +59,37 @@ class FixReversalsTest extends FixScene {
         forgetReports(ann);
 
         reverse(1);
-        ann.expectOnly(ENDED + " own=unknown");
+        ann.expectOnly(FILLED_ONE + " own=unknown");
     }
 
-    /** The trade is on the third page of the account's fills. */
+    /** Only when each order began to fill tells the two apart. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theLedgerIsReadBackToTheTrade(boolean isAnother) {
-        if (isAnother) {
-            bidAndSell(plain(1), 1);
-        }
-        halfFillInManyTrades();
-        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+    void norIsALaterOrderWithTheSameTermsAndTotals(boolean isDropCopy) {
+        bidAndSell(plain(50), 1);
+        fromDesk(new Request().cancel(1, 8, 0, 7));
+        bidAndSell(plain(50), 1);
+        forgetReports(ann);
+        ScriptedFirm firm = isDropCopy ? dropCopy().logOn(0, "|9002=1") : ann;
 
         reverse(1);
-        copy.expectOnly(isAnother ? ENDED : "150=H|39=1|14=2500|151=2500|58=reversed");
+        firm.expectOnly("150=H|39=B|14=1|151=0|58=reversed" + (isDropCopy ? "" : " own=unknown"));
     }
 
     @Test
-    void theSearchLeavesASlowKeyItsRate() {
+    void anOpenOrderIsKnownHoweverOldItsTradeAndLowTheKeysRate() {
         halfFillInManyTrades();
         ScriptedFirm copy = limited(dropCopy(), 20).logOn(0, "|9002=1");
         run(2000);
 
         reverse(1);
         reverse(2500);
-        copy.expectOnly("150=H|39=B|58=reversed order=unknown", "150=H|39=1|14=2500|151=2500|58=reversed");
+        String open = "150=H|39=1|14=2500|151=2500|6=10|58=reversed";
+        copy.expectOnly(open, open);
     }
 
-    /** A gateway searches the ledger for only two of a key's calls at once. */
     @Test
-    void manySessionsOfAKeyAskAtOnce() {
+    void manySessionsOfAKeyAreTold() {
         bidAndSell(plain(50), 1);
         var copies = LongStream.range(0, 8)
                 .mapToObj(each -> new ScriptedFirm(world, "COPY" + each, "KESTREL-COPY").logOn(0, "|9002=1"))
@@ -100,21 +100,24 @@ class FixReversalsTest extends FixScene {
     }
 
     @Test
-    void onlyASessionThatHasFollowedTheOrderSinceTheTradeNeedsNoLedger() {
+    void noSessionNeedsAShardToTellOfAnOpenOrder() {
         ann.send(buy("a", 1, 50, 10)).expect("150=0");
         bobSells(1, 10);
         bobSells(1, 10);
         forgetReports(ann);
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        ScriptedFirm other = firm("OTHER").logOn(0, "|9002=1");
+        forgetReports(other);
         fromDesk(new Request().limit(1, 9, 1, Side.BUY, TimeInForce.GTC, 10, 1));
         copy.sync();
-        // A read of the account's fills waits for this order's shard.
         cluster.holders("shard-1").forEach(twin -> twin.host.pause(Duration.ofSeconds(5)));
         fromDesk(new Request().cancel(1, 10, 1, 9));
 
         reverse(1);
-        ann.expect("150=H|11=a|39=1|14=2|151=48|58=reversed");
-        copy.expect("150=H|39=B|38=|14=0|58=reversed order=unknown");
+        String open = "150=H|11=a|39=1|14=2|151=48|6=10|58=reversed";
+        ann.expect(open);
+        copy.expect(open);
+        other.expect(open + " own=unknown");
     }
 
     private static Request plain(long quantity) {

@@ -2,14 +2,18 @@ package kestrel.protocol.client;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.ledger.LedgerTrade;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One side of a trade, taken from the ledger because its shard's log no longer has it.
  *
  * @param limit the order's price in ticks when it traded, or zero for a market order
  * @param total the order's whole quantity in lots when it traded
+ * @param filled how much of it had filled, this fill included, or zero for a trade of a release before 0.6.0
+ * @param filledValue see {@link OrderState#filledValue}
  */
 public record MissedFill(
         long account,
@@ -23,11 +27,14 @@ public record MissedFill(
         long quantity,
         long fee,
         long limit,
-        long total) {
+        long total,
+        long filled,
+        long filledValue) {
     private static final Side[] SIDES = Side.values();
 
     public static MissedFill of(LedgerTrade trade, Side side) {
         boolean maker = side != trade.takerSide;
+        OrderState order = trade.stateAfter(side);
         return new MissedFill(
                 trade.account(side),
                 maker ? trade.makerOrder : trade.takerOrder,
@@ -39,8 +46,15 @@ public record MissedFill(
                 trade.price,
                 trade.quantity,
                 trade.fee(side),
-                maker ? trade.price : trade.takerMarket ? 0 : trade.takerLimit,
-                maker ? trade.makerTotal : trade.takerTotal);
+                order.price(),
+                order.total(),
+                order.filled(),
+                order.filledValue());
+    }
+
+    /** As the fill left it, without its label. Null if the ledger does not have its totals. */
+    public @Nullable OrderState order() {
+        return filled == 0 ? null : new OrderState("", limit, total, filled, filledValue);
     }
 
     void write(Encoder out) {
@@ -51,7 +65,9 @@ public record MissedFill(
                 .varint(quantity)
                 .varint(fee)
                 .varint(limit)
-                .varint(total);
+                .varint(total)
+                .varint(filled)
+                .varint(filledValue);
     }
 
     static MissedFill read(Decoder in) {
@@ -63,6 +79,8 @@ public record MissedFill(
                 in.varint(),
                 in.code(SIDES),
                 in.flag(),
+                in.varint(),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),

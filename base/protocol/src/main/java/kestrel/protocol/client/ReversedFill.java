@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.funds.Fill;
@@ -13,8 +14,10 @@ import kestrel.protocol.operate.ReverseTrade;
  * One side of a trade that an operator has undone.
  *
  * @param fill as it was reported, with the trade's time
+ * @param order as the trade left it, without its label. All is zero for a trade of a release before 0.6.0
  */
-public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fill) implements LaneEvent {
+public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fill, OrderState order)
+        implements LaneEvent {
     static final int TYPE = 2;
 
     public static ReversedFill of(long timeMicros, ReverseTrade reversal, Side side) {
@@ -31,16 +34,19 @@ public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fil
                 match.quantity(),
                 received.fee(),
                 true);
-        return new ReversedFill(timeMicros, received.receiver(), match.pairSeq(), fill);
+        ReverseTrade.Orders orders = match.orders();
+        OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();
+        return new ReversedFill(timeMicros, received.receiver(), match.pairSeq(), fill, order);
     }
 
     static ReversedFill read(Decoder in) {
         return new ReversedFill(
-                in.varint(), in.varint(), in.varint(), Fill.read(in).asReversed());
+                in.varint(), in.varint(), in.varint(), Fill.read(in).asReversed(), OrderState.read(in));
     }
 
     @Override
     public void write(Encoder out) {
         fill.write(out.u8(TYPE).varint(timeMicros).varint(account).varint(pairSeq));
+        order.write(out);
     }
 }

@@ -14,27 +14,35 @@ public sealed interface AccountCall extends Call {
      *
      * @param ofRepeat whether {@link Fate.State#ACCEPTED} will do, if the request's results cannot be had
      * @param origin of a repeat, or zero. A request with another {@link kestrel.protocol.Request#origin} counts as unknown
+     * @param tradeSeq or zero. Any order but an open one that had begun to fill by this trade counts as unknown
      */
-    record ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat, int origin)
+    record ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat, int origin, long tradeSeq)
             implements AccountCall {
         static final int TYPE = 16;
+
+        static ReadFate read(Decoder in) {
+            return new ReadFate(
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    in.hasRemaining() && in.flag(),
+                    in.hasRemaining() ? in.i32() : 0,
+                    in.hasRemaining() ? in.varint() : 0);
+        }
 
         public ReadFate(long callId, long account, long clientOrderId) {
             this(callId, account, clientOrderId, false);
         }
 
         public ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat) {
-            this(callId, account, clientOrderId, ofRepeat, 0);
+            this(callId, account, clientOrderId, ofRepeat, 0, 0);
         }
 
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).varint(account).varint(clientOrderId);
-            if (ofRepeat) {
-                out.flag(true);
-                if (origin != 0) {
-                    out.i32(origin);
-                }
+            if (ofRepeat || tradeSeq != 0) {
+                out.flag(ofRepeat).i32(origin).varint(tradeSeq);
             }
         }
     }

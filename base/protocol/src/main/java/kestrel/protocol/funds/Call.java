@@ -48,13 +48,7 @@ public sealed interface Call
             case ReadPlaces.TYPE -> new ReadPlaces(in.varint());
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
-            case AccountCall.ReadFate.TYPE ->
-                new AccountCall.ReadFate(
-                        in.varint(),
-                        in.varint(),
-                        in.varint(),
-                        in.hasRemaining() && in.flag(),
-                        in.hasRemaining() ? in.i32() : 0);
+            case AccountCall.ReadFate.TYPE -> AccountCall.ReadFate.read(in);
             case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
             case AccountCall.Timer.TYPE -> AccountCall.Timer.read(in);

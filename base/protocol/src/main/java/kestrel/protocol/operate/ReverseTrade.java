@@ -3,6 +3,8 @@ package kestrel.protocol.operate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
 import kestrel.protocol.Venue;
@@ -89,7 +91,10 @@ public record ReverseTrade(
                         trade.price,
                         trade.quantity,
                         trade.order(Side.BUY),
-                        trade.order(Side.SELL)));
+                        trade.order(Side.SELL),
+                        trade.totals.areKnown()
+                                ? new Orders(trade.stateAfter(Side.BUY), trade.stateAfter(Side.SELL))
+                                : null));
     }
 
     public TradeId trade() {
@@ -103,23 +108,57 @@ public record ReverseTrade(
                 match == null ? new ReverseTrade(exact.pair, exact.tradeSeq, exact.base, exact.quote, null) : exact);
     }
 
-    /** What each side was told of the trade, so that it can be told the same of the reversal. */
+    /** Both orders as the trade left them. */
+    public record Orders(OrderState buy, OrderState sell) {}
+
+    /**
+     * What each side was told of the trade, so that it can be told the same of the reversal.
+     *
+     * @param orders null for a trade of a release before 0.6.0
+     */
     public record Match(
-            long stamp, long pairSeq, Side takerSide, long price, long quantity, long buyOrder, long sellOrder) {
+            long stamp,
+            long pairSeq,
+            Side takerSide,
+            long price,
+            long quantity,
+            long buyOrder,
+            long sellOrder,
+            @Nullable Orders orders) {
+        /** Added to the taker's side. */
+        private static final int ORDERS_FOLLOW = 2;
+
+        /** Of a trade whose orders are not known. */
+        public Match(
+                long stamp, long pairSeq, Side takerSide, long price, long quantity, long buyOrder, long sellOrder) {
+            this(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, null);
+        }
+
         private static Match read(Decoder in) {
+            long stamp = in.varint();
+            long pairSeq = in.varint();
+            int flags = in.u8();
+            if (flags > (ORDERS_FOLLOW | Side.SELL.ordinal())) {
+                throw new MalformedException("a reversal's match has unknown flags");
+            }
             return new Match(
+                    stamp,
+                    pairSeq,
+                    Side.values()[flags & ~ORDERS_FOLLOW],
                     in.varint(),
                     in.varint(),
-                    in.code(Side.values()),
                     in.varint(),
                     in.varint(),
-                    in.varint(),
-                    in.varint());
+                    flags < ORDERS_FOLLOW ? null : new Orders(OrderState.read(in), OrderState.read(in)));
         }
 
         private void write(Encoder out) {
-            out.varint(stamp).varint(pairSeq).code(takerSide).varint(price).varint(quantity);
-            out.varint(buyOrder).varint(sellOrder);
+            out.varint(stamp).varint(pairSeq).u8(takerSide.ordinal() | (orders == null ? 0 : ORDERS_FOLLOW));
+            out.varint(price).varint(quantity).varint(buyOrder).varint(sellOrder);
+            if (orders != null) {
+                orders.buy.write(out);
+                orders.sell.write(out);
+            }
         }
     }
 

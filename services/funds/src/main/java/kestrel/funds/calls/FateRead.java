@@ -41,10 +41,25 @@ final class FateRead implements ReadQueues.Answer {
                 return wait.isOnDeadShard() || waiters.hasPassed(deadline) ? withoutResults(fate) : null;
             }
         }
-        return new AccountReply.FateOf(read.callId(), fate);
+        return answer(fate);
+    }
+
+    private Reply answer(Fate fate) {
+        return new AccountReply.FateOf(read.callId(), read.tradeSeq() == 0 || hasHadTrade() ? fate : Fate.UNKNOWN);
+    }
+
+    /** Whether the id's open order had begun to fill by then. No earlier order with the id can have traded since. */
+    private boolean hasHadTrade() {
+        int order = state.orders.find(read.account(), read.clientOrderId());
+        return order != NONE
+                && state.orders.filledLots(order) > 0
+                && state.describe(order).firstTradeSeq() <= read.tradeSeq();
     }
 
     private Reply withoutResults(Fate fate) {
+        if (read.tradeSeq() != 0) {
+            return answer(fate);
+        }
         return read.ofRepeat()
                 ? new AccountReply.FateOf(read.callId(), fate.withoutResults())
                 : new Reply.Failed(read.callId(), Reason.RESULTS_PENDING);

@@ -62,6 +62,10 @@ final class Desk {
         }
     }
 
+    void timerLapsed(long account) {
+        pulls.timerLapsed(account, ++sends);
+    }
+
     /** The reason is null for a refusal. */
     void turnedDown(long account, long id, @Nullable Rejection reason, long micros) {
         Request request = unanswered(account, id);

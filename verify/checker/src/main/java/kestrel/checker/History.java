@@ -48,6 +48,9 @@ public interface History {
     /** One of those timers has stopped, and every event that it caused has been recorded. */
     void timerStopped(long account, int pair);
 
+    /** The account's client has been silent for longer than its timer, and every event so far has been recorded. */
+    void timerLapsed(long account, int pair);
+
     /** In place of {@link #done}, for an order that the venue took off its book. */
     void removed(long account, long id, int pair, long pairSeq, Outcome outcome, Removal cause);
 

@@ -57,6 +57,8 @@ final class PairStage implements Sink {
             case Header.REFUSED -> {
                 if (Header.firstCode(header) == Header.STOPS_TIMER) {
                     desk(Header.pair(header)).pulls.timerStopped(account);
+                } else if (Header.firstCode(header) == Header.LAPSES_TIMER) {
+                    desk(Header.pair(header)).timerLapsed(account);
                 } else {
                     desk(Header.pair(header)).turnedDown(account, id, null, 0);
                 }

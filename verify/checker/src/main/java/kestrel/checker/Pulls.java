@@ -7,7 +7,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** What may take an account's orders off one pair's book: its mass cancels in flight, and its timers. */
 final class Pulls {
-    /** A mass cancel that was done at this tick, so that no order sent before it can still be on the book. */
+    /** A mass cancel that was done at this tick, or with no id a timer that had lapsed, so that no order sent before it can still be on the book. */
     private record Cutoff(long id, long firstSend, long doneTick) {}
 
     private final Pair pair;
@@ -44,6 +44,10 @@ final class Pulls {
                 .ifPresent(this::remove);
     }
 
+    void timerLapsed(long account, long nextSend) {
+        cutoffs.put(account, new Cutoff(0, nextSend, workspace.now()));
+    }
+
     void done(Event event) {
         Request massCancel =
                 massCancels(event.account, event.id, Request.State.ACCEPTED).peekFirst();
@@ -75,8 +79,9 @@ final class Pulls {
         Cutoff cutoff = cutoffs.isEmpty() ? null : cutoffs.get(account);
         if (cutoff != null && lastSend < cutoff.firstSend && tick > cutoff.doneTick) {
             violation(
-                    Promise.MASS_CANCEL_COMPLETE,
-                    "account " + account + " order " + id + " outlived mass cancel " + cutoff.id);
+                    cutoff.id == 0 ? Promise.TIMER_COMPLETE : Promise.MASS_CANCEL_COMPLETE,
+                    "account " + account + " order " + id + " outlived "
+                            + (cutoff.id == 0 ? "its timer" : "mass cancel " + cutoff.id));
         }
     }
 

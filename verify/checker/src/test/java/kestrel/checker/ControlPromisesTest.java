@@ -47,6 +47,7 @@ class ControlPromisesTest {
             resting 1 6 0 6 BUY 90 1
             timer 1 0
             removed 1 6 0 7 CANCELLED TIMER
+            lapsed 1 0
             stopped 1 0
             read late
             answer late 1 0 10000 10000 0 1 1000 1000 0
@@ -75,6 +76,7 @@ class ControlPromisesTest {
                         "takes a later order",
                         done + "resting 1 6 0 6 BUY 90 1\n",
                         "resting 1 6 0 6 BUY 90 1\nremoved 1 6 0 7 CANCELLED MASS_CANCEL\n" + done),
+                new Fault(Promise.TIMER_COMPLETE, "outlives its timer", "removed 1 6 0 7 CANCELLED TIMER\n", ""),
                 new Fault(Promise.MASS_CANCEL_COMPLETE, "misses an order", removal, ""),
                 new Fault(Promise.ONE_OUTCOME, "a mass cancel is never done", done, ""),
                 new Fault(Promise.ONE_OUTCOME, "removed twice", expiry, expiry + expiry.replace("0 2", "0 3")),

@@ -69,6 +69,7 @@ final class Script {
             case "options" -> history.nextHas(words[1].equals("once"), SelfTrade.valueOf(words[2]), n(3), n(4));
             case "clock" -> history.clockReads(n(1));
             case "timer" -> history.timerStarted(n(1), i(2));
+            case "lapsed" -> history.timerLapsed(n(1), i(2));
             case "stopped" -> history.timerStopped(n(1), i(2));
             case "removed" ->
                 history.removed(n(1), n(2), i(3), n(4), Outcome.valueOf(words[5]), Removal.valueOf(words[6]));

@@ -2,6 +2,8 @@ package kestrel.simulator;
 
 /** What {@link Drills} does to a sound cluster. Each needs more care in its staging than a storm's fault gets. */
 enum Drill {
+    /** A trader under cancel on disconnect is hindered, falls silent, trades on and dies. See {@link TimerDrill}. */
+    TIMERS,
     /** A log's last entries are cut off on both twins, half of the time after a lull. */
     TORN_TAILS,
     /** Both twins have the same damage, between their snapshots. */

@@ -33,6 +33,7 @@ final class Drills {
     private final World world;
     private final Scenario scenario;
     private final Cluster cluster;
+    private final Evidence evidence;
     private final List<Trader> traders;
     private final BiConsumer<String, BooleanSupplier> await;
     private final RandomGenerator random;
@@ -42,11 +43,13 @@ final class Drills {
             World world,
             Scenario scenario,
             Cluster cluster,
+            Evidence evidence,
             List<Trader> traders,
             BiConsumer<String, BooleanSupplier> await) {
         this.world = world;
         this.scenario = scenario;
         this.cluster = cluster;
+        this.evidence = evidence;
         this.traders = traders;
         this.await = await;
         random = new SplittableRandom(seed ^ 0xD211).split();
@@ -55,6 +58,7 @@ final class Drills {
     void play(Drill drill) {
         world.note("drill", "* " + Words.of(drill));
         switch (drill) {
+            case TIMERS -> new TimerDrill(world, cluster, evidence, await, random).play(traders);
             case TORN_TAILS -> tearTails(derivedService());
             case SAME_DAMAGE -> damageAlike(derivedService());
             case DISKS_IN_TURN ->

@@ -75,6 +75,12 @@ final class Evidence {
         }
     }
 
+    void timerLapsed(long account) {
+        if (complete) {
+            witness.timerLapsed(account);
+        }
+    }
+
     void sent(Host client, Request request) {
         if (tracesClients) {
             world.note(client.name(), "> " + request);

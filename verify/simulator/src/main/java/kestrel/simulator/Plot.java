@@ -3,6 +3,7 @@ package kestrel.simulator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +17,19 @@ record Plot(boolean grows, boolean ownArchives, @Nullable Drill drill, boolean o
     static final Plot GROWTH = new Plot(true, false, null, false, List.of());
 
     private static final int ONE_IN = 4;
+    private static final List<Drill> REPAIRS =
+            Stream.of(Drill.values()).filter(drill -> drill != Drill.TIMERS).toList();
 
     /** Only a cluster whose size the seed picks grows or has a drill. */
     static Plot draw(long seed, int machines) {
         boolean grows = machines == 0 && Math.floorMod(seed, ONE_IN) == 0;
         boolean drills = machines == 0 && Math.floorMod(seed, ONE_IN) == 1;
+        boolean guards = machines == 0 && Math.floorMod(seed, ONE_IN) == 2;
         RandomGenerator random = new SplittableRandom(seed ^ 0x9107).split();
         return new Plot(
                 grows,
                 drills && Math.floorMod(seed, 2 * ONE_IN) == 1,
-                drills ? Dice.pick(new SplittableRandom(seed), List.of(Drill.values())) : null,
+                drills ? Dice.pick(new SplittableRandom(seed), REPAIRS) : guards ? Drill.TIMERS : null,
                 machines == 0 && random.nextInt(ONE_IN) == 0,
                 Fault.OF_PLOTS.stream().filter(_ -> random.nextInt(ONE_IN) == 0).toList());
     }

@@ -197,7 +197,7 @@ public final class Run {
             weatherStorm();
             recover();
             if (drill != null && !cluster.isBeyondRepair()) {
-                new Drills(seed, world, scenario, cluster, traders, this::await).play(drill);
+                new Drills(seed, world, scenario, cluster, evidence, traders, this::await).play(drill);
                 recover();
             }
             operator.maybeRescueShard(this::await);

@@ -106,6 +106,18 @@ final class Trader {
         return host;
     }
 
+    /** Its first, if it has no timer of its own. Otherwise zero. */
+    long unguardedAccount() {
+        return guarded == 0 ? accounts.slices().getFirst().first() : 0;
+    }
+
+    /** Of its present life, if that is ready. */
+    @Nullable
+    Client client() {
+        host.post(() -> {});
+        return life == null || !life.client.isReady() ? null : life.client;
+    }
+
     void trade(boolean on) {
         trading = on;
         host.post(() -> {});

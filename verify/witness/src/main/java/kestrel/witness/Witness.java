@@ -45,6 +45,11 @@ public final class Witness {
         forAllPairs(pair -> history.timerStopped(account, pair));
     }
 
+    /** Call it once the account's client has been silent for longer than its timer, and a sync after that has completed. */
+    public void timerLapsed(long account) {
+        forAllPairs(pair -> history.timerLapsed(account, pair));
+    }
+
     /** Call it before the request can leave, which for a {@link Client} is its next step. */
     public void sent(Request request) {
         if (request.pair == Request.ALL_PAIRS && request.action == Action.MASS_CANCEL) {

@@ -28,6 +28,9 @@ public final class Header {
     /** Of a refusal: it stops a timer. */
     public static final int STOPS_TIMER = 1;
 
+    /** Or it says that one must have fired. */
+    public static final int LAPSES_TIMER = 2;
+
     /** Where every record has its tick and, if it has one, its account. */
     public static final int TICK = 1;
 

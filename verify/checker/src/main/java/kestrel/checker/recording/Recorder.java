@@ -108,6 +108,12 @@ public final class Recorder implements History {
     }
 
     @Override
+    public void timerLapsed(long account, int pair) {
+        put(account, 0, 0, 0);
+        send(pair, Header.of(Header.REFUSED, 4, pair, Header.LAPSES_TIMER, 0));
+    }
+
+    @Override
     public void removed(long account, long id, int pair, long pairSeq, Outcome outcome, Removal cause) {
         put(account, id, pairSeq, clockMicros);
         send(pair, Header.of(Header.DONE, 6, pair, outcome.ordinal(), cause.ordinal() + 1));

@@ -29,6 +29,7 @@ public final class SimDisk implements Disk {
     private long capacityBytes = 1L << 40;
     private long foreignBytes;
     private long writeNanos;
+    private long listNanos;
     private long mostSyncNanos = 400_000;
     private long busyNanos;
     private boolean failNextSync;
@@ -67,6 +68,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public List<String> list(String folder) {
+        busyNanos += listNanos;
         return find(folder) instanceof SimFolder found ? found.names() : List.of();
     }
 
@@ -150,6 +152,11 @@ public final class SimDisk implements Disk {
 
     public void writeTakes(Duration time) {
         writeNanos = time.toNanos();
+    }
+
+    /** As on storage that is far away, or hangs. */
+    public void listingTakes(Duration time) {
+        listNanos = time.toNanos();
     }
 
     public void syncTakesUpTo(Duration most) {

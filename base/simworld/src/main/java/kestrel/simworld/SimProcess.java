@@ -24,6 +24,7 @@ final class SimProcess implements Platform, Network {
     private static final long LEAST_TURN_NANOS = 5_000;
     private static final long MOST_TURN_NANOS = 60_000;
     private static final long LONGEST_SLEEP_NANOS = 3_600_000_000_000L;
+    private static final long LOOK_GAP_NANOS = 100_000_000;
     private static final long HEAP_BYTES = 25L << 30;
 
     final Pacer pacer = new Pacer();
@@ -41,6 +42,7 @@ final class SimProcess implements Platform, Network {
     private boolean alive = true;
     private boolean inTurn;
     private boolean inTask;
+    private boolean blocked;
     private long turnAtNanos = Long.MAX_VALUE;
     private long busyUntilNanos;
     private long pausedUntilNanos;
@@ -246,6 +248,29 @@ final class SimProcess implements Platform, Network {
         }
     }
 
+    /** Work is timed when it starts. If the disk recovers meanwhile, what is left of it goes that much faster. */
+    void afterDiskTime(long nanos, long timedAtSlowness, Runnable then) {
+        long slowness = Math.min(timedAtSlowness, host.disk().slownessNanos());
+        long left = slowness < timedAtSlowness ? (long) ((double) nanos * slowness / timedAtSlowness) : nanos;
+        if (left <= LOOK_GAP_NANOS) {
+            world.after(left, then);
+        } else {
+            world.after(LOOK_GAP_NANOS, () -> afterDiskTime(left - LOOK_GAP_NANOS, slowness, then));
+        }
+    }
+
+    private void blockFor(long diskNanos) {
+        if (diskNanos <= LOOK_GAP_NANOS) {
+            busyUntilNanos += diskNanos;
+            return;
+        }
+        blocked = true;
+        afterDiskTime(diskNanos, host.disk().slownessNanos(), () -> {
+            blocked = false;
+            wake();
+        });
+    }
+
     private void wakeAt(long nanos) {
         long atNanos = Math.max(nanos, Math.max(busyUntilNanos, pausedUntilNanos));
         if (atNanos < turnAtNanos) {
@@ -261,7 +286,7 @@ final class SimProcess implements Platform, Network {
         turnAtNanos = Long.MAX_VALUE;
         if (pausedForNanos() > 0) {
             wake();
-        } else {
+        } else if (!blocked) {
             guard(this::turn);
         }
     }
@@ -280,7 +305,7 @@ final class SimProcess implements Platform, Network {
         unflushed.forEach(SimConnection::flush);
         unflushed.clear();
         inTurn = false;
-        busyUntilNanos += host.takeDiskNanos();
+        blockFor(host.takeDiskNanos());
         if (dueNanos != Agent.IDLE) {
             long sleepNanos = dueNanos <= nowNanos ? 0 : Math.min(dueNanos - nowNanos, LONGEST_SLEEP_NANOS);
             wakeAt(world.nanos() + host.trueNanos(sleepNanos));

@@ -9,7 +9,6 @@ import kestrel.platform.Worker;
 /** Runs each task in one piece, some time after it was submitted, and reports once its disk calls would have ended. */
 final class SimWorker implements Worker {
     private static final long MOST_START_NANOS = 150_000;
-    private static final long LOOK_GAP_NANOS = 100_000_000;
 
     private final World world;
     private final SimProcess process;
@@ -51,7 +50,7 @@ final class SimWorker implements Worker {
         if (!busy && !tasks.isEmpty()) {
             busy = true;
             // On a slow disk the effects come late too, not just the report.
-            afterDiskTime(random.nextLong(MOST_START_NANOS + lastTaskNanos), slownessNanos, this::work);
+            process.afterDiskTime(random.nextLong(MOST_START_NANOS + lastTaskNanos), slownessNanos, this::work);
         }
     }
 
@@ -68,18 +67,7 @@ final class SimWorker implements Worker {
         }
         lastTaskNanos = process.host().takeDiskNanos();
         slownessNanos = process.host().disk().slownessNanos();
-        afterDiskTime(lastTaskNanos, slownessNanos, this::report);
-    }
-
-    /** A task is timed when it starts. If the disk recovers meanwhile, what is left of the task goes that much faster. */
-    private void afterDiskTime(long nanos, long timedAtSlowness, Runnable then) {
-        long slowness = Math.min(timedAtSlowness, process.host().disk().slownessNanos());
-        long left = slowness < timedAtSlowness ? (long) ((double) nanos * slowness / timedAtSlowness) : nanos;
-        if (left <= LOOK_GAP_NANOS) {
-            world.after(left, then);
-        } else {
-            world.after(LOOK_GAP_NANOS, () -> afterDiskTime(left - LOOK_GAP_NANOS, slowness, then));
-        }
+        process.afterDiskTime(lastTaskNanos, slownessNanos, this::report);
     }
 
     private void runOne() {

@@ -13,6 +13,7 @@ class SlowDiskTest {
     private final World world = new World(1);
     private final Host host = world.host("slow");
     private boolean done;
+    private boolean turned;
 
     SlowDiskTest() {
         host.disk().writeTakes(Duration.ofSeconds(1));
@@ -36,6 +37,19 @@ class SlowDiskTest {
         host.disk().writeTakes(Duration.ZERO);
         world.runFor(Duration.ofMillis(200));
         assertThat(done).isTrue();
+    }
+
+    @Test
+    void aCureReachesAProcessThatIsBlockedOnItsOwnThread() {
+        host.post(this::write);
+        world.runFor(Duration.ofMillis(1));
+        host.post(() -> turned = true);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(turned).isFalse();
+
+        host.disk().writeTakes(Duration.ZERO);
+        world.runFor(Duration.ofMillis(200));
+        assertThat(turned).isTrue();
     }
 
     private void write() {

@@ -1,5 +1,12 @@
 package kestrel.node;
 
+import kestrel.log.Snapshots;
+import kestrel.log.Segments;
+import kestrel.log.Proof;
+import kestrel.log.Cursor;
+import kestrel.log.Block;
+import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,6 +29,7 @@ import kestrel.protocol.Key;
  */
 final class DataFolder {
     private static final String MARK = "admitted";
+    private static final int READ_BYTES = 1 << 20;
 
     /** What the cluster file says, or {@link History#UNKNOWN}. */
     final long filedHistory;
@@ -56,6 +64,25 @@ final class DataFolder {
     boolean wasAdopted() {
         Decoder mark = RecordFile.read(top, MARK);
         return mark != null && mark.i32() == top.historyTag();
+    }
+
+    /** A log that has entries, but not the one at which its newest snapshot ends. The two may then be of different histories. */
+    Optional<String> logApartFromItsSnapshot(Consumer<String> onDamage) {
+        return services("log").stream()
+                .filter(service -> !leadsToItsSnapshot(service, onDamage))
+                .map(Store::logPath)
+                .findFirst();
+    }
+
+    private boolean leadsToItsSnapshot(String service, Consumer<String> onDamage) {
+        Segments log = new Segments(top.in(Store.logPath(service)));
+        List<Snapshots.Kept> kept = new Snapshots(top.in(Store.snapshotPath(service)), onDamage).kept();
+        if (kept.isEmpty() || log.starts().isEmpty()) {
+            return true;
+        }
+        Cursor end = kept.getLast().header().output();
+        return end.equals(log.startCursor(end.position()))
+                || log.prove(end, Long.MAX_VALUE, READ_BYTES, new Block(0)) == Proof.GENUINE;
     }
 
     /** A twin's files do not say which history they are of, and its copy of the venue can be moved without them. */

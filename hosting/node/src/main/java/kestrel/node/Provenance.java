@@ -201,10 +201,14 @@ final class Provenance implements Agent {
 
     private void admit() {
         // Files that have the tag are this history's, even if the folder's other files are lost.
-        if (!tags.strangers().isEmpty()
-                && own.history() != History.FIRST
-                && mesh.spec().process(mesh.self()).role() != Role.FUNDS) {
-            data.doubtTwins();
+        if (!tags.strangers().isEmpty() && own.history() != History.FIRST) {
+            // What is known of the history is known of the snapshots, and of the log only from there on.
+            data.logApartFromItsSnapshot(mesh.platform()::note).ifPresent(log -> {
+                throw refusal(", or its " + log + " is damaged");
+            });
+            if (mesh.spec().process(mesh.self()).role() != Role.FUNDS) {
+                data.doubtTwins();
+            }
         }
         data.adopt(tags);
         admitted = true;

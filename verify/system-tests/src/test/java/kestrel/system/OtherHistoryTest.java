@@ -171,6 +171,43 @@ class OtherHistoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"matching-0", "funds-1"})
+    void anOldLogBesideTheRightSnapshotsIsRefusedAtTheFirstStartAfterAnUpgrade(String name) throws IOException {
+        Path dir = files.resolve("restored");
+        Path old;
+        try (TestCluster before = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=300")) {
+            old = before.folder.dataDir(name);
+            before.upAndFund();
+            before.succeed("backup", "--to=" + files.resolve("backup"));
+            before.trade(2000);
+            before.succeed("down");
+        }
+        Invocation.in(dir, "restore", "--from=" + files.resolve("backup"), "--no-archive", "--drill")
+                .output();
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(dir))) {
+            restored.succeed("up");
+            restored.succeed("venue open");
+            restored.trade(200);
+            TestCluster.await(() -> {
+                var log = restored.logOf(name, name.equals("funds-1") ? "funds-0" : "shard-0");
+                return log.snapshots().stream()
+                        .anyMatch(saved -> saved.header().output().position() == log.end());
+            });
+            restored.succeed("down");
+            ClusterFolder.deleteTree(restored.folder.dataDir(name).resolve("log"));
+            Files.move(old.resolve("log"), restored.folder.dataDir(name).resolve("log"));
+            forgetTheRestore(restored.folder);
+        }
+
+        try (TestCluster upgraded = new TestCluster(ClusterFolder.open(dir))) {
+            upgraded.handle.processes().start(upgraded.folder.names());
+            TestCluster.await(() -> upgraded.handle.processes().exitCause(name).isPresent() || isLive(upgraded, name));
+            assertThat(upgraded.handle.processes().exitCause(name).orElse("it is live"))
+                    .contains("belongs to another history");
+        }
+    }
+
     @Test
     void aRestoredMemberMendsALogThatIsDamagedBeforeTheRestoresEntries() throws IOException {
         Path dir = files.resolve("restored");

@@ -1,5 +1,7 @@
 package kestrel.cli.host;
 
+import kestrel.cluster.Predecessors;
+import kestrel.cluster.ClusterFolder;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +110,15 @@ public final class BackupCommands {
         @Nullable
         String until;
 
+        /**
+         * Lets a restore be rehearsed, opening included, beside the real venue. Off, since after a real restore the old cluster
+         * must not pay out the same money. See journal/fencing-an-old-history.md.
+         */
+        @Option(
+                names = "--drill",
+                description = "Opening the restored venue will not stop the cluster that the backup was taken of.")
+        boolean drill;
+
         @Override
         public void run() {
             Map<String, Disk> found = findArchives();
@@ -133,12 +144,18 @@ public final class BackupCommands {
                                     later
                                             + " is the archive of a venue that was restored since, and is not replayed; if that venue is the one to bring back, name it with --archive"));
             if (dir != null) {
-                restore.into(dir, hosts, basePort, keptKeys);
+                ClusterFolder restored = restore.into(dir, hosts, basePort, keptKeys);
+                if (!drill) {
+                    Progress.say(
+                            new Predecessors(restored).note(FolderEdits.saved(from), archives)
+                                    ? "opening this venue ends the old cluster for good; to rehearse beside it, restore with --drill"
+                                    : "no archive of the old cluster can be written to from here, so only you can keep it from trading");
+                }
                 Progress.say(
                         "the backup cannot know of later revocations, so every key that --keep-keys does not name is revoked; the folder's credentials have new ones");
                 Progress.say(
                         "the venue is halted, its orders are cancelled, and it is in history " + restore.history()
-                                + "; stop the old cluster for good, run kestrel up, reconcile, and then run kestrel venue open");
+                                + (drill ? "; " : "; stop the old cluster for good, ") + "run kestrel up, reconcile, and then run kestrel venue open");
             }
             if (!restore.uncertifiedHosts().isEmpty()) {
                 Progress.say("the backup has no certificate for " + String.join(", ", restore.uncertifiedHosts())

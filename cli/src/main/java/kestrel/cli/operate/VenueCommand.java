@@ -1,5 +1,6 @@
 package kestrel.cli.operate;
 
+import kestrel.cluster.Predecessors;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.protocol.Listing;
@@ -26,6 +27,7 @@ public final class VenueCommand {
     static final class Open extends OperatorCommand {
         @Override
         void run(BlockingClient client) {
+            new Predecessors(dir.open()).end();
             operate(client, new SetHalted(false));
         }
     }

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.replication.watch.Fence;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -63,6 +64,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final Function<Memory, ReplicatedMachine> machines;
     private final Store<ReplicatedMachine> store;
     private final Consensus consensus;
+    private final Fence fence;
     private final Census census;
     private final VenueClock clock;
     private final Announcer announcer;
@@ -95,16 +97,20 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     private long applyAt;
     private boolean leaving;
+    /** Whether the fence let the member take part in this turn. */
+    private boolean admitted;
 
     public Replica(
             Host host,
             Leaders leaders,
             Condition condition,
+            Fence fence,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
             @Nullable Archive archive,
             ArchiveTail archiveTail) {
         this.leaders = leaders;
+        this.fence = fence;
         this.machines = machines;
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
@@ -255,6 +261,15 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** The part of a turn that requests wait for: committing, sealing and replicating. */
     public long replicate(long nowNanos) {
+        admitted = fence.admits(nowNanos);
+        if (fence.hasEnded()) {
+            consensus.close("its history is over");
+            announcer.update(group.term(), false, false);
+            announcer.vouch(false);
+        }
+        if (!admitted) {
+            return Agent.IDLE;
+        }
         long deadline = newcomer != null && !join(newcomer) ? Agent.IDLE : consensus.step(nowNanos);
         Leader leader = consensus.leader();
         if (leader != null && log != null) {
@@ -282,8 +297,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     /** The rest of a turn: applying entries or feedback, and upkeep. */
     public long work(long nowNanos) {
         laneReaders.onShown(watermark());
-        long deadline =
-                sequencer == null ? applyEntries(nowNanos) : clock.isSet() ? sequencer.work(nowNanos) : Agent.IDLE;
+        long deadline = sequencer == null
+                ? applyEntries(nowNanos)
+                : admitted && clock.isSet() ? sequencer.work(nowNanos) : Agent.IDLE;
         publishVenue();
         clock.step(nowNanos);
         boolean flooded = sequencer != null && sequencer.isFlooded();
@@ -337,7 +353,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     @Override
     public String deadEnd() {
-        String cause = consensus.deadEnd();
+        String cause = fence.hasEnded() ? fence.describe() : consensus.deadEnd();
         return cause == null ? "" : store.service() + " stays down: " + cause;
     }
 
@@ -410,7 +426,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         if (newcomer != null) {
             newcomer.close();
         }
-        consensus.close();
+        consensus.close("its log is being replaced");
         log = null;
         dropState();
     }

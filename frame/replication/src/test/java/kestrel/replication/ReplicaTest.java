@@ -1,5 +1,7 @@
 package kestrel.replication;
 
+import kestrel.protocol.History;
+import kestrel.replication.watch.Fence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -107,7 +109,7 @@ class ReplicaTest {
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
             ArchiveTail tail = new ArchiveTail(host.folder("archive"), "a");
             Replica replica =
-                    new Replica(host, leaders, new Condition(mesh, leaders), 0, _ -> new Counter(), null, tail);
+                    new Replica(host, leaders, new Condition(mesh, leaders), new Fence(host, disk, History.UNKNOWN), 0, _ -> new Counter(), null, tail);
             started.add(replica);
             return nowNanos -> Math.min(replica.replicate(nowNanos), replica.work(nowNanos));
         });

@@ -27,7 +27,7 @@ import kestrel.runtime.FolderDisk;
 
 /** Where a cluster's archive is: in the bucket that {@code credentials/archive.toml} names, or else in a folder. */
 public final class ArchivePlace {
-    private static final String STAGING = "staging";
+    static final String STAGING = "staging";
     private static final String NOTED_FOLDER = "archive-folder";
     private static final String PROBE = "probe";
 
@@ -61,19 +61,21 @@ public final class ArchivePlace {
     /** The archives of the cluster that a backup was taken of, as far as this machine can reach them, by their names. */
     public static Map<String, Disk> notedIn(ClusterFolder backup) {
         Map<String, Disk> found = new LinkedHashMap<>();
-        Path note = backup.path().resolve(NOTED_FOLDER);
-        try {
-            if (Files.exists(note)
-                    && Files.isDirectory(Path.of(Files.readString(note).stripTrailing()))) {
-                String folder = Files.readString(note).stripTrailing();
-                found.put(folder, FolderDisk.readOnlyCopies(Path.of(folder)));
-            }
-        } catch (IOException e) {
-            throw CommandException.cannot("read", note, e);
-        }
+        folderNotedIn(backup).ifPresent(folder -> found.put(folder.toString(), FolderDisk.readOnlyCopies(folder)));
         ArchivePlace place = new ArchivePlace(backup);
         place.bucket().ifPresent(spec -> found.put(spec.toString(), place.disk(spec)));
         return found;
+    }
+
+    static Optional<Path> folderNotedIn(ClusterFolder backup) {
+        Path note = backup.path().resolve(NOTED_FOLDER);
+        try {
+            return Files.exists(note)
+                    ? Optional.of(Path.of(Files.readString(note).stripTrailing())).filter(Files::isDirectory)
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw CommandException.cannot("read", note, e);
+        }
     }
 
     /**
@@ -226,7 +228,7 @@ public final class ArchivePlace {
         return read(toml);
     }
 
-    private static BucketSpec read(TomlFile toml) {
+    static BucketSpec read(TomlFile toml) {
         toml.only("version", "history", "endpoint", "region", "bucket", "prefix", "access_key", "secret_key");
         return new BucketSpec(
                 toml.text("endpoint"),

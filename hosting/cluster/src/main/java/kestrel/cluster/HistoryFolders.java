@@ -14,6 +14,7 @@ import kestrel.runtime.FolderDisk;
 public final class HistoryFolders {
     private static final String PREFIX = "history-";
     private static final String NAME = PREFIX + "[0-9]{1,18}";
+    private static final String OF_FIRST = "visits|ledger|funds-[0-9]+";
 
     private HistoryFolders() {}
 
@@ -46,6 +47,15 @@ public final class HistoryFolders {
     public static List<Path> after(Path archive) {
         Path whole = archive.toAbsolutePath().normalize();
         return in(storageOf(whole), historyOf(whole));
+    }
+
+    /** The archives on a storage of the histories before one. The first history's is the storage itself, if it was used. */
+    static List<Path> before(Path storage, long history) {
+        return FolderDisk.readOnly(storage).list("").stream()
+                .filter(name -> name.matches(NAME) ? number(name) < history : name.matches(OF_FIRST))
+                .map(name -> name.matches(NAME) ? storage.resolve(name) : storage)
+                .distinct()
+                .toList();
     }
 
     /** Says so if a twin is about to start for the first time, and the ledger that its restore left in the archive is not there. */

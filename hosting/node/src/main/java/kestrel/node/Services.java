@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import kestrel.replication.watch.Fence;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +81,7 @@ final class Services implements Agent {
                     host,
                     leaders,
                     condition,
+                    new Fence(host, archiveDisk, data.filedHistory),
                     partition,
                     memory -> Machines.funds(memory, partition, host.platform().heapBytes(), host.tuning(), errands),
                     archive,

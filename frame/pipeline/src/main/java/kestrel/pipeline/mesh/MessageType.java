@@ -79,6 +79,8 @@ public enum MessageType {
     ASK_TIME,
     /** Asks a funds member which history the venue is in. */
     ASK_HISTORY,
+    /** Between all funds members: the venue has opened elsewhere, as this later history. */
+    HISTORY_ENDED,
     /** Gives a funds member a {@link Relocation}. The answer says whether it has that on its disk. */
     RELOCATE,
     /** From a funds member to those that watch it: each {@link Relocation} that is not logged yet. */

@@ -133,8 +133,9 @@ public final class Consensus {
         observe(Objects.requireNonNull(log).tail().term());
     }
 
-    public void close() {
-        stepDown("its log is being replaced");
+    /** It takes no part until it is given a log again. */
+    public void close(String cause) {
+        stepDown(cause);
         follower = null;
         if (recovery == null) {
             recovery = new Recovery(group, store, Objects.requireNonNull(log).tail());

@@ -1,0 +1,41 @@
+# Fencing the old cluster after a restore
+
+## The problem
+
+A model tester cut the power of a venue, restored it elsewhere, opened it and paid out an account's whole balance. Power came back, a supervisor started the old
+processes, and they paid the same money again. The runbook's "stop the old cluster for good" was all that stood in the way.
+
+The two clusters share one thing, the old archive. A lease from it would be a true fence, but then an archive that is away would stop trading.
+
+## When the notice is posted
+
+| Option | Why not, or why |
+|---|---|
+| Take any `history-N/` on the storage as the notice | A bucket's prefix shows none, and the folder exists from the first trial restore on |
+| At `restore` | The first plan, and the safest order: the old cluster stops before its archive is read. But restores are rehearsed beside the real venue, by two of our own checks among others, and each would have stopped it |
+| At `restore`, refused while the old cluster answers | A rehearsal on a network of its own looks like a lost region |
+| At the first `venue open` | Chosen. Until then the restored venue is halted, and only an operator can book withdrawals. `restore` notes the archives that it could reach, and `--drill` notes none |
+
+Refusing to open once the old archive has grown since the restore was dropped too: a clean `down` grows it, and so does an election.
+
+## How members learn of it
+
+Each member lists `ended/` every 2 s, on a thread of its own, so a hung upload does not hide it. `venue open` waits 6 s. One that finds a notice keeps it in its data folder and tells all other members.
+
+| Option for a start or a pause | Why not, or why |
+|---|---|
+| Trade, and look meanwhile | A resent withdrawal wins the race against a bucket. With listings of 1 s, `FenceTest` confirms a deposit after a power loss, a pause and a suspension |
+| Take part only while the last good look is recent | An archive that turns slow then stalls a healthy venue |
+| After a start or a gap of 2 s between turns, wait for one fresh look | Chosen. The wait ends after three failures, or once the archive has been silent for 10 s of running time |
+
+The gap is measured on both clocks, since the monotonic one may stand still in a suspension. A wall clock that only jumps costs one look.
+
+## What it does not cover
+
+- An old cluster in which no member reaches the archive, or whose archives `restore` could not write to. Only a lease closes that.
+- What the old cluster confirms between the restore and the opening. It is undone, as the runbook says.
+- A venue that is opened through the Java client's `operate`, and not by the command.
+
+## Cost
+
+A listing every 2 s from each member: about 130,000 requests a day to a bucket, for one partition. A start with a hung archive takes up to 10 s longer.

@@ -235,6 +235,8 @@ final class Trader {
 
         @Override
         public void onReport(Report report) {
+            // With no checkpoint, its next life could hear this again.
+            wasReady = true;
             if (report.event == Event.REVERSAL) {
                 fills.heard(report);
                 return;

@@ -217,7 +217,7 @@ public final class Consensus {
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
         if (log != null || store.needsSnapshot()) {
             Tail tail = log == null ? new Tail(0, 0) : log.tail();
-            new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0)
+            new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0, recovery == null)
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }

@@ -32,6 +32,11 @@ public record Membership(Phase phase, int member) {
         return phase == Phase.ALL || index != member;
     }
 
+    /** Whether nobody can commit or be elected without that member. The phase before has committed, so both others know. */
+    boolean isInEveryQuorum(int index) {
+        return phase == Phase.OUT && counts(index);
+    }
+
     boolean isOut(int index) {
         return phase == Phase.OUT && index == member;
     }

@@ -16,22 +16,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A restarted member cannot tell a torn write from a lost commit, or a good disk from an old one. So before it votes or
- * counts, it hears from every member that is not out, takes the highest term, and catches up with the best log.
+ * counts, it hears from enough members to miss no commit, takes the highest term, and catches up with the best log.
  */
 public final class Recovery {
     private static final long COMPLAINT_NANOS = 5_000_000_000L;
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-    /** A member's term and log, and whether it has lost a log that it had. */
-    record Standing(long term, Tail tail, boolean refilling) {
+    /** A member's term and log, whether it has lost a log that it had, and whether it has recovered since its start. */
+    record Standing(long term, Tail tail, boolean refilling, boolean recovered) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            out.flag(refilling);
+            out.flag(refilling).flag(recovered);
         }
 
         static Standing read(Decoder in) {
-            return new Standing(in.varint(), Tail.read(in), in.flag());
+            return new Standing(in.varint(), Tail.read(in), in.flag(), in.flag());
         }
     }
 
@@ -116,7 +116,7 @@ public final class Recovery {
             }
         }
         Membership membership = Membership.of(bestTail.epoch());
-        String silent = silentMember(membership);
+        String silent = isVouchedFor(bestTail) ? null : silentMember(membership);
         String lost = silent == null ? lostLogs(membership) : null;
         String obstacle = silent == null ? lost : silent;
         // It is told only once it has been noted, and no longer than it holds.
@@ -160,6 +160,14 @@ public final class Recovery {
     private static Encoder withBlock(Encoder out, Block block, Cursor from) {
         block.write(from.position(), block.end(), out.u8(BLOCK));
         return out;
+    }
+
+    /** One answer is enough if every commit and every election needs that member, and it has the best log. */
+    private boolean isVouchedFor(Tail best) {
+        return standings.entrySet().stream()
+                .anyMatch(answer -> answer.getValue().recovered()
+                        && answer.getValue().tail().equals(best)
+                        && Membership.of(best.epoch()).isInEveryQuorum(answer.getKey()));
     }
 
     private @Nullable String silentMember(Membership membership) {

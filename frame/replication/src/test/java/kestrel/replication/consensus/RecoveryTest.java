@@ -158,7 +158,7 @@ class RecoveryTest {
             }
             answersLeftAtB -= name.equals("b") ? 1 : 0;
             Tail own = member.log().tail();
-            new Recovery.Standing(TERM, new Tail(own.epoch(), own.position() + bytesAheadAtPuppets), false)
+            new Recovery.Standing(TERM, new Tail(own.epoch(), own.position() + bytesAheadAtPuppets), false, true)
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));
             from.send();
         });

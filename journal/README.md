@@ -36,6 +36,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | Entry | Question |
 |---|---|
 | [Operators' actions](operators-and-history.md) | How are they logged, and the ledger searched? |
+| [Fencing an old history](fencing-an-old-history.md) | What stops the old cluster after a restore? |
 | [Changing a cluster](changing-a-cluster.md) | How does a running cluster grow, or get rescued? |
 | [A partition without a stop](live-split.md), [a hot pair](hot-pair.md) | How is room made while trading goes on? |
 | [Histories](histories.md) | What does a restore mean for clients? |

@@ -1,7 +1,5 @@
 package kestrel.cli.host;
 
-import kestrel.cluster.Predecessors;
-import kestrel.cluster.ClusterFolder;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +14,11 @@ import kestrel.cli.options.PeriodOptions;
 import kestrel.cli.options.SiteOptions;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.HistoryFolders;
+import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
 import kestrel.operations.Backup;
 import kestrel.operations.Losses;
@@ -153,9 +153,9 @@ public final class BackupCommands {
                 }
                 Progress.say(
                         "the backup cannot know of later revocations, so every key that --keep-keys does not name is revoked; the folder's credentials have new ones");
-                Progress.say(
-                        "the venue is halted, its orders are cancelled, and it is in history " + restore.history()
-                                + (drill ? "; " : "; stop the old cluster for good, ") + "run kestrel up, reconcile, and then run kestrel venue open");
+                Progress.say("the venue is halted, its orders are cancelled, and it is in history " + restore.history()
+                        + (drill ? "; " : "; stop the old cluster for good, ")
+                        + "run kestrel up, reconcile, and then run kestrel venue open");
             }
             if (!restore.uncertifiedHosts().isEmpty()) {
                 Progress.say("the backup has no certificate for " + String.join(", ", restore.uncertifiedHosts())

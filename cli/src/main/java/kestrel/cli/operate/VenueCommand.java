@@ -1,8 +1,8 @@
 package kestrel.cli.operate;
 
-import kestrel.cluster.Predecessors;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
+import kestrel.cluster.Predecessors;
 import kestrel.protocol.Listing;
 import kestrel.protocol.operate.SetHalted;
 import picocli.CommandLine.Command;

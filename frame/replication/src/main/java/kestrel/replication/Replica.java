@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.replication.watch.Fence;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -45,6 +44,7 @@ import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.DeathWatch;
+import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.Isolation;
 import kestrel.replication.watch.Triage;
 import kestrel.replication.watch.TwinReplacement;

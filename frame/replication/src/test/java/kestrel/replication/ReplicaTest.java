@@ -1,7 +1,5 @@
 package kestrel.replication;
 
-import kestrel.protocol.History;
-import kestrel.replication.watch.Fence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,9 +14,11 @@ import kestrel.pipeline.mesh.Mesh;
 import kestrel.platform.Partner;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
+import kestrel.replication.watch.Fence;
 import kestrel.simworld.SimDisk;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.LeaderContext;
@@ -108,8 +108,15 @@ class ReplicaTest {
             leaders.onVenue(
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
             ArchiveTail tail = new ArchiveTail(host.folder("archive"), "a");
-            Replica replica =
-                    new Replica(host, leaders, new Condition(mesh, leaders), new Fence(host, disk, History.UNKNOWN), 0, _ -> new Counter(), null, tail);
+            Replica replica = new Replica(
+                    host,
+                    leaders,
+                    new Condition(mesh, leaders),
+                    new Fence(host, disk, History.UNKNOWN),
+                    0,
+                    _ -> new Counter(),
+                    null,
+                    tail);
             started.add(replica);
             return nowNanos -> Math.min(replica.replicate(nowNanos), replica.work(nowNanos));
         });

@@ -71,7 +71,8 @@ public final class ArchivePlace {
         Path note = backup.path().resolve(NOTED_FOLDER);
         try {
             return Files.exists(note)
-                    ? Optional.of(Path.of(Files.readString(note).stripTrailing())).filter(Files::isDirectory)
+                    ? Optional.of(Path.of(Files.readString(note).stripTrailing()))
+                            .filter(Files::isDirectory)
                     : Optional.empty();
         } catch (IOException e) {
             throw CommandException.cannot("read", note, e);

@@ -81,7 +81,8 @@ public final class Predecessors {
     private int post(Path note) {
         try {
             List<Disk> archives = note.toString().endsWith(BUCKET) ? List.of(bucket(note)) : archivesIn(note);
-            archives.forEach(archive -> new EndNotices(archive).post(cluster.file().history()));
+            archives.forEach(
+                    archive -> new EndNotices(archive).post(cluster.file().history()));
             return archives.size();
         } catch (UncheckedIOException e) {
             throw new CommandException(

@@ -1,18 +1,18 @@
 package kestrel.node;
 
-import kestrel.log.Snapshots;
-import kestrel.log.Segments;
-import kestrel.log.Proof;
-import kestrel.log.Cursor;
-import kestrel.log.Block;
-import java.util.function.Consumer;
-import java.util.Optional;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
+import kestrel.log.Proof;
 import kestrel.log.RecordFile;
+import kestrel.log.Segments;
+import kestrel.log.Snapshots;
 import kestrel.log.TailCopy;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;

@@ -1,6 +1,5 @@
 package kestrel.node;
 
-import kestrel.replication.watch.Fence;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +39,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Venue;
 import kestrel.replication.Replica;
+import kestrel.replication.watch.Fence;
 import org.jspecify.annotations.Nullable;
 
 /** The logs and machines of a process that is not a gateway: a funds member, or whatever twins are placed on it. */

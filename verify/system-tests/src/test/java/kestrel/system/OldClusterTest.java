@@ -54,7 +54,11 @@ class OldClusterTest {
             // The runbook's way back, after a drill that was not named as one.
             old.handle.down();
             ClusterFolder.deleteTree(notices);
-            old.folder.spec().members(0).forEach(name -> ClusterFolder.deleteTree(old.folder.dataDir(name).resolve(EndNotices.FOLDER)));
+            old.folder
+                    .spec()
+                    .members(0)
+                    .forEach(name ->
+                            ClusterFolder.deleteTree(old.folder.dataDir(name).resolve(EndNotices.FOLDER)));
             old.succeed("up");
             old.trade(10);
         }

@@ -27,7 +27,8 @@ public final class Fence {
     /** A member that reaches its archive has stopped this long after a notice was posted. It allows as long again for a look. */
     public static final long STOPS_WITHIN_NANOS = 2 * LOOK_GAP_NANOS + PAUSE_NANOS;
 
-    // The archive is away once it has been silent for this long while the process ran, or has failed this often in a row.
+    // The archive is away once it has been silent for this long while the process ran, or has failed this often in a
+    // row.
     private static final long SILENCE_NANOS = 10_000_000_000L;
     private static final int FAILURES = 3;
     private static final long RETRY_NANOS = 50_000_000;

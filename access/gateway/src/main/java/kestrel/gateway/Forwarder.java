@@ -9,6 +9,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
@@ -41,6 +42,7 @@ final class Forwarder implements Backend.Listener {
         private long envelopeVersion = -1;
         private boolean isPaused;
         private boolean isHeld;
+        private boolean hasTimers;
 
         private Route(Key key, Caller caller) {
             this.caller = caller;
@@ -67,6 +69,7 @@ final class Forwarder implements Backend.Listener {
             }
             if (requests == 0) {
                 called.set(partition);
+                hasTimers |= AccountCall.Timer.isNext(message);
             }
             Venue venue = backend.venue();
             long version = venue == null ? 0 : venue.version();
@@ -79,7 +82,7 @@ final class Forwarder implements Backend.Listener {
             if (unsent > pauseBytes && !isPaused) {
                 isPaused = true;
                 paused.add(this);
-                caller.onBackPressure(true);
+                applyPressure();
             }
             if (!holds.isEmpty()) {
                 followHolds();
@@ -90,19 +93,36 @@ final class Forwarder implements Backend.Listener {
         private void followHolds() {
             if (isHeld != (holds.containsKey(keyTag) || holds.containsKey(id))) {
                 isHeld = !isHeld;
-                caller.onBackPressure(isHeld || isPaused);
+                applyPressure();
             }
+        }
+
+        /** One with timers is held only once it sends again, since they do not run meanwhile, and it may be dead. */
+        private void onHoldsChanged() {
+            if (isHeld || !hasTimers) {
+                followHolds();
+            }
+        }
+
+        private void applyPressure() {
+            var _ = hasTimers && (isHeld || isPaused) ? unread.add(this) : unread.remove(this);
+            caller.onBackPressure(isHeld || isPaused);
+        }
+
+        private void tellCalled(Call call) {
+            called.stream().forEach(partition -> {
+                Encoder message = new Encoder(0).raw(envelope, 0, envelope.length);
+                call.write(message);
+                backend.send(partition, message);
+            });
         }
 
         void close() {
             routes.remove(id);
-            called.stream().forEach(partition -> {
-                Encoder hangup = new Encoder(0).raw(envelope, 0, envelope.length);
-                new Call.Hangup().write(hangup);
-                backend.send(partition, hangup);
-            });
+            tellCalled(new Call.Hangup());
             called.clear();
             paused.remove(this);
+            unread.remove(this);
         }
     }
 
@@ -118,6 +138,8 @@ final class Forwarder implements Backend.Listener {
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final Set<Route> paused = new LinkedHashSet<>();
+    /** Those with timers that are paused or held. */
+    private final Set<Route> unread = new LinkedHashSet<>();
     /** Until when each key or connection that funds has asked to hold is not read. */
     private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
 
@@ -126,6 +148,7 @@ final class Forwarder implements Backend.Listener {
     private final Decoder view = new Decoder();
     private final Encoder out = new Encoder();
     private long lastId;
+    private long tellUnreadNanos = Long.MIN_VALUE;
 
     Forwarder(Backend backend, int partitions, Stopwatch stopwatch, long linksBytes) {
         this.linksBytes = linksBytes;
@@ -160,6 +183,10 @@ final class Forwarder implements Backend.Listener {
         if (!holds.isEmpty() || !newHolds.isEmpty()) {
             tendHolds(nowNanos);
         }
+        if (!unread.isEmpty() && nowNanos >= tellUnreadNanos) {
+            tellUnreadNanos = nowNanos + Call.Unread.REPEAT_NANOS;
+            unread.forEach(route -> route.tellCalled(new Call.Unread()));
+        }
         return resumePaused() || !holds.isEmpty();
     }
 
@@ -175,7 +202,7 @@ final class Forwarder implements Backend.Listener {
             }
         }
         if (changed) {
-            List.copyOf(routes.values()).forEach(Route::followHolds);
+            List.copyOf(routes.values()).forEach(Route::onHoldsChanged);
         }
     }
 
@@ -192,7 +219,7 @@ final class Forwarder implements Backend.Listener {
         paused.clear();
         for (Route route : resumed) {
             route.isPaused = false;
-            route.caller.onBackPressure(route.isHeld);
+            route.applyPressure();
         }
         return false;
     }

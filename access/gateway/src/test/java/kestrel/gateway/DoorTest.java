@@ -251,6 +251,25 @@ class DoorTest {
     }
 
     @Test
+    void fundsIsToldWhileAConnectionsRenewalsMayLieUnreadAndNotOfOneThatIsSilent() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        user.get(user.client.cancelOnDisconnect(1, 0, Duration.ofSeconds(1)));
+        user.host.pause(Duration.ofSeconds(2));
+        rig.run(50);
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(1900);
+        assertThat(rig.venue.unreadNotes).isZero();
+
+        rig.run(1000);
+        assertThat(rig.venue.unreadNotes).isGreaterThan(20);
+        rig.backends[0].heldKey = null;
+        rig.run(100);
+        rig.venue.unreadNotes = 0;
+        rig.run(1000);
+        assertThat(rig.venue.unreadNotes).isZero();
+    }
+
+    @Test
     void aKeyWhoseConnectionsAllFollowABusyAccountHasTheSurplusWaitAndLosesNoConnectionOrEvent() {
         Rig roomy = new Rig();
         List<Rig.User> onlookers = Stream.generate(() -> roomy.connect(Rig.optionsFor(0)))

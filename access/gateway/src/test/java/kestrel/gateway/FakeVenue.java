@@ -89,6 +89,7 @@ final class FakeVenue {
     long lastAllowedAccount = Long.MAX_VALUE;
 
     final List<AccountCall.Timer> timerCalls = new ArrayList<>();
+    int unreadNotes;
 
     private final Map<SessionId, Session> sessions = new HashMap<>();
     private final Map<Integer, ArrayDeque<Request>> bids = new HashMap<>();
@@ -146,7 +147,8 @@ final class FakeVenue {
             return List.of(out);
         }
         Call call = Call.read(in);
-        if (call instanceof Call.Hangup) {
+        unreadNotes += call instanceof Call.Unread ? 1 : 0;
+        if (call instanceof Call.Hangup || call instanceof Call.Unread) {
             hangups++;
             return List.of();
         }

@@ -64,6 +64,10 @@ final class StreamCalls {
         return open + unstarted >= Limits.OPEN_CALLS;
     }
 
+    boolean hasRoomForRenewal() {
+        return open + unstarted < 2 * Limits.OPEN_CALLS;
+    }
+
     long heldBytes() {
         return fieldBytes + (long) CALL_BYTES * (open + lines.size());
     }

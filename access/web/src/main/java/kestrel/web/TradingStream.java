@@ -20,6 +20,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
+import kestrel.protocol.Words;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
@@ -121,7 +122,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         int length = message.readableBytes();
         message.readBytes(shift.scratch, 0, length);
         try {
-            backlog.add(Fields.parse(shift.scratch, length, true), length);
+            List<Fields> operations = Fields.parse(shift.scratch, length, true);
+            operations.removeIf(this::serveIfRenewal);
+            backlog.add(operations, length);
         } catch (HttpError e) {
             fail(new Fields(), e);
         }
@@ -265,6 +268,16 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         if (left == 0) {
             awaitEndOfTurn();
         }
+    }
+
+    /** A renewal depends on no operation before it, and must not wait for them. */
+    private boolean serveIfRenewal(Fields fields) {
+        return fields.has(Field.GENERATION)
+                && !backlog.isEmpty()
+                && client.isReady()
+                && calls.hasRoomForRenewal()
+                && fields.text(Field.OP, "").equals(Words.of(Operation.RENEW_TIMER))
+                && serve(fields);
     }
 
     /** Returns false if it must wait for room: in the session's window, or for its answer. */

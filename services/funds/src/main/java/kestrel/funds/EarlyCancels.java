@@ -1,6 +1,6 @@
 package kestrel.funds;
 
-import kestrel.funds.calls.AccountCalls;
+import kestrel.funds.calls.DisconnectTimers;
 import kestrel.funds.tables.Restrictions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
@@ -14,7 +14,7 @@ final class EarlyCancels {
     private static final int ACCOUNT_BITS = 19;
 
     private final SessionRequests sessions;
-    private final AccountCalls accounts;
+    private final DisconnectTimers timers;
     private final Restrictions restrictions;
     private final Envelope sender = new Envelope();
     private final RequestRun run = new RequestRun();
@@ -24,8 +24,8 @@ final class EarlyCancels {
     private long lastSeen = -1;
     private long seenSince;
 
-    EarlyCancels(SessionRequests sessions, AccountCalls accounts, Restrictions restrictions) {
-        this.accounts = accounts;
+    EarlyCancels(SessionRequests sessions, DisconnectTimers timers, Restrictions restrictions) {
+        this.timers = timers;
         this.sessions = sessions;
         this.restrictions = restrictions;
     }
@@ -37,8 +37,8 @@ final class EarlyCancels {
         seenSince = serial == lastSeen + 1 ? seenSince : serial;
         lastSeen = serial;
         sender.read(message);
-        if (AccountCall.Timer.isRenewalNext(message) && !restrictions.isRevoked(sender.keyTag())) {
-            accounts.onQueued(Caller.of(origin, sender), sender, (AccountCall.Timer) Call.read(message));
+        if (!restrictions.isRevoked(sender.keyTag()) && (AccountCall.Timer.isNext(message) || Call.Unread.isNext(message))) {
+            timers.onQueued(Caller.of(origin, sender), sender, Call.read(message));
             return;
         }
         if (!RequestRun.isNext(message)) {

@@ -110,7 +110,7 @@ final class FundsLeader implements Leadership {
         timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
-        earlyCancels = new EarlyCancels(sessions, accounts, state.restrictions);
+        earlyCancels = new EarlyCancels(sessions, timers, state.restrictions);
         transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);
     }
 
@@ -143,6 +143,7 @@ final class FundsLeader implements Leadership {
                             envelope,
                             call.callId(),
                             () -> keyOrders.cancel(caller, envelope, call, sessions::detachKey));
+                case Call.Unread _ -> timers.onUnread(caller, envelope);
                 case Call.Hangup _ -> readQueues.onHangup(caller);
                 case Call.ReadBalances read ->
                     limited(caller, envelope, read.callId(), () -> reads.readBalances(caller, read));

@@ -166,6 +166,21 @@ class DisconnectTimersTest extends Story {
     }
 
     @Test
+    void aTimerDoesNotRunWhileItsGatewayHoldsItsRenewerBack() {
+        answers(buy(1, BTC_USD, 1, 1), sell(2, BTC_USD, 9, 1));
+        start(0, 200);
+        FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 78).ask(startTimer(BOB, 0, 200, 0));
+        for (int note = 0; note < 10; note++) {
+            client.call(new Call.Unread());
+            passMillis(100);
+        }
+
+        assertThat(openIds()).containsExactly(1L);
+        passMillis(200);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
     void aFiringThatHasBegunIsFinishedWhateverTheCallsAndTheLeader() {
         transfer("more", new Row(ANN, FakeVenue.USD, 1_000_000));
         for (long id = 1; id <= Removals.MAX_AT_ONCE + 1; id++) {

@@ -106,10 +106,8 @@ public sealed interface AccountCall extends Call {
             STOP
         }
 
-        public static boolean isRenewalNext(Decoder in) {
-            return in.remaining() > 1
-                    && in.array()[in.offset()] == TYPE
-                    && in.array()[in.offset() + 1] == Step.RENEW.ordinal();
+        public static boolean isNext(Decoder in) {
+            return in.hasRemaining() && in.array()[in.offset()] == TYPE;
         }
 
         static Timer read(Decoder in) {

@@ -14,6 +14,7 @@ public sealed interface Call
         permits Call.Attach,
                 Call.Close,
                 Call.Hangup,
+                Call.Unread,
                 Call.LiftFence,
                 Call.RequireTape,
                 Call.CancelKeyOrders,
@@ -38,6 +39,7 @@ public sealed interface Call
             case Close.TYPE -> new Close(in.i64(), in.varint());
             case LiftFence.TYPE -> new LiftFence(in.i64(), in.varint(), in.varint());
             case CancelKeyOrders.TYPE -> new CancelKeyOrders(in.varint(), in.text());
+            case Unread.TYPE -> new Unread();
             case Hangup.TYPE -> new Hangup();
             case ReadBalances.TYPE -> new ReadBalances(in.varint(), in.varint());
             case ListBalances.TYPE -> new ListBalances(in.varint(), in.count());
@@ -127,9 +129,26 @@ public sealed interface Call
         }
     }
 
-    /** From a gateway: the connection has closed, so its reads can be dropped. It alone gets no reply. */
+    /** From a gateway: the connection has closed, so its reads can be dropped. It gets no reply. */
     record Hangup() implements Call {
         static final int TYPE = 15;
+
+        public static boolean isNext(Decoder in) {
+            return in.hasRemaining() && in.array()[in.offset()] == TYPE;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE);
+        }
+    }
+
+    /** From a gateway: it is holding the connection back, so its timers' renewals may lie unread. It gets no reply. */
+    record Unread() implements Call {
+        /** Well within the shortest timeout. */
+        public static final long REPEAT_NANOS = 25_000_000;
+
+        static final int TYPE = 14;
 
         public static boolean isNext(Decoder in) {
             return in.hasRemaining() && in.array()[in.offset()] == TYPE;

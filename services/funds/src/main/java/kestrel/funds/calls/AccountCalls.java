@@ -78,13 +78,6 @@ public final class AccountCalls {
         }
     }
 
-    /** See {@link DisconnectTimers#onQueued}. */
-    public void onQueued(Caller caller, Envelope sender, AccountCall.Timer renewal) {
-        if (sender.allows(Key.Access.TRADE, renewal.account())) {
-            timers.onQueued(caller, renewal);
-        }
-    }
-
     private @Nullable Reason obstacle(Envelope sender, Throttle throttle, AccountCall call) {
         boolean timer = call instanceof AccountCall.Timer;
         if (!sender.allows(timer ? Key.Access.TRADE : Key.Access.READ, call.account())) {

@@ -18,6 +18,9 @@ import kestrel.funds.SessionRequests;
 import kestrel.funds.Throttle;
 import kestrel.funds.Waiters;
 import kestrel.funds.tables.CancelTimers;
+import kestrel.protocol.Key;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
@@ -45,6 +48,7 @@ public final class DisconnectTimers {
     public static final int MAX_ENDED = 1 << 16;
 
     private static final int MAX_TIMERS = 1 << 18;
+    private static final int MAX_UNREAD = 1 << 16;
     private static final int FEW_TIMERS = 64;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
@@ -68,6 +72,9 @@ public final class DisconnectTimers {
     private final SequencedSet<Integer> ended = new LinkedHashSet<>();
     /** By timer, who last renewed it in this term. */
     private final Int2ObjectHashMap<Caller> renewers = new Int2ObjectHashMap<>();
+
+    /** By connection, when its gateway last said that it was not reading it. Oldest first. */
+    private final SequencedMap<Caller, Long> unreadNanos = new LinkedHashMap<>();
 
     /** Due, and set aside for one turn while their accounts' orders are searched for or wait to be sent, or while a renewal may be held back. */
     private final IntArrayList searching = new IntArrayList();
@@ -127,14 +134,30 @@ public final class DisconnectTimers {
                 now == State.RUNNING ? timers.timeoutMillis(timer) : 0);
     }
 
-    /** A renewal counts from when it joins a backlog. It is answered in its turn. */
-    void onQueued(Caller caller, AccountCall.Timer renewal) {
+    /** A sign of life counts from when it joins a backlog. A call is answered in its turn. */
+    public void onQueued(Caller caller, Envelope sender, Call call) {
+        if (!(call instanceof AccountCall.Timer renewal)) {
+            onUnread(caller, sender);
+            return;
+        }
         int timer = timers.find(caller.keyTag(), renewal.name(), renewal.account());
         if (timer != NONE
+                && sender.allows(Key.Access.TRADE, renewal.account())
                 && fault(caller, renewal, timer) == null
+                && timers.isRunning(timer)
                 && isAsAsked(timer, renewal)
                 && !unanswered.containsKey(timer)) {
             schedule(timer, 0);
+        }
+    }
+
+    /** It counts as a renewal of the timers that the connection was the last to renew. */
+    public void onUnread(Caller caller, Envelope sender) {
+        if (!sender.isRevoked()) {
+            unreadNanos.putLast(caller, clock.now());
+        }
+        if (unreadNanos.size() > MAX_UNREAD) {
+            unreadNanos.pollFirstEntry();
         }
     }
 
@@ -158,6 +181,8 @@ public final class DisconnectTimers {
             if (!state.owns(timers.account(timer))) {
                 // It runs on in the partition that has the account now.
                 forget(timer);
+            } else if (unreadUntilNanos(timer) > clock.now()) {
+                deadlines.set(timer, 0, unreadUntilNanos(timer));
             } else if (!mayBeRenewed(timer) && removals.isReady(timers.account(timer), Request.ALL_PAIRS)) {
                 left -= fire(timer);
             } else {
@@ -271,6 +296,11 @@ public final class DisconnectTimers {
             deadlines.set(timer, 0, clock.now());
         }
         return sent;
+    }
+
+    private long unreadUntilNanos(int timer) {
+        Long since = unreadNanos.get(renewers.get(timer));
+        return since == null ? Long.MIN_VALUE : since + timers.timeoutMillis(timer) * NANOS_PER_MILLI;
     }
 
     private boolean mayBeRenewed(int timer) {

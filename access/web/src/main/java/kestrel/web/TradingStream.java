@@ -276,7 +276,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
                 && !backlog.isEmpty()
                 && client.isReady()
                 && calls.hasRoomForRenewal()
-                && fields.text(Field.OP, "").equals(Words.of(Operation.RENEW_TIMER))
+                && fields.has(Field.OP)
+&& fields.raw(Field.OP).equals(Words.of(Operation.RENEW_TIMER))
                 && serve(fields);
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** What may take an account's orders off one pair's book: its mass cancels in flight, and its timers. */
 final class Pulls {
@@ -14,6 +15,7 @@ final class Pulls {
     private final Workspace workspace;
     private final Long2ObjectHashMap<List<Request>> open = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Cutoff> cutoffs = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Cutoff> lapses = new Long2ObjectHashMap<>();
 
     Pulls(Pair pair, Workspace workspace) {
         this.pair = pair;
@@ -45,7 +47,7 @@ final class Pulls {
     }
 
     void timerLapsed(long account, long nextSend) {
-        cutoffs.put(account, new Cutoff(0, nextSend, workspace.now()));
+        lapses.put(account, new Cutoff(0, nextSend, workspace.now()));
     }
 
     void done(Event event) {
@@ -76,7 +78,11 @@ final class Pulls {
 
     /** An order was still on the book for something that started at this tick. */
     void checkStillOpen(long account, long id, long lastSend, long tick) {
-        Cutoff cutoff = cutoffs.isEmpty() ? null : cutoffs.get(account);
+        check(cutoffs.isEmpty() ? null : cutoffs.get(account), account, id, lastSend, tick);
+        check(lapses.isEmpty() ? null : lapses.get(account), account, id, lastSend, tick);
+    }
+
+    private void check(@Nullable Cutoff cutoff, long account, long id, long lastSend, long tick) {
         if (cutoff != null && lastSend < cutoff.firstSend && tick > cutoff.doneTick) {
             violation(
                     cutoff.id == 0 ? Promise.TIMER_COMPLETE : Promise.MASS_CANCEL_COMPLETE,

@@ -277,7 +277,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
                 && client.isReady()
                 && calls.hasRoomForRenewal()
                 && fields.has(Field.OP)
-&& fields.raw(Field.OP).equals(Words.of(Operation.RENEW_TIMER))
+                && fields.raw(Field.OP).equals(Words.of(Operation.RENEW_TIMER))
                 && serve(fields);
     }
 

@@ -37,7 +37,8 @@ final class EarlyCancels {
         seenSince = serial == lastSeen + 1 ? seenSince : serial;
         lastSeen = serial;
         sender.read(message);
-        if (!restrictions.isRevoked(sender.keyTag()) && (AccountCall.Timer.isNext(message) || Call.Unread.isNext(message))) {
+        if (!restrictions.isRevoked(sender.keyTag())
+                && (AccountCall.Timer.isNext(message) || Call.Unread.isNext(message))) {
             timers.onQueued(Caller.of(origin, sender), sender, Call.read(message));
             return;
         }

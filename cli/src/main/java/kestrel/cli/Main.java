@@ -26,6 +26,7 @@ import kestrel.cli.operate.KeyCommand;
 import kestrel.cli.operate.PairCommand;
 import kestrel.cli.operate.ReverseCommand;
 import kestrel.cli.operate.TransferCommand;
+import kestrel.cli.operate.UpgradeCommand;
 import kestrel.cli.operate.VenueCommand;
 import kestrel.cli.output.StandardOutput;
 import kestrel.cli.read.AuditCommand;
@@ -49,6 +50,7 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.NativeFolder;
 import kestrel.log.ForeignDataException;
 import kestrel.pipeline.spec.ConfigurationException;
+import kestrel.protocol.Release;
 import kestrel.protocol.UnknownFormatException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -104,6 +106,7 @@ public final class Main {
                 RestartCommands.HandOver.class,
                 RestartCommands.Restart.class,
                 RestartCommands.ReadyToStop.class,
+                UpgradeCommand.class,
                 ProcessCommand.class,
                 ShardCommand.class,
                 PartitionCommand.class,
@@ -122,6 +125,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the release.")
+    boolean version;
 
     private Main() {}
 
@@ -175,6 +181,7 @@ public final class Main {
                 .filter(command -> args.length > 0
                         && command.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
+        line.getCommandSpec().version("kestrel " + Release.THIS.name());
         (named.isEmpty() ? commands() : named).forEach(line::addSubcommand);
         if (args.length == 0) {
             line.usage(System.err);

@@ -257,7 +257,7 @@ final class MessageStore {
         return inUse;
     }
 
-    /** The {@link Request#origin} of every copy of this incoming message. None is read before the Logon's reply is durable. */
+    /** The {@link kestrel.protocol.OrderField#ORIGIN} of every copy of this incoming message. None is read before the Logon's reply is durable. */
     int originOf(long seq) {
         return (firstOrigin + (int) seq) | Integer.MIN_VALUE;
     }

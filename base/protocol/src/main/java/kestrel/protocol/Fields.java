@@ -95,13 +95,17 @@ public final class Fields {
      * @throws UnknownFormatException if another reader meets one, since a stored field may change what a record means
      */
     public static Fields read(Decoder in, String kind, int knownTags) {
-        Fields all = readAny(in);
-        for (Cursor at = all.new Cursor(); !in.isLenient() && at.next(); ) {
+        return readAny(in).known(in, kind, knownTags);
+    }
+
+    /** The second half of {@link #read}. */
+    Fields known(Decoder in, String kind, int knownTags) {
+        for (Cursor at = new Cursor(); !in.isLenient() && at.next(); ) {
             if (at.tag >= knownTags) {
                 throw UnknownFormatException.ofCode("field", at.tag, kind);
             }
         }
-        return all.keep(tag -> tag < knownTags);
+        return keep(tag -> tag < knownTags);
     }
 
     /** Reads a block with any tags, for a caller that judges them itself. */

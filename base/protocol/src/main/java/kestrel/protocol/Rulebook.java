@@ -1,6 +1,9 @@
 package kestrel.protocol;
 
-/** The rules by which log entries are applied, named for the release that brought them. Later ones go last. */
+/**
+ * The rules by which log entries are applied, and the formats that go with them, named for the release that brought them. Later
+ * ones go last. A process writes only what the venue's <em>active</em> one has, so the release before can take its place.
+ */
 public enum Rulebook {
     /** And of 0.1.0. These hold until a log names others. */
     V0_2,
@@ -9,7 +12,13 @@ public enum Rulebook {
     V0_5,
     V0_6;
 
+    /** The last that begins as soon as its release runs. Each later one waits for {@code upgrade finalize}. */
+    public static final Rulebook BASE = V0_6;
+
+    /** The last that this release knows, and so that of a venue that it creates. */
     public static final Rulebook LATEST = V0_6;
+
+    private static final Rulebook[] VALUES = values();
 
     public boolean includes(Rulebook other) {
         return compareTo(other) >= 0;
@@ -20,11 +29,16 @@ public enum Rulebook {
         return ordinal() + 1;
     }
 
-    /** The rules that a log names. */
+    /** As in "0.6". */
+    public String release() {
+        return name().substring(1).replace('_', '.');
+    }
+
+    /** The rules that a log or a venue names. */
     public static Rulebook named(long version) {
-        if (version < V0_3.version() || version > LATEST.version()) {
-            throw new UnknownFormatException("the funds log", version, LATEST.version());
+        if (version < V0_2.version() || version > LATEST.version()) {
+            throw UnknownFormatException.ofActive(version);
         }
-        return values()[(int) version - 1];
+        return VALUES[(int) version - 1];
     }
 }

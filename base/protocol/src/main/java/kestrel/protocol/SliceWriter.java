@@ -15,9 +15,9 @@ public final class SliceWriter {
         this.out = out;
     }
 
-    /** Says that the latest rules hold from here. It comes first in its slice. */
-    public void beginRules() {
-        output().u8(RULES_BYTE).varint(Rulebook.LATEST.version());
+    /** Says that these rules hold from here. It comes first in its slice. */
+    public void beginRules(Rulebook rulebook) {
+        output().u8(RULES_BYTE).varint(rulebook.version());
     }
 
     /** Says that a new partition's log goes on from the end of this entry. The slice holds nothing else. */

@@ -9,19 +9,35 @@ import org.jspecify.annotations.Nullable;
  * The configuration held in the funds log. Partition 0 decides it, and each change raises the version.
  *
  * @param frozen accounts, in rising order
+ * @param rulebook the active one. Each partition begins it in its next batch
  */
-public record Venue(long version, Listing listing, List<Key> keys, Placement placement, List<Long> frozen) {
+public record Venue(
+        long version, Listing listing, List<Key> keys, Placement placement, List<Long> frozen, Rulebook rulebook) {
+    /** No release has stored a venue of version zero, so a zero there announces a block of {@link Extra} fields. */
+    private static final int HAS_FIELDS = 0;
+
+    /** Ordinals are the tags, so new ones go last. */
+    private enum Extra implements Field {
+        /** Absent for {@link Rulebook#BASE}, and so from the venues of earlier releases. */
+        RULEBOOK;
+
+        @Override
+        public int tag() {
+            return ordinal();
+        }
+    }
+
     /** A new venue. To change one, use the {@code with} methods, which keep the rest. */
     public Venue(long version, Listing listing, List<Key> keys, Placement placement) {
-        this(version, listing, keys, placement, List.of());
+        this(version, listing, keys, placement, List.of(), Rulebook.LATEST);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen);
+        return new Venue(version + 1, listing, keys, placement, frozen, rulebook);
     }
 
     public Venue withListing(Listing next) {
-        return new Venue(version, next, keys, placement, frozen);
+        return new Venue(version, next, keys, placement, frozen, rulebook);
     }
 
     /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
@@ -37,15 +53,19 @@ public record Venue(long version, Listing listing, List<Key> keys, Placement pla
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen);
+        return new Venue(version, listing, next, placement, frozen, rulebook);
     }
 
     public Venue withPlacement(Placement next) {
-        return new Venue(version, listing, keys, next, frozen);
+        return new Venue(version, listing, keys, next, frozen, rulebook);
     }
 
     public Venue withFrozen(List<Long> next) {
-        return new Venue(version, listing, keys, placement, next);
+        return new Venue(version, listing, keys, placement, next, rulebook);
+    }
+
+    public Venue withRulebook(Rulebook next) {
+        return new Venue(version, listing, keys, placement, frozen, next);
     }
 
     public @Nullable Key key(String id) {
@@ -53,6 +73,10 @@ public record Venue(long version, Listing listing, List<Key> keys, Placement pla
     }
 
     public void write(Encoder out) {
+        Fields extra = Fields.NONE.with(Extra.RULEBOOK, rulebook == Rulebook.BASE ? 0 : rulebook.version());
+        if (!extra.isEmpty() || version == HAS_FIELDS) {
+            extra.write(out.varint(HAS_FIELDS));
+        }
         out.varint(version);
         listing.write(out);
         out.list(keys, Key::write);
@@ -61,7 +85,17 @@ public record Venue(long version, Listing listing, List<Key> keys, Placement pla
     }
 
     public static Venue read(Decoder in) {
+        long version = in.varint();
+        Fields extra = Fields.NONE;
+        if (version == HAS_FIELDS) {
+            extra = Fields.readAny(in);
+            version = in.varint();
+        }
+        // First, since a later release's fields come with its rulebook, which makes the better message.
+        long named = extra.number(Extra.RULEBOOK);
+        Rulebook rulebook = named == 0 ? Rulebook.BASE : Rulebook.named(named);
+        var _ = extra.known(in, "the venue", Extra.values().length);
         return new Venue(
-                in.varint(), Listing.read(in), in.list(Key::read), Placement.read(in), in.list(Decoder::varint));
+                version, Listing.read(in), in.list(Key::read), Placement.read(in), in.list(Decoder::varint), rulebook);
     }
 }

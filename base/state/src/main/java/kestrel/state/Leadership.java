@@ -9,6 +9,9 @@ import kestrel.protocol.Venue;
  * <em>origin</em> is one connection from a gateway, and its number is never used again.
  */
 public interface Leadership {
+    /** Comes before the inputs of a turn that starts with nothing in the open batch, for what must be first in one. */
+    default void onEmptyBatch() {}
+
     /** A message from a gateway. Gateways are trusted to have checked its form and its sender's rights. */
     void onMessage(int origin, Decoder message);
 

@@ -16,7 +16,7 @@ public final class LongArray {
     private static final long[] UNWRITTEN = new long[MAX_CHUNK_WORDS];
     private static final long[][] NO_CHUNKS = {};
 
-    private final int id;
+    final int id;
     private final int width;
     private final int rowShift;
     private final int rowMask;

@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
  * same order, and the frame captures them on another thread while the machine keeps running.
  */
 public final class Memory {
-    /** The first byte of the counters: how many rulebooks' additions they cover. */
-    private static final int LAYOUT = Rulebook.LATEST.ordinal();
-
+    private static final int LAST_PART = Rulebook.LATEST.ordinal();
     private static final int IDS_PER_RULEBOOK = 1 << 10;
 
     /** Of the whole machine, in the order made. */
@@ -33,11 +31,18 @@ public final class Memory {
     private final List<RecordTable> ownTables = new ArrayList<>();
     private final int firstId;
     private final UndoLog undo = new UndoLog();
+    private Rulebook alwaysSaved = Rulebook.BASE;
+    private @Nullable Rules rules;
     private @Nullable Capture capture;
 
     public Memory() {
+        this(Rulebook.BASE);
+    }
+
+    Memory(Rulebook alwaysSaved) {
         this(new ArrayList<>(), new ArrayList<>());
-        while (parts.size() <= LAYOUT) {
+        this.alwaysSaved = alwaysSaved;
+        while (parts.size() <= LAST_PART) {
             parts.add(new Memory(arrays, parts));
         }
     }
@@ -105,12 +110,19 @@ public final class Memory {
         if (capture != null) {
             capture.stop();
         }
-        counters.u8(LAYOUT);
-        parts.stream().skip(1).forEach(part -> counters.varint(part.ownTables.size()));
-        tables().forEach(table -> table.save(counters));
+        // What is not active is left out, so that the release before can load the snapshot, and writes the same one.
+        int layout = layout();
+        List<Memory> saved = parts.subList(0, layout + 1);
+        Invariant.check(
+                arrays.stream().allMatch(array -> array.id / IDS_PER_RULEBOOK <= layout || array.bytes() == 0),
+                "a table is empty until the rules that added it begin");
+        counters.u8(layout);
+        saved.stream().skip(1).forEach(part -> counters.varint(part.ownTables.size()));
+        tablesOf(saved).forEach(table -> table.save(counters));
         undo.clear();
         // The small arrays are the busy ones, and cost the machine nothing more once they are swept.
         capture = new Capture(arrays.stream()
+                .filter(array -> array.id / IDS_PER_RULEBOOK <= layout)
                 .sorted(Comparator.comparingLong(LongArray::bytes))
                 .map(array -> array.freeze(undo))
                 .toList());
@@ -157,8 +169,8 @@ public final class Memory {
 
     private void loadCounters(Decoder counters) {
         int layout = counters.u8();
-        if (layout > LAYOUT) {
-            throw new UnknownFormatException("a snapshot's state", layout, LAYOUT);
+        if (layout > LAST_PART) {
+            throw new UnknownFormatException("a snapshot's state", layout, LAST_PART);
         }
         int[] saved = new int[parts.size()];
         saved[0] = ownTables.size();
@@ -179,12 +191,27 @@ public final class Memory {
         }
     }
 
+    /** The first byte of the counters: how many rulebooks' additions they cover. */
+    private int layout() {
+        return Math.max(
+                alwaysSaved.ordinal(), rules == null ? 0 : rules.active().ordinal());
+    }
+
+    /** A machine needs rules before it can use what a release after {@link Rulebook#BASE} added. */
+    void follow(Rules machinesRules) {
+        parts.getFirst().rules = machinesRules;
+    }
+
     private Stream<RecordTable> tables() {
+        return tablesOf(parts);
+    }
+
+    private static Stream<RecordTable> tablesOf(List<Memory> parts) {
         return parts.stream().flatMap(part -> part.ownTables.stream());
     }
 
     private LongArray array(int id) {
-        Memory owner = parts.get(Math.clamp(id / IDS_PER_RULEBOOK, 0, LAYOUT));
+        Memory owner = parts.get(Math.clamp(id / IDS_PER_RULEBOOK, 0, LAST_PART));
         if (id < 0 || id - owner.firstId >= owner.ownArrays.size()) {
             throw new MalformedException("the machine has no array " + id);
         }

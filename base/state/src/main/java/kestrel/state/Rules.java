@@ -6,7 +6,7 @@ import kestrel.protocol.Rulebook;
  * Which release's rules a machine has reached in the funds log. Each entry must replay as it did in the release that wrote
  * it: to the same output, and the same state. So every change in how entries apply has a predicate here.
  *
- * <p>Each partition logs its release's rules once, before anything else that the release decides. Shards and settlement
+ * <p>Each partition logs the venue's active rules once, before anything else that it decides by them. Shards and settlement
  * change over at the first such entry that they meet. An earlier release can have derived nothing beyond it, since a lane
  * passes a stamp only after every partition has.
  */
@@ -18,6 +18,7 @@ public final class Rules {
 
     public Rules(Memory memory) {
         begun = memory.addedIn(Rulebook.V0_3).newArray();
+        memory.follow(this);
     }
 
     /** Rules never go back, though a partition that was upgraded later may name earlier ones. */
@@ -30,11 +31,6 @@ public final class Rules {
     /** The latest that have begun. */
     public Rulebook active() {
         return RULEBOOKS[(int) begun.get(0)];
-    }
-
-    /** Whether a new leader has nothing to announce. It gates nothing, since its meaning moves with each release. */
-    public boolean areLatest() {
-        return reach(Rulebook.LATEST);
     }
 
     /** A shard's entry has a budget, and what does not fit is put off. */

@@ -2,6 +2,7 @@ package kestrel.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,11 +84,42 @@ class MemoryTest {
 
         rules.begin(Rulebook.named(2));
         assertThat(rules.boundWork()).isTrue();
-        assertThat(rules.areLatest()).isFalse();
+        assertThat(rules.active()).isEqualTo(Rulebook.V0_3);
 
         rules.begin(Rulebook.LATEST);
         rules.begin(Rulebook.V0_3);
-        assertThat(rules.areLatest()).isTrue();
+        assertThat(rules.active()).isEqualTo(Rulebook.LATEST);
+    }
+
+    @Test
+    void aSnapshotHasNothingOfRulesThatAreNotActive() {
+        Memory earlier = new Memory(Rulebook.V0_2);
+        Memory later = new Memory(Rulebook.V0_2);
+        List<Rules> rules = List.of(new Rules(earlier), new Rules(later));
+        rules.forEach(each -> each.begin(Rulebook.V0_4));
+        RecordTable added = later.addedIn(Rulebook.V0_5).newTable(1);
+        assertThat(snapshotOf(later)).isEqualTo(snapshotOf(earlier));
+
+        added.insert(1, 2);
+        assertThatThrownBy(() -> snapshotOf(later)).hasMessageContaining("empty until the rules that added it begin");
+
+        rules.forEach(each -> each.begin(Rulebook.V0_5));
+        assertThat(snapshotOf(later)).isNotEqualTo(snapshotOf(earlier));
+    }
+
+    @Test
+    void norHasThatOfAMachineWithoutRules() {
+        assertThat(snapshotOf(new Memory(Rulebook.V0_4)).getLast()).startsWith("[" + Rulebook.V0_4.ordinal() + ",");
+    }
+
+    private static List<String> snapshotOf(Memory machine) {
+        Encoder counters = new Encoder();
+        List<String> parts = new ArrayList<>();
+        machine.startCapture(counters)
+                .sweep((id, page, words, offset) ->
+                        parts.add(id + " " + page + Arrays.toString(Arrays.copyOfRange(words, offset, offset + PAGE))));
+        parts.add(Arrays.toString(counters.toArray()));
+        return parts;
     }
 
     @Test

@@ -64,6 +64,7 @@ public final class NodeCommand implements Runnable {
         }
         Ailing ailing = Ailing.isWanted(folder) ? new Ailing(folder, name, loop) : null;
         Node node = ailing == null ? folder.newNode(name, loop) : folder.newAilingNode(name, ailing);
+        node.onActive(folder::shutOutReleasesBefore);
         // Processes that share one host would gain nothing by passing work to each other.
         if (folder.spec().isSpread()) {
             loop.watchStarvation();

@@ -1,8 +1,10 @@
 package kestrel.cli.host;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import kestrel.cli.options.DirOption;
 import kestrel.cluster.Cluster;
@@ -43,6 +45,7 @@ public final class StatusCommand implements Runnable {
                                     + deadEnds(states)
                                     + holes(states)
                                     + sickness(states)
+                                    + releases(states)
                                     + doors(cluster.folder()));
         }
     }
@@ -61,6 +64,21 @@ public final class StatusCommand implements Runnable {
             }
         }
         return lines.isEmpty() ? "" : "\n" + lines;
+    }
+
+    /** Only while they differ, as in the middle of an upgrade. */
+    private static String releases(List<ProcessState> states) {
+        Map<String, List<String>> byRelease = new TreeMap<>();
+        for (ProcessState state : states) {
+            if (state.status() != null) {
+                byRelease
+                        .computeIfAbsent(state.status().release().name(), _ -> new ArrayList<>())
+                        .add(state.name());
+            }
+        }
+        StringBuilder lines = new StringBuilder("\n");
+        byRelease.forEach((release, names) -> lines.append("\nrelease " + release + ": " + String.join(" ", names)));
+        return byRelease.size() > 1 ? lines.toString() : "";
     }
 
     private static String deadEnds(List<ProcessState> states) {
@@ -131,7 +149,16 @@ public final class StatusCommand implements Runnable {
                     .put("data_dir", folder.dataDir(state.name()).toString())
                     .put("leader", state.isLeader())
                     .put("warming", state.isWarming())
-                    .put("address", state.spec().address().toString());
+                    .put("address", state.spec().address().toString())
+                    .put("zone", state.spec().zone())
+                    .put(
+                            "release",
+                            state.status() == null
+                                    ? null
+                                    : state.status().release().name());
+            if (state.spec().role() == Role.FUNDS) {
+                process.put("partition", state.spec().partition());
+            }
             Sickness sickness = state.sickness();
             process.put("sick", sickness == null ? null : Words.of(sickness));
             state.pid().ifPresent(pid -> process.put("pid", pid));

@@ -61,6 +61,9 @@ final class Decider implements LeaderContext {
         round = next;
         round.awaitsFeedback = false;
         int fruitlessBefore = batch.body.size() - batch.sliceBytes();
+        if (round.works && batch.body.isEmpty() && batch.sliceBytes() == 0) {
+            leadership.onEmptyBatch();
+        }
         inputs.wrap(round.inputs);
         while (inputs.hasRemaining()) {
             take(inputs.code(INPUTS));

@@ -27,6 +27,7 @@ import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.platform.Tls;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Rulebook;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -251,12 +252,19 @@ public final class ClusterFolder {
         createRunFolder();
         ProcessLock lock = ProcessLock.acquire(lockFile(name), dataDir(name).toString());
         try {
-            FolderVersion.raise(path.resolve(CLUSTER_FILE));
+            FolderVersion.raise(path.resolve(CLUSTER_FILE), Rulebook.BASE);
         } catch (CommandException e) {
             lock.close();
             throw e;
         }
         return lock;
+    }
+
+    /** Makes the releases that lack a finalized upgrade refuse the whole folder. It waits for one sync. */
+    public void shutOutReleasesBefore(Rulebook active) {
+        if (!Rulebook.BASE.includes(active)) {
+            FolderVersion.raise(path.resolve(CLUSTER_FILE), active);
+        }
     }
 
     void createRunFolder() {

@@ -9,24 +9,30 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import kestrel.protocol.Rulebook;
 
 /**
  * The version in {@code cluster.toml}, which every release reads before it touches any data. It stands for all that the
- * folder holds, so a release that stores anything new raises it.
+ * folder holds, so it follows the active {@link Rulebook}: until an upgrade is finalized, the release before can still come back.
  */
 final class FolderVersion {
-    static final int CURRENT = 3;
+    static final int CURRENT = of(Rulebook.LATEST);
 
     private static final Pattern LINE = Pattern.compile("(?m)^[ \\t]*[\"']?version[\"']?[ \\t]*=[ \\t]*([1-9])\\b");
 
     private FolderVersion() {}
 
+    /** Releases up to 0.4.0 had version 1. */
+    static int of(Rulebook rulebook) {
+        return Math.max(1, rulebook.ordinal() - Rulebook.V0_4.ordinal() + 1);
+    }
+
     /**
-     * Shuts earlier releases out, durably. One byte changes in place, so that the operator's comments stay, and processes
+     * Shuts out the releases that lack a rulebook, durably. One byte changes in place, so that the operator's comments stay, and processes
      * that start together need no lock.
      */
-    static void raise(Path file) {
-        String current = String.valueOf(CURRENT);
+    static void raise(Path file, Rulebook active) {
+        String current = String.valueOf(of(active));
         String goal = "set version = " + current + " in";
         try {
             // Each byte is one character, so an index is an offset.
@@ -34,7 +40,7 @@ final class FolderVersion {
             if (!line.find()) {
                 throw new CommandException("cannot " + goal + " " + file + "; do it by hand");
             }
-            boolean older = Integer.parseInt(line.group(1)) < CURRENT;
+            boolean older = Integer.parseInt(line.group(1)) < of(active);
             try (FileChannel channel =
                     FileChannel.open(file, older ? StandardOpenOption.WRITE : StandardOpenOption.READ)) {
                 if (older) {

@@ -29,6 +29,7 @@ import kestrel.platform.MemoryBudget;
 import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
 import kestrel.state.Memory;
@@ -128,6 +129,11 @@ public final class Node implements Agent {
     /** The logs that this process holds, for the simulator to compare with their other copies. */
     public Collection<Source> sources() {
         return sources.get();
+    }
+
+    /** See {@link Leaders#onActive}. */
+    public void onActive(Consumer<Rulebook> listener) {
+        leaders.onActive(listener);
     }
 
     /** See {@link Gateway#onVenue}. Other roles never call the listener. */

@@ -46,7 +46,7 @@ class LinkFormatTest {
         Path kept = Path.of("src/test/resources/link-version-" + version.get(null) + ".txt");
         List<String> now = describe();
         Path found = Files.write(Path.of("target").resolve(kept.getFileName()), now);
-        if (!Files.exists(kept) && Release.NAME.endsWith("-SNAPSHOT")) {
+        if (!Files.exists(kept) && Release.THIS.name().endsWith("-SNAPSHOT")) {
             // No release has this version yet. The first that does fails below, until its messages are pinned.
             assertThat(Path.of("src/test/resources/link-version-" + (version.getInt(null) - 1) + ".txt"))
                     .exists();

@@ -72,13 +72,11 @@ final class FundsLeader implements Leadership {
         finder = new OrderFinder(state, waiters);
         barriers = new Barriers(state, context);
         recorder = new Recorder(state, context, finder, barriers);
-        boolean upgrades = state.venue() != null && !state.rules.areLatest();
-        if (upgrades) {
-            recorder.beginRules(state.listing());
-        }
+        boolean lacksCopyOrder = state.venue() != null && !state.rules.traceEveryReceipt();
+        beginRulesIfDue();
         removals = new Removals(state, context, recorder, finder, waiters);
         receipts = new RepeatCheck(state, context, recorder, capacity);
-        if (upgrades) {
+        if (lacksCopyOrder) {
             receipts.onUpgrade();
         }
         outbox = new Outbox(context);
@@ -112,6 +110,19 @@ final class FundsLeader implements Leadership {
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
         earlyCancels = new EarlyCancels(sessions, timers, state.restrictions);
         transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);
+    }
+
+    @Override
+    public void onEmptyBatch() {
+        beginRulesIfDue();
+    }
+
+    /** The venue says which, and not this release: its predecessor may lead next. */
+    private void beginRulesIfDue() {
+        Venue venue = state.venue();
+        if (venue != null && !state.rules.active().includes(venue.rulebook())) {
+            recorder.beginRules(venue);
+        }
     }
 
     @Override
@@ -216,7 +227,7 @@ final class FundsLeader implements Leadership {
         sessions.flush();
         Venue current = state.venue();
         if (current == null) {
-            recorder.beginRules(venue.listing());
+            recorder.beginRules(venue);
         } else {
             if (venue.version() <= current.version()) {
                 return;

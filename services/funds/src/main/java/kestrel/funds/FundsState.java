@@ -61,7 +61,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FundsState {
     public final int partition;
-    final Rules rules;
+    public final Rules rules;
     public final Balances balances;
     public final Orders orders;
     public final Stakes stakes;

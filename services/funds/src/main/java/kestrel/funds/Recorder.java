@@ -8,13 +8,11 @@ import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
-import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
@@ -63,12 +61,12 @@ public final class Recorder {
     }
 
     /** Goes before all else in its batch. */
-    void beginRules(Listing listing) {
-        Change.RULES_BEGUN.start(body).varint(Rulebook.LATEST.version());
-        for (int lane = 0; lane < listing.lanes(); lane++) {
-            slice(lane).beginRules();
+    void beginRules(Venue venue) {
+        Change.RULES_BEGUN.start(body).varint(venue.rulebook().version());
+        for (int lane = 0; lane < venue.listing().lanes(); lane++) {
+            slice(lane).beginRules(venue.rulebook());
         }
-        state.beginRules(Rulebook.LATEST);
+        state.beginRules(venue.rulebook());
     }
 
     /** For the lanes alone. The state has the pair from the venue. */

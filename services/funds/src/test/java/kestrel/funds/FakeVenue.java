@@ -16,6 +16,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Balance;
@@ -67,16 +68,25 @@ final class FakeVenue {
     private long nowNanos;
 
     FakeVenue(int partitions, Limits limits) {
+        this(partitions, limits, Rulebook.LATEST);
+    }
+
+    FakeVenue(int partitions, Limits limits, Rulebook active) {
         this(
                 partitions,
                 limits,
                 List.of(
                         new Pair(BTC_USD, "BTC-USD", BTC, USD, 1, 1, 0, 0, 1000, 0),
                         new Pair(ETH_USD, "ETH-USD", ETH, USD, 10, 1, 10, 25, 1000, 1),
-                        new Pair(2, "ETH-BTC", ETH, BTC, 3, 1, 0, 10_000, 1000, 0)));
+                        new Pair(2, "ETH-BTC", ETH, BTC, 3, 1, 0, 10_000, 1000, 0)),
+                active);
     }
 
     FakeVenue(int partitions, Limits limits, List<Pair> pairs) {
+        this(partitions, limits, pairs, Rulebook.LATEST);
+    }
+
+    private FakeVenue(int partitions, Limits limits, List<Pair> pairs, Rulebook active) {
         listing = new Listing(
                 partitions,
                 SHARDS,
@@ -89,7 +99,7 @@ final class FakeVenue {
         for (int partition = 0; partition < partitions; partition++) {
             groups.add(new FakeGroup(partition, SHARDS, limits));
             groups.getLast().ledger = this::findRetired;
-            groups.getLast().leadership.configure(venue(1, listing));
+            groups.getLast().leadership.configure(venue(1, listing).withRulebook(active));
             seal(partition);
         }
     }

@@ -210,7 +210,7 @@ class BoundedWorkTest {
     @Test
     void aSweepUnderTheRulesOf040ReplaysAsItWasUntilTheNewRulesArrive() {
         Encoder rules = new Encoder();
-        new SliceWriter(rules).beginRules();
+        new SliceWriter(rules).beginRules(Rulebook.LATEST);
         rules.rewind(1);
         shard.apply(0, Stamp.at(++micros), new Decoder().wrap(rules.varint(Rulebook.V0_4.version())), new Encoder());
         apply(slice -> slice.pair(PAIR));
@@ -221,7 +221,7 @@ class BoundedWorkTest {
         micros += EXPIRY_MICROS;
         apply(SliceWriter::resume);
         assertThat(trades).isEqualTo(2 * WorkBudget.TRADES_PER_ENTRY);
-        apply(SliceWriter::beginRules);
+        apply(writer -> writer.beginRules(Rulebook.LATEST));
 
         assertThat(trades).isEqualTo(2 * WorkBudget.TRADES_PER_ENTRY);
         assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT);
@@ -230,7 +230,7 @@ class BoundedWorkTest {
 
     private void start() {
         apply(slice -> {
-            slice.beginRules();
+            slice.beginRules(Rulebook.LATEST);
             slice.pair(PAIR);
         });
     }

@@ -12,6 +12,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
@@ -41,7 +42,7 @@ final class Desk {
     Desk(Pair pair) {
         this.pair = pair;
         Encoder slice = new Encoder();
-        new SliceWriter(slice).beginRules();
+        new SliceWriter(slice).beginRules(Rulebook.LATEST);
         machine.apply(0, 0, new Decoder().wrap(slice), new Encoder());
         list(pair);
     }

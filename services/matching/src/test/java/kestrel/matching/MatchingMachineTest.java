@@ -14,6 +14,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.TradeExtract;
 import kestrel.state.Memory;
@@ -109,7 +110,7 @@ class MatchingMachineTest {
             SliceWriter writer = new SliceWriter(slice);
             reference.startEntry(results);
             if (steps.isEmpty()) {
-                writer.beginRules();
+                writer.beginRules(Rulebook.LATEST);
             }
             for (Pair pair : steps.isEmpty() ? flow.pairs() : List.of(flow.changedPair())) {
                 writer.pair(pair);

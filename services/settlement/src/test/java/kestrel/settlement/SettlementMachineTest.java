@@ -15,6 +15,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Subject;
@@ -72,7 +73,7 @@ class SettlementMachineTest {
     void underTheLatestRulesAnEntryIsPromptUnlessItsShardSaysThatItIsLate() {
         assertThat(new LedgerReader().wrap(Decoder.of(buyThreeLots(2, 1))).isPrompt())
                 .isFalse();
-        transfers(SliceWriter::beginRules);
+        transfers(writer -> writer.beginRules(Rulebook.LATEST));
 
         for (boolean late : List.of(true, false)) {
             byte[] entry = results(shard -> {

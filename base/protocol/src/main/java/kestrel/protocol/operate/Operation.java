@@ -5,6 +5,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.ledger.PostingSink;
 
@@ -40,7 +41,8 @@ public interface Operation {
         CALL_OFF_PARTITION(CallOffPartition::read),
         SET_ISOLATED(SetIsolated::read),
         ROOM_STEP(RoomStep::read),
-        CHANGE_GUARDS(ChangeGuards::read);
+        CHANGE_GUARDS(ChangeGuards::read),
+        FINALIZE_UPGRADE(FinalizeUpgrade::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;
@@ -63,6 +65,11 @@ public interface Operation {
 
     /** A line for people, with no secret. The listing is any from after the action. */
     String describe(Listing listing);
+
+    /** The rulebook that must be active first, since an earlier release could not read what the action stores. */
+    default Rulebook since() {
+        return Rulebook.V0_2;
+    }
 
     /** Asked only about an operator's key. */
     default boolean isAllowed(Key key) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ public record ProcessStatus(
         long snapshotStallNanos,
         List<ServiceStatus> services,
         @Nullable Sickness sickness,
-        Warming warming) {
+        Warming warming,
+        Release release) {
     private static final String SHARD_PREFIX = ServiceNames.shard(0).replace("0", "");
 
     public ProcessStatus(
@@ -29,11 +31,11 @@ public record ProcessStatus(
             long snapshotStallNanos,
             List<ServiceStatus> services,
             @Nullable Sickness sickness) {
-        this(live, leader, diskBytes, snapshotStallNanos, services, sickness, Warming.NO);
+        this(live, leader, diskBytes, snapshotStallNanos, services, sickness, Warming.NO, Release.THIS);
     }
 
     public ProcessStatus with(Warming now) {
-        return new ProcessStatus(live, leader, diskBytes, snapshotStallNanos, services, sickness, now);
+        return new ProcessStatus(live, leader, diskBytes, snapshotStallNanos, services, sickness, now, release);
     }
 
     /** The matching shards that it runs. */
@@ -53,7 +55,7 @@ public record ProcessStatus(
     public void write(Encoder out) {
         out.flag(live).flag(leader).varint(diskBytes).varint(snapshotStallNanos).list(services, ServiceStatus::write);
         Sickness.write(sickness, out);
-        out.code(warming);
+        release.write(out.code(warming));
     }
 
     static ProcessStatus read(Decoder in) {
@@ -64,6 +66,7 @@ public record ProcessStatus(
                 in.varint(),
                 in.list(ServiceStatus::read),
                 Sickness.read(in),
-                in.code(Warming.values()));
+                in.code(Warming.values()),
+                Release.read(in));
     }
 }

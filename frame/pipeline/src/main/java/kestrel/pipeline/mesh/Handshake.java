@@ -12,23 +12,29 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.UnknownFormatException;
 
-/** Each end of a new link proves that it knows the cluster's secret, without showing it. */
+/** Each end of a new link proves that it knows the cluster's secret, without showing it, and names the versions that it speaks. */
 final class Handshake {
+    /** Of the handshake itself. Raising it makes an upgrade a full stop, so a new message needs a {@link VersionRange} instead. */
     private static final int VERSION = 5;
 
     private final ClusterSpec spec;
     private final RandomGenerator random;
     private final Encoder transcript = new Encoder();
+    private final VersionRange own;
+    private VersionRange peers;
     private String dialer = "";
 
-    Handshake(ClusterSpec spec, RandomGenerator random) {
+    Handshake(ClusterSpec spec, VersionRange own, RandomGenerator random) {
+        this.own = own;
+        peers = own;
         this.spec = spec;
         this.random = random;
     }
 
     /** The dialer's first frame. */
     Encoder hello(String from, String to) {
-        return nonce(transcript.varint(VERSION).i64(spec.id()).text(from).text(to));
+        return nonce(
+                own.write(transcript.varint(VERSION).i64(spec.id()).text(from).text(to)));
     }
 
     /** The acceptor's answer to it. */
@@ -43,7 +49,8 @@ final class Handshake {
         if (clusterId != spec.id() || !hello.text().equals(self)) {
             throw new MalformedException("it wants another cluster or process");
         }
-        Encoder nonce = nonce(new Encoder());
+        peers = VersionRange.read(hello);
+        Encoder nonce = nonce(own.write(new Encoder()));
         transcript.raw(nonce);
         return new Encoder().blob(nonce).blob(sign("accept"));
     }
@@ -61,6 +68,7 @@ final class Handshake {
         }
         transcript.raw(nonce, 0, nonce.length);
         expect("accept", challenge.blob());
+        peers = VersionRange.read(Decoder.of(nonce));
         return new Encoder().blob(sign("dial"));
     }
 
@@ -68,6 +76,11 @@ final class Handshake {
     String accept(Decoder proof) {
         expect("dial", proof.blob());
         return dialer;
+    }
+
+    /** Signed, and so to be believed once {@link #proof} or {@link #accept} has returned. */
+    VersionRange peersRange() {
+        return peers;
     }
 
     private Encoder nonce(Encoder out) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.pipeline.spec.ConfigurationException;
@@ -14,6 +15,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.History;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class Leaders {
     private long venueStamp;
     private long history = History.UNKNOWN;
     private Runnable venueListener = () -> {};
+    private Consumer<Rulebook> activeListener = _ -> {};
     private boolean needsEveryPartition;
     private List<Relocation> relocations = List.of();
     private Map<Integer, Long> takenVersions = Map.of();
@@ -80,6 +83,14 @@ public final class Leaders {
     /** The listener hears of each later venue before any message that followed it on its link. */
     public void onVenue(Runnable listener) {
         venueListener = listener;
+    }
+
+    /** The listener hears which rulebook is active as soon as that is known, and of each change before the process acts on it. */
+    public void onActive(Consumer<Rulebook> listener) {
+        activeListener = listener;
+        if (venue != null) {
+            listener.accept(venue.rulebook());
+        }
     }
 
     /** How many partitions have another process as their leader. */
@@ -140,6 +151,10 @@ public final class Leaders {
                 throw new ConfigurationException(
                         "the venue has " + committed.listing().partitions()
                                 + " funds partitions, and this cluster file has fewer; copy the current one here");
+            }
+            if (venue == null || venue.rulebook() != committed.rulebook()) {
+                mesh.speak(VersionRange.from(committed.rulebook()));
+                activeListener.accept(committed.rulebook());
             }
             venue = committed;
             venueStamp = stamp;

@@ -148,7 +148,7 @@ public final class Link {
     }
 
     Connection.Listener listener() {
-        handshake = new Handshake(mesh.spec(), mesh.platform().random());
+        handshake = new Handshake(mesh.spec(), mesh.versions(), mesh.platform().random());
         challenged = false;
         return new Events();
     }
@@ -211,6 +211,7 @@ public final class Link {
                 mesh.requireWelcome(peer, peerAddress);
                 isFromTool = peerAddress.isEmpty();
             }
+            mesh.requireOverlap(steps.peersRange());
         } catch (MalformedException e) {
             if (address == null && e instanceof UnknownFormatException) {
                 sendPlain(to, Handshake.refusal());

@@ -18,6 +18,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
+import kestrel.protocol.UnknownFormatException;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,8 @@ public final class Mesh implements Agent {
     private final Tunnels tunnels;
     private ClusterSpec filed;
     private ClusterSpec spec;
+    private VersionRange versions = VersionRange.from(Rulebook.BASE);
+    private @Nullable UnknownFormatException outdated;
     private boolean superseded;
     private List<String> heldToAddress = List.of();
     private @Nullable String lastRefusal;
@@ -124,6 +128,27 @@ public final class Mesh implements Agent {
         if (heldToAddress.contains(dialer) && !addressIn(spec, dialer).equals(address)) {
             throw new MalformedException(
                     dialer + " at " + address + " has been replaced by the process at " + addressIn(spec, dialer));
+        }
+    }
+
+    VersionRange versions() {
+        return versions;
+    }
+
+    /** Holds for the links that open from now on. A peer that is too old stops by itself, once it hears of the venue. */
+    void speak(VersionRange range) {
+        versions = range;
+    }
+
+    /** Throws unless both ends can read each other. A process that is itself too old stops at its next step. */
+    void requireOverlap(VersionRange peers) {
+        if (versions.isBehind(peers)) {
+            UnknownFormatException cause = UnknownFormatException.ofActive(peers.active());
+            outdated = ownAddress().isEmpty() ? null : cause;
+            throw new MalformedException(String.valueOf(cause.getMessage()));
+        }
+        if (peers.isBehind(versions)) {
+            throw new MalformedException("it runs a release from before the last upgrade finalize");
         }
     }
 
@@ -229,6 +254,9 @@ public final class Mesh implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        if (outdated != null) {
+            throw outdated;
+        }
         if (nowNanos >= tickAt) {
             tickAt = nowNanos + tickNanos(timeoutNanos);
             for (int i = 0; i < links.size(); i++) {
@@ -286,7 +314,7 @@ public final class Mesh implements Agent {
         if (platform.nanos() >= noteAt) {
             noteAt = platform.nanos() + NOTE_GAP_NANOS;
             platform.note("refused a connection: " + cause
-                    + ". If it is one of this cluster's, give its host the same cluster file and credentials");
+                    + ". If it is one of this cluster's, give its host the same release, cluster file and credentials");
         }
     }
 }

@@ -6,11 +6,13 @@ import java.util.SplittableRandom;
 import kestrel.pipeline.Rig;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.UnknownFormatException;
 import org.junit.jupiter.api.Test;
 
 class HandshakeTest {
-    private final Handshake end = new Handshake(Rig.spec(), new SplittableRandom(1));
+    private final Handshake end =
+            new Handshake(Rig.spec(), VersionRange.from(Rulebook.LATEST), new SplittableRandom(1));
 
     @Test
     void anAcceptorNamesTheVersionThatItDoesNotKnow() {

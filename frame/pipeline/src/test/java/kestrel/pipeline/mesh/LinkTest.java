@@ -10,10 +10,13 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Rulebook;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LinkTest {
+    private static final int LATEST = Rulebook.LATEST.version();
+
     private final Rig rig = new Rig(1);
     private final List<String> notes = new ArrayList<>();
     private final List<String> heard = new ArrayList<>();
@@ -46,11 +49,38 @@ class LinkTest {
     }
 
     @Test
+    void aLaterReleaseIsWelcomeUntilItsRulesAreActive() {
+        Link link = dial(Rig.spec(), new VersionRange(LATEST, LATEST + 1));
+
+        rig.await(link::isOpen);
+        say(link, "hello");
+        rig.runMillis(100);
+        assertThat(heard).containsExactly("b: hello");
+    }
+
+    @Test
+    void aProcessThatLacksTheActiveRulesStopsAndSaysWhy() {
+        Link link = dial(Rig.spec(), new VersionRange(LATEST + 1, LATEST + 1));
+
+        assertThatThrownBy(() -> rig.runMillis(1000))
+                .hasStackTraceContaining("the venue has been upgraded to version " + (LATEST + 1));
+        assertThat(link.generation()).isZero();
+    }
+
+    @Test
+    void aStrangersWordThatRulesAreActiveStopsNothing() {
+        dial(Rig.spec(1, "guess"), new VersionRange(LATEST + 1, LATEST + 1));
+        rig.runMillis(1000);
+
+        assertThat(notes).anyMatch(note -> note.contains("does not know the cluster's secret"));
+    }
+
+    @Test
     void anAcceptorRefusesAProofThatWasMadeForAnotherConnection() {
-        Handshake dialer = new Handshake(Rig.spec(), rig.world.newRandom());
+        Handshake dialer = new Handshake(Rig.spec(), VersionRange.from(Rulebook.LATEST), rig.world.newRandom());
         byte[] hello = dialer.hello("b", "a").toArray();
-        Handshake first = new Handshake(Rig.spec(), rig.world.newRandom());
-        Handshake second = new Handshake(Rig.spec(), rig.world.newRandom());
+        Handshake first = new Handshake(Rig.spec(), VersionRange.from(Rulebook.LATEST), rig.world.newRandom());
+        Handshake second = new Handshake(Rig.spec(), VersionRange.from(Rulebook.LATEST), rig.world.newRandom());
         byte[] proof = dialer.proof(new Decoder().wrap(first.challenge(Decoder.of(hello), "a")))
                 .toArray();
         second.challenge(Decoder.of(hello), "a");
@@ -92,10 +122,13 @@ class LinkTest {
     }
 
     private Link dial(ClusterSpec spec) {
-        return rig.world
-                .host("b")
-                .start(platform -> new Mesh(platform, spec, "b"))
-                .link("a");
+        return dial(spec, VersionRange.from(Rulebook.LATEST));
+    }
+
+    private Link dial(ClusterSpec spec, VersionRange versions) {
+        Mesh mesh = rig.world.host("b").start(platform -> new Mesh(platform, spec, "b"));
+        mesh.speak(versions);
+        return mesh.link("a");
     }
 
     private static void say(Link link, String text) {

@@ -135,6 +135,10 @@ public final class OperatorActions {
 
     /** Throws {@link Declined}, or leaves the action undecided, before it changes anything. */
     private long carryOut(Key key, Operation operation, Venue venue) {
+        Declined.unless(
+                state.rules.active().includes(operation.since()),
+                "that came with release " + operation.since().release()
+                        + ", which is not active yet; run upgrade finalize first");
         Venue next = RetiredKeys.dropOldest(venue, operation.applyTo(venue));
         if (operation instanceof SetFrozen set && !key.isVenues()) {
             requireFirmMay(key, set);

@@ -24,7 +24,7 @@ public final class Receipt {
     /** Half of the request's, which is enough to tell two that share an id apart. */
     int fingerprint;
 
-    /** See {@link Request#origin}. */
+    /** See {@link kestrel.protocol.OrderField#ORIGIN}. */
     int origin;
 
     /** From the high bit: pair (32 bits), action (8), side (8), state (8), and the outcome or reason (8). */

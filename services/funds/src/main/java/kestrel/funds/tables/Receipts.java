@@ -30,7 +30,7 @@ public final class Receipts {
 
     private static final int DETAIL = 4;
 
-    /** While an order is pending, its {@link Request#nameCheck}. */
+    /** While an order is pending, its {@link kestrel.protocol.OrderField#NAME_CHECK}. */
     private static final int FILLED_VALUE = 5;
 
     /**
@@ -109,7 +109,7 @@ public final class Receipts {
         receipts.set(receipt, FILLED_VALUE, check);
     }
 
-    /** The {@link Request#nameCheck} of an open order, or zero. */
+    /** The {@link kestrel.protocol.OrderField#NAME_CHECK} of an open order, or zero. */
     public int nameCheckOf(long account, long clientOrderId) {
         int receipt = find(account, clientOrderId);
         return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND))

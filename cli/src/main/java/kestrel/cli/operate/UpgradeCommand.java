@@ -1,0 +1,61 @@
+package kestrel.cli.operate;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.client.BlockingClient;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.ProcessState;
+import kestrel.pipeline.health.ProcessStatus;
+import kestrel.protocol.Rulebook;
+import kestrel.protocol.operate.FinalizeUpgrade;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "upgrade",
+        description = "Ends an upgrade.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = UpgradeCommand.Finalize.class)
+public final class UpgradeCommand {
+    private static final int NAMED = 5;
+
+    private UpgradeCommand() {}
+
+    @Command(
+            name = "finalize",
+            description =
+                    "Activates this release's rules and formats, once every process runs it. There is no way back.")
+    static final class Finalize extends OperatorCommand {
+        @Override
+        void run(BlockingClient client) {
+            if (client.venue().rulebook() == Rulebook.LATEST) {
+                System.out.println(
+                        "nothing to do: the rules and formats of " + Rulebook.LATEST.release() + " are active");
+                return;
+            }
+            try (Cluster cluster = new Cluster(dir.open())) {
+                requireInstalled(Rulebook.LATEST.version(), cluster.status());
+            }
+            operate(client, new FinalizeUpgrade(Rulebook.LATEST.version()));
+        }
+    }
+
+    /** One that does not answer counts against it, since it might come back with the old release, and could then only stop. */
+    static void requireInstalled(int rules, List<ProcessState> processes) {
+        List<String> obstacles = new ArrayList<>();
+        for (ProcessState process : processes) {
+            ProcessStatus status = process.status();
+            if (status == null) {
+                obstacles.add(process.name() + " does not answer");
+            } else if (status.release().latestRules() < rules) {
+                obstacles.add(process.name() + " runs " + status.release().name());
+            }
+        }
+        if (!obstacles.isEmpty()) {
+            int more = obstacles.size() - NAMED;
+            throw new CommandException("every process must run this release first, but "
+                    + String.join(", ", obstacles.subList(0, Math.min(obstacles.size(), NAMED)))
+                    + (more > 0 ? ", and status shows " + more + " more" : ""));
+        }
+    }
+}

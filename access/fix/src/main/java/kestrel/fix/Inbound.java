@@ -50,6 +50,9 @@ final class Inbound {
     /** The number of the last ResendRequest that was served ahead of its turn. */
     private long servedAhead;
 
+    /** The number of a Logout that waits for a gap before it, or zero. A resend puts a gap fill in its place. */
+    private long logoutSeq;
+
     private long expectedAtTick;
     private long movedNanos;
 
@@ -95,7 +98,7 @@ final class Inbound {
     /** A message that came early, if its turn has come. */
     @Nullable
     ByteBuffer nextInOrder() {
-        while (!early.isEmpty() && early.firstKey() <= expected) {
+        while (!isLogoutDue() && !early.isEmpty() && early.firstKey() <= expected) {
             Map.Entry<Long, byte[]> first = early.pollFirstEntry();
             earlyBytes -= cost(first.getValue());
             if (first.getKey() == expected && first.getValue().length > 0) {
@@ -103,8 +106,17 @@ final class Inbound {
             }
             expected += first.getKey() == expected ? 1 : 0;
         }
-        askForGap();
+        if (isLogoutDue()) {
+            logoutSeq = 0;
+            listener.onLogout();
+        } else {
+            askForGap();
+        }
         return null;
+    }
+
+    private boolean isLogoutDue() {
+        return logoutSeq != 0 && expected > logoutSeq;
     }
 
     /** Asks again for a gap that has stopped closing, as when a resent message was itself garbled. */
@@ -226,7 +238,8 @@ final class Inbound {
             askedThrough = 0;
         }
         if (type == FIX44MsgTypes.Logout) {
-            listener.onLogout();
+            logoutSeq = logoutSeq == 0 ? seq : logoutSeq;
+            keepEarly(seq, HANDLED);
         } else if (type == FIX44MsgTypes.ResendRequest) {
             keepEarly(seq, HANDLED);
             Validator.check(message);

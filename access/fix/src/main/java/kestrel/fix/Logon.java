@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import kestrel.doors.Login;
 import kestrel.fix.wire.Fields;
+import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
 import kestrel.fix.wire.Validator;
@@ -52,6 +53,12 @@ record Logon(
             throw new Refused("TargetCompID must be " + Kestrel.TRADING_COMP_ID + " or " + Kestrel.DROP_COPY_COMP_ID);
         }
         message.choice(FIX44Tags.EncryptMethod, "0");
+        if (message.flag(FIX44Tags.TestMessageIndicator)) {
+            throw new Refused("TestMessageIndicator must be N: the venue acts on every order");
+        }
+        if (message.has(FIX44Tags.MaxMessageSize)) {
+            message.number(FIX44Tags.MaxMessageSize, Framer.MAX_BODY_BYTES, Long.MAX_VALUE);
+        }
         boolean reset = message.flag(FIX44Tags.ResetSeqNumFlag);
         long graceMillis = message.has(Kestrel.CANCEL_ON_DISCONNECT)
                 ? message.number(

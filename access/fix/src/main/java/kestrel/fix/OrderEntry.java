@@ -15,6 +15,7 @@ import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
+import kestrel.fix.wire.Support;
 import kestrel.protocol.Action;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Reason;
@@ -168,9 +169,6 @@ final class OrderEntry {
         ticket.possResend = message.flag(FIX44Tags.PossResend);
         if (mass) {
             ticket.massType = message.choice(FIX44Tags.MassCancelRequestType, "17");
-            if (message.has(FIX44Tags.Side)) {
-                throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
-            }
         }
         ticket.symbol = mass && ticket.massType == '7' ? "" : message.text(FIX44Tags.Symbol);
         if (ticket.is(FIX44MsgTypes.NewOrderSingle)
@@ -186,6 +184,7 @@ final class OrderEntry {
         if (!mass && !ticket.is(FIX44MsgTypes.NewOrderSingle)) {
             readTarget(message, ticket);
         }
+        Support.check(message);
         if (logon.isDropCopy() || (ticket.account != 0 && !logon.accounts().contains(ticket.account))) {
             throw new Denied(Reason.FORBIDDEN);
         }
@@ -225,10 +224,19 @@ final class OrderEntry {
             ticket.target = store.orders.named(ticket.account, ticket.origClOrdId);
             boolean isFirstName = ticket.target == store.orders.idOf(ticket.account, ticket.origClOrdId);
             ticket.targetCheck = isFirstName ? Ids.checkOf(ticket.origClOrdId) : 0;
+            requireOneTarget(message, ticket);
         }
         rejects.noteTarget(ticket);
         if (ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest) && !logon.isDropCopy()) {
             proposeName(ticket);
+        }
+    }
+
+    /** An engine that has had no report yet puts anything in OrderID, so only another of the session's open orders is a conflict. */
+    private void requireOneTarget(Fields message, Ticket ticket) {
+        long orderId = Fields.parse(message.asSent(FIX44Tags.OrderID));
+        if (orderId > 0 && orderId != ticket.target && store.orders.find(ticket.account, orderId) != NONE) {
+            throw new InvalidField(FIX44Tags.OrderID, InvalidField.Fault.VALUE);
         }
     }
 
@@ -326,10 +334,7 @@ final class OrderEntry {
         if (side != null && message.has(FIX44Tags.Side) && side != Terms.side(ticket)) {
             throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
         }
-        Terms.readReplace(message, ticket, context.markets(), request);
-        // An engine may repeat the order's own expiry. Funds compares it, and cannot change it.
-        long expiresAt = message.has(FIX44Tags.ExpireTime) ? Math.max(1, message.micros(FIX44Tags.ExpireTime)) : 0;
-        request.with(options.withExpiry(expiresAt)).with(OrderField.STATES_SIDE, message.has(FIX44Tags.Side) ? 1 : 0);
+        Terms.readReplace(message, ticket, context.markets(), request, options);
         offer(ticket, request);
     }
 
@@ -405,6 +410,10 @@ final class OrderEntry {
             onStale(ticket, account);
         } else if (unknown || first.action() != action || reason == Reason.DUPLICATE_ID) {
             onFirstDenied(ticket, account, reason);
+        } else if (ticket.origin == 0 && first.reason() == null) {
+            // The first may have been another message with this id and these terms, or have had its reports in another
+            // session.
+            statusRequests.tellStatus(ticket, () -> finish(ticket, true));
         } else {
             onDecided(ticket, account, first.reason());
         }

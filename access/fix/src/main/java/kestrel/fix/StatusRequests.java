@@ -21,6 +21,7 @@ import kestrel.client.AccountOrders;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.fix.wire.Fields;
+import kestrel.fix.wire.Support;
 import kestrel.protocol.Action;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
@@ -78,6 +79,7 @@ final class StatusRequests {
 
     /** {@code done} runs in a later turn, unless this throws. */
     void ask(Fields message, Ticket ticket, Runnable done) {
+        Support.check(message);
         boolean single = ticket.is(FIX44MsgTypes.OrderStatusRequest);
         if (single) {
             ticket.clOrdId = message.text(FIX44Tags.ClOrdID);
@@ -86,8 +88,11 @@ final class StatusRequests {
             ticket.statusRequestId = message.text(FIX44Tags.OrdStatusReqID, "");
         } else {
             ticket.statusRequestId = message.text(FIX44Tags.MassStatusReqID);
-            ticket.symbol =
-                    message.choice(FIX44Tags.MassStatusReqType, "17") == '1' ? message.text(FIX44Tags.Symbol) : "";
+            ticket.symbol = message.choice(FIX44Tags.MassStatusReqType, "17") == '1'
+                    ? message.text(FIX44Tags.Symbol)
+                    : Support.symbolOf(message);
+            ticket.listsOneSide = message.has(FIX44Tags.Side);
+            ticket.side = ticket.listsOneSide ? message.choice(FIX44Tags.Side, "12") : '1';
         }
         if (ticket.statusRequestId.length() > RequestOptions.MAX_LABEL_CHARS) {
             throw new Denied(Reason.BAD_ID);
@@ -255,7 +260,9 @@ final class StatusRequests {
             if (answer.value() == null) {
                 rejects.deny(ticket, requireNonNull(answer.denial()));
             } else {
-                tell(ticket, upToDate(answer.value(), watch));
+                List<OpenOrder> open = upToDate(answer.value(), watch);
+                open.removeIf(order -> ticket.listsOneSide && order.side() != Terms.side(ticket));
+                tell(ticket, open);
             }
             done.run();
         });

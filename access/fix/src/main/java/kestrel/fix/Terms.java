@@ -8,30 +8,21 @@ import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.InvalidField.Fault;
 import kestrel.fix.wire.Kestrel;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.UnlistedPair;
 
 /**
  * Reads the terms of an order or a replace. What breaks FIX's rules throws {@link InvalidField}, and what breaks the
  * venue's throws {@link ClientException}.
  */
 final class Terms {
-    /** These change what an order does, so ignoring them would trade what the client did not ask for. */
-    private static final int[] UNSUPPORTED = {
-        FIX44Tags.StopPx,
-        FIX44Tags.MinQty,
-        FIX44Tags.MaxFloor,
-        FIX44Tags.MaxShow,
-        FIX44Tags.PegOffsetValue,
-        FIX44Tags.DiscretionInst,
-        FIX44Tags.EffectiveTime,
-        FIX44Tags.ExpireDate
-    };
-
     private static final char GOOD_TILL_DATE = '6';
+    private static final char UNSTATED = 0;
 
     private record Amounts(Fields message) implements TermsReader.Stated {
         @Override
@@ -60,24 +51,21 @@ final class Terms {
     private Terms() {}
 
     static void readOrder(Fields message, Ticket ticket, Markets markets, Request order, RequestOptions common) {
-        requireSupported(message);
+        requireBaseCurrency(message, ticket, markets);
         boolean market = message.choice(FIX44Tags.OrdType, "12") == '1';
         char time = message.has(FIX44Tags.TimeInForce)
-                ? message.choice(FIX44Tags.TimeInForce, "01346")
+                ? message.choice(FIX44Tags.TimeInForce, market ? "01346" : "1346")
                 : market ? '3' : '1';
         boolean postOnly = asksForPostOnly(message);
-        if (message.has(FIX44Tags.ExpireTime) && time != GOOD_TILL_DATE) {
-            throw new InvalidField(FIX44Tags.TimeInForce, Fault.VALUE);
-        }
+        long expiresAt = expiryOf(message, time);
         if (postOnly && (market || time == '3' || time == '4')) {
             throw new InvalidField(FIX44Tags.ExecInst, Fault.VALUE);
         }
 
-        long expiresAt = time == GOOD_TILL_DATE ? Math.max(1, message.micros(FIX44Tags.ExpireTime)) : 0;
         SelfTrade selfTrade = message.has(Kestrel.SELF_TRADE)
                 ? SelfTrade.values()[message.choice(Kestrel.SELF_TRADE, "123") - '1']
                 : SelfTrade.CANCEL_TAKER;
-        // Day is the default of many engines, and so is taken on a market order too.
+        // The venue has no day's end, so only an order that cannot rest is sure to be over by then.
         TimeInForce tif = market && time == '0' ? TimeInForce.IOC : timeInForce(time, postOnly);
         order.limit(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), side(ticket), tif, 0, 0).market =
                 market;
@@ -85,17 +73,22 @@ final class Terms {
         order.with(new RequestOptions(true, common.label(), common.validUntil(), expiresAt, selfTrade));
     }
 
-    static void readReplace(Fields message, Ticket ticket, Markets markets, Request replace) {
-        requireSupported(message);
+    /** What a replace says of its order's side and expiry goes to funds, which compares it, and cannot change it. */
+    static void readReplace(Fields message, Ticket ticket, Markets markets, Request replace, RequestOptions common) {
+        requireBaseCurrency(message, ticket, markets);
         message.choice(FIX44Tags.OrdType, "2");
-        if (message.has(FIX44Tags.TimeInForce)) {
-            message.choice(FIX44Tags.TimeInForce, "016");
-        }
+        char time = message.has(FIX44Tags.TimeInForce)
+                ? message.choice(FIX44Tags.TimeInForce, "16")
+                : message.has(FIX44Tags.ExpireTime) ? GOOD_TILL_DATE : UNSTATED;
+        long expiresAt = expiryOf(message, time);
         boolean postOnly = asksForPostOnly(message);
         replace.replace(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target, 0, 0);
         replace.tif = postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
         replace.side = side(ticket);
         new TermsReader().require(replace, new Amounts(message), markets);
+        replace.with(common.withExpiry(expiresAt))
+                .with(OrderField.STATES_SIDE, message.has(FIX44Tags.Side) ? 1 : 0)
+                .with(OrderField.STATES_NO_EXPIRY, time == '1' ? 1 : 0);
     }
 
     static Side side(Ticket ticket) {
@@ -114,11 +107,25 @@ final class Terms {
         };
     }
 
-    private static void requireSupported(Fields message) {
-        for (int tag : UNSUPPORTED) {
-            if (message.has(tag)) {
-                throw new InvalidField(tag, Fault.VALUE);
-            }
+    private static long expiryOf(Fields message, char time) {
+        if (message.has(FIX44Tags.ExpireTime) && time != GOOD_TILL_DATE) {
+            throw new InvalidField(FIX44Tags.TimeInForce, Fault.VALUE);
+        }
+        return time == GOOD_TILL_DATE ? Math.max(1, message.micros(FIX44Tags.ExpireTime)) : 0;
+    }
+
+    /**
+     * Currency is the price's by the standard, and the quantity's by its convention for currency pairs. So the quote asset could ask
+     * for a quantity in that asset, and only the base can be read in one way. Funds rejects a pair that is not listed.
+     */
+    private static void requireBaseCurrency(Fields message, Ticket ticket, Markets markets) {
+        if (!message.has(FIX44Tags.Currency)) {
+            return;
+        }
+        int pair = markets.pairOrCode(ticket.symbol);
+        if (!UnlistedPair.isCode(pair)
+                && !markets.asset(markets.pair(pair).base()).name().contentEquals(message.value(FIX44Tags.Currency))) {
+            throw new InvalidField(FIX44Tags.Currency, Fault.VALUE);
         }
     }
 }

@@ -25,6 +25,9 @@ final class Ticket {
     String statusRequestId = "";
     String symbol = "";
     char side = '1';
+    /** For a mass status. */
+    boolean listsOneSide;
+
     char massType;
     long account;
     long id;

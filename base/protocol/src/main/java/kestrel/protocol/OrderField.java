@@ -1,7 +1,6 @@
 package kestrel.protocol;
 
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * What a request may carry in its {@link Fields}. A constant here is all that it takes for a field to pass from a client through
@@ -25,7 +24,9 @@ public enum OrderField implements Field {
      */
     NAME_CHECK(Part.IDENTITY, Rulebook.V0_6),
     /** On a FIX replace: funds rejects it unless {@link Request#side} is its target's. */
-    STATES_SIDE(Part.IDENTITY, Rulebook.V0_6);
+    STATES_SIDE(Part.IDENTITY, Rulebook.V0_6),
+    /** On a FIX replace: funds rejects it if its target has an expiry time. */
+    STATES_NO_EXPIRY(Part.IDENTITY, Rulebook.V0_6);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -38,7 +39,6 @@ public enum OrderField implements Field {
     }
 
     private static final List<OrderField> ALL = List.of(values());
-    private static final IntPredicate IS_LOGGED = tag -> ALL.get(tag).part != Part.IDENTITY;
 
     private final Part part;
     private final Rulebook since;
@@ -72,7 +72,7 @@ public enum OrderField implements Field {
 
     /** For fields that are supported. */
     static Fields logged(Fields all) {
-        return all.keep(IS_LOGGED);
+        return all.keep(tag -> ALL.get(tag).part != Part.IDENTITY);
     }
 
     static Fields readLogged(Decoder in) {

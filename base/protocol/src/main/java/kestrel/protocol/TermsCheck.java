@@ -18,7 +18,10 @@ public final class TermsCheck {
         if (request.quantity <= 0) {
             return Reason.BAD_QUANTITY;
         }
-        if (market && request.tif != TimeInForce.IOC) {
+        // A replace leaves a limit order that rests, and may only ask not to trade.
+        if (request.action == Action.REPLACE
+                ? request.market || !request.tif.canRest()
+                : market && request.tif != TimeInForce.IOC) {
             return Reason.BAD_TIF;
         }
         if (hasBadMaxSpend(request)) {

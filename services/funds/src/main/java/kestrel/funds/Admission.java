@@ -176,18 +176,19 @@ final class Admission {
         }
         request.market = false;
         request.maxSpend = 0;
-        boolean isFixReplace =
-                request.action == Action.REPLACE && request.options.once() && request.get(OrderField.SEQUENCE) != 0;
-        request.tif = isFixReplace && request.tif == TimeInForce.POST_ONLY ? request.tif : TimeInForce.GTC;
+        boolean isReplace = request.action == Action.REPLACE;
+        request.tif = isReplace ? request.tif : TimeInForce.GTC;
         int target = state.subjectOf(request);
         if (state.isMisnamed(request)
-                || (isFixReplace
+                || (isReplace
                         && request.get(OrderField.STATES_SIDE) != 0
                         && target != NONE
                         && request.side != state.orders.side(target))) {
             return reject(from, request, Reason.BAD_ID);
         }
-        if (!request.isPlain() && request.options.expiresAt() != 0 && request.action == Action.REPLACE) {
+        if (isReplace
+                && !request.isPlain()
+                && (request.options.expiresAt() != 0 || request.get(OrderField.STATES_NO_EXPIRY) != 0)) {
             if (target != NONE
                     && request.options.expiresAt() != state.describe(target).expiresAt()) {
                 return reject(from, request, Reason.BAD_TIME);

@@ -14,6 +14,8 @@ import kestrel.fix.Seats;
 import kestrel.fix.wire.Wire;
 import kestrel.pipeline.spec.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No connection can take its gateway's memory, or its life. */
 class FixConnectionTest extends FixScene {
@@ -21,6 +23,25 @@ class FixConnectionTest extends FixScene {
     private final StuckSocket socket = new StuckSocket();
     private final Connection connection = new Connection(socket, door, new Wire(), new Seats(Long.MAX_VALUE));
     private long nextSeq = 1;
+
+    /** An engine resends a Logout as a gap fill, or stops short of it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogoutIsConfirmedOnlyOnceTheGapBeforeItIsFilled(boolean fillsLogoutToo) {
+        ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+        long lost = ann.nextOut;
+        ann.note(cancel("c", "a", 1)).send("35=5").expect("35=2|7=" + lost);
+        if (fillsLogoutToo) {
+            ann.resend(lost);
+        } else {
+            ann.write(lost, cancel("c", "a", 1).replaceFirst("\\|", "|43=Y|122=" + ann.time(Duration.ZERO) + "|"));
+        }
+
+        ann.expect("150=4|11=c");
+        ann.expect("35=5");
+        ann.hangUp();
+        ann.logOn(1, "").send("35=1|112=next").expect("35=0|112=next");
+    }
 
     @Test
     void aConnectionWhoseLogoutCannotLeaveIsClosed() {

@@ -2,6 +2,7 @@ package kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,7 @@ class FixMemoryTest extends FixScene {
 
         copier.logOn(0, "").expect("35=2|7=1");
         copier.resend(1);
-        copier.expectOnly();
+        copier.expectOnly(Collections.nCopies(COPIES, "150=I|39=8").toArray(String[]::new));
         copier.send(buy("a", 1, 1, 10)).expectOnly("150=0");
     }
 

@@ -67,6 +67,24 @@ class FixOriginsTest extends FixScene {
         firm("LATE").note(KILL).logOn(1, "").expectOnly("35=j|379=KILL|58=stale*");
     }
 
+    /** Nothing tells it from a copy that another session has sent. */
+    @Test
+    void anyOtherRequestFromBeforeThenBringsItsOrdersStatus() {
+        List<String> requests =
+                List.of(buy("a", 1, 10, 10), replace("b", "a", 1, "11"), buy("z", 1, 1, 10), cancel("c", "z", 1));
+        requests.forEach(request -> ann.send(request).sync());
+        ScriptedFirm late = firm("LATE");
+        requests.forEach(late::note);
+        List<Map<Integer, String>> told = new ArrayList<>(late.logOn(1, "").sync());
+        run(100);
+        told.addAll(late.sync());
+
+        assertThat(told)
+                .extracting(each -> each.get(150) + " " + each.get(11) + " " + each.get(39) + " " + each.get(44))
+                .containsExactlyInAnyOrder("I a 0 11", "I b 0 11", "I z 4 10", "I c 4 10");
+        assertThat(labelsOf(1)).containsExactly("b");
+    }
+
     @Test
     void aTrueCopyGetsItsFirstAnswerAndNoOtherFromANewLeader() {
         ann.send(buy("a", 1, 10, 10)).send(buy("z", 1, 1, 10)).sync();

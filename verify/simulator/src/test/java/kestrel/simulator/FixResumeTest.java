@@ -172,10 +172,13 @@ class FixResumeTest extends FixScene {
     void aTradeCancelDoesNotGuessHowAForgottenOrderEnded() {
         // Funds keeps no receipt of a plain order.
         fromDesk(new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 10, 4));
-        bobSells(4, 10);
+        bobSells(1, 10);
+        bobSells(3, 10);
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
         reverse(1);
-        copy.expectOnly("150=H|39=B|151=0");
+        copy.expectOnly("150=H|39=B|14=1|151=0");
+        reverse(2);
+        copy.expectOnly("150=H|39=2|14=4|151=0");
     }
 
     @Test
@@ -190,9 +193,7 @@ class FixResumeTest extends FixScene {
         between.sync();
         reverse(1);
 
-        early.expectOnly("150=H|44=10|38=1|14=1|151=0|39=2");
-        between.expectOnly("150=H|14=0|151=0|39=B");
-        late.expectOnly("150=H|14=0|151=0|39=B");
+        List.of(early, between, late).forEach(copy -> copy.expectOnly("150=H|44=10|38=1|14=1|151=0|39=2"));
     }
 
     @Tag("slow")

@@ -137,7 +137,7 @@ class FixSessionTest extends FixStory {
         FixPeer moved = peer(annKey, "BACKUP", "KESTREL");
         moved.nextOut = 4;
         moved.logOn(1, "").expect("35=2|7=1");
-        moved.resend(1, MOMENT, buy("a", "1", "10"));
+        moved.resend(1, MOMENT, buy("a", "1", "10")).expect("150=I|11=a|39=2");
         moved.resend(2, Duration.ofHours(2), buy("forgotten", "1", "10")).expect("35=j|379=forgotten|58=stale*");
         moved.resend(3, MOMENT, buy("new", "1", "9")).expect("150=0|11=new");
         moved.expectNothing();

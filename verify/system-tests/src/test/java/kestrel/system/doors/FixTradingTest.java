@@ -156,7 +156,7 @@ class FixTradingTest extends FixStory {
         FixPeer copy = peer(annKey, "RISK", "KESTREL-COPY").logOn(0, "");
 
         bobSells("2", "1", "10");
-        copy.expect("150=F|11=7|38=4|14=2|151=2|6=0|797=Y");
+        copy.expect("150=F|11=7|38=4|14=2|151=2|6=10|797=Y");
         ann.expectNothing();
         String execId = ann.send(buy("text", "1", "9")).expect("150=0").get(17);
         copy.expect("150=0|11=text|17=" + execId);
@@ -201,7 +201,7 @@ class FixTradingTest extends FixStory {
     }
 
     @Test
-    void aPlainOrdersAveragePriceIsExactWhereAllItsFillsWereSeenAndElsewhereZero() throws Exception {
+    void aPlainOrdersAveragePriceIsExactWhetherOrNotItsFillsWereSeen() throws Exception {
         FixPeer early = peer(annKey, "EARLY", "KESTREL-COPY").logOn(0, "");
         bob.send(sell("1", "1", "8")).expect("150=0");
         venue.operator().send(new Request().limit(annAccount, 7, pair.id(), Side.BUY, TimeInForce.GTC, 1000, 4000), 0);
@@ -212,9 +212,9 @@ class FixTradingTest extends FixStory {
 
         bobSells("2", "1", "10");
         early.expect("150=F|14=2|6=9");
-        late.expect("150=F|14=2|6=0");
+        late.expect("150=F|14=2|6=9");
         early.send("35=H|11=7").expect("150=I|14=2|6=9");
-        late.send("35=H|11=7").expect("150=I|14=2|6=0");
+        late.send("35=H|11=7").expect("150=I|14=2|6=9");
     }
 
     @Test

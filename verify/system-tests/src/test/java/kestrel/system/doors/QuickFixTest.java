@@ -189,6 +189,9 @@ class QuickFixTest extends ApplicationAdapter {
         replies.put(order, "8");
         replies.put(order.replace("0.5", "0.001"), "8");
         replies.put(order.replace("40=2", "40=3"), "3");
+        replies.put(order + "|15=USD", "3");
+        replies.put(order + "|59=0", "3");
+        replies.put(order.replace("text", "usual") + "|15=BTC|21=1|63=0|423=2", "8");
         replies.put("35=H|11=text|790=q" + account, "8");
         replies.put("35=H|11=never" + account, "8");
         replies.put("35=AF|584=q|585=1|55=P9" + account, "8");

@@ -1,0 +1,210 @@
+package kestrel.fix.wire;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.fix.wire.InvalidField.Fault;
+
+/**
+ * The standard fields that a request may have: those that the venue acts on, those that only describe it, and those whose value asks
+ * for what the venue does anyway. Any other is rejected, so a field that nobody has thought of is never ignored.
+ */
+public final class Support {
+    /** A group without entries says nothing. */
+    private static final List<String> NO_ENTRIES = List.of("0");
+
+    private static final String NO_SYMBOL = "[N/A]";
+
+    /** Of an order or a replace. */
+    private static final Support ORDER = new Support()
+            .acts(
+                    FIX44Tags.ClOrdID,
+                    FIX44Tags.OrigClOrdID,
+                    FIX44Tags.OrderID,
+                    FIX44Tags.Account,
+                    FIX44Tags.Symbol,
+                    FIX44Tags.Side,
+                    FIX44Tags.OrderQty,
+                    FIX44Tags.CashOrderQty,
+                    FIX44Tags.OrdType,
+                    FIX44Tags.Price,
+                    FIX44Tags.Currency,
+                    FIX44Tags.TimeInForce,
+                    FIX44Tags.ExpireTime,
+                    FIX44Tags.ValidUntilTime,
+                    FIX44Tags.ExecInst)
+            .describes(
+                    FIX44Tags.NoPartyIDs,
+                    FIX44Tags.PartyID,
+                    FIX44Tags.PartyIDSource,
+                    FIX44Tags.PartyRole,
+                    FIX44Tags.NoPartySubIDs,
+                    FIX44Tags.PartySubID,
+                    FIX44Tags.PartySubIDType)
+            .describes(
+                    FIX44Tags.ClOrdLinkID,
+                    FIX44Tags.AccountType,
+                    FIX44Tags.TradeOriginationDate,
+                    FIX44Tags.HandlInst,
+                    FIX44Tags.PrevClosePx,
+                    FIX44Tags.ComplianceID,
+                    FIX44Tags.SolicitedFlag,
+                    FIX44Tags.OrderCapacity,
+                    FIX44Tags.OrderRestrictions,
+                    FIX44Tags.CustOrderCapacity,
+                    FIX44Tags.ClearingFeeIndicator,
+                    FIX44Tags.MoneyLaunderingStatus)
+            .only(FIX44Tags.ExDestination, Kestrel.TRADING_COMP_ID)
+            // Per unit; units; regular or cash; cash; regular.
+            .only(FIX44Tags.PriceType, "2")
+            .only(FIX44Tags.QtyType, "0")
+            .only(FIX44Tags.SettlType, "0", "1")
+            .only(FIX44Tags.CashMargin, "1")
+            .only(FIX44Tags.ProcessCode, "0")
+            // Each fill is booked by itself, and at once.
+            .only(FIX44Tags.BookingType, "0")
+            .only(FIX44Tags.BookingUnit, "0")
+            .only(FIX44Tags.DayBookingInst, "0")
+            .only(FIX44Tags.GTBookingInst, "0")
+            .only(FIX44Tags.LocateReqd, "N")
+            .only(FIX44Tags.ForexReq, "N");
+
+    private static final Support MASS_CANCEL = new Support()
+            .acts(
+                    FIX44Tags.ClOrdID,
+                    FIX44Tags.Account,
+                    FIX44Tags.MassCancelRequestType,
+                    FIX44Tags.Symbol,
+                    FIX44Tags.ValidUntilTime);
+
+    private static final Support MASS_STATUS = new Support()
+            .acts(
+                    FIX44Tags.MassStatusReqID,
+                    FIX44Tags.MassStatusReqType,
+                    FIX44Tags.Account,
+                    FIX44Tags.Symbol,
+                    FIX44Tags.Side);
+
+    private final BitSet anyValue = new BitSet();
+    private final Map<Integer, List<String>> someValues = new HashMap<>();
+
+    /** With what every request may have. */
+    private Support() {
+        for (int tag = 1; tag < Dictionary.TAG_LIMIT; tag++) {
+            anyValue.set(
+                    tag, Dictionary.FIX_44.header.placeOf(tag) != 0 || Dictionary.FIX_44.trailer.placeOf(tag) != 0);
+        }
+        // These could hold further terms.
+        anyValue.clear(FIX44Tags.SecureDataLen);
+        anyValue.clear(FIX44Tags.SecureData);
+        anyValue.clear(FIX44Tags.XmlDataLen);
+        anyValue.clear(FIX44Tags.XmlData);
+        describes(
+                FIX44Tags.HopCompID,
+                FIX44Tags.HopSendingTime,
+                FIX44Tags.HopRefID,
+                FIX44Tags.SecondaryClOrdID,
+                FIX44Tags.TransactTime,
+                FIX44Tags.Text,
+                FIX44Tags.EncodedTextLen,
+                FIX44Tags.EncodedText);
+        describes(
+                FIX44Tags.SecurityIDSource,
+                FIX44Tags.NoSecurityAltID,
+                FIX44Tags.SecurityAltID,
+                FIX44Tags.SecurityAltIDSource,
+                FIX44Tags.Product,
+                FIX44Tags.SecurityExchange,
+                FIX44Tags.SecurityDesc,
+                FIX44Tags.EncodedSecurityDescLen,
+                FIX44Tags.EncodedSecurityDesc,
+                FIX44Tags.Issuer,
+                FIX44Tags.EncodedIssuerLen,
+                FIX44Tags.EncodedIssuer);
+        // What is traded for immediate delivery.
+        only(FIX44Tags.SecurityType, "FOR", "CS", "NONE");
+        // The venue's own numbers.
+        only(FIX44Tags.AcctIDSource, "99");
+    }
+
+    /** For a message that the {@link Validator} has passed. Throws {@link InvalidField} for the first field that cannot be honoured. */
+    public static void check(Fields message) {
+        switch (message.type()) {
+            case FIX44MsgTypes.NewOrderSingle -> checkOrder(message);
+            case FIX44MsgTypes.OrderCancelReplaceRequest -> {
+                checkOrder(message);
+                // The order keeps its choice, which the venue cannot compare.
+                forbid(message, Kestrel.SELF_TRADE);
+            }
+            // An id names the order, and what an engine repeats of its terms changes nothing. A condition would.
+            case FIX44MsgTypes.OrderCancelRequest -> forbid(message, FIX44Tags.OrigOrdModTime);
+            case FIX44MsgTypes.OrderMassCancelRequest -> {
+                MASS_CANCEL.checkAll(message);
+                if ("7".contentEquals(message.asSent(FIX44Tags.MassCancelRequestType))
+                        && !symbolOf(message).isEmpty()) {
+                    throw new InvalidField(FIX44Tags.Symbol, Fault.VALUE);
+                }
+            }
+            default -> {
+                if (message.typeText().equals(FIX44MsgTypes.OrderMassStatusRequest)) {
+                    MASS_STATUS.checkAll(message);
+                }
+            }
+        }
+    }
+
+    /** Empty if the message names none. */
+    public static String symbolOf(Fields message) {
+        String symbol = message.text(FIX44Tags.Symbol, "");
+        return symbol.equals(NO_SYMBOL) ? "" : symbol;
+    }
+
+    private static void checkOrder(Fields message) {
+        ORDER.checkAll(message);
+        forbid(message, Kestrel.CANCEL_ON_DISCONNECT);
+    }
+
+    private static void forbid(Fields message, int tag) {
+        if (message.has(tag)) {
+            throw new InvalidField(tag, Fault.VALUE);
+        }
+    }
+
+    private void checkAll(Fields message) {
+        for (int index = 0; index < message.count(); index++) {
+            int tag = message.tagAt(index);
+            Dictionary.Field field = anyValue.get(tag) ? null : Dictionary.FIX_44.field(tag);
+            if (field != null
+                    && !valuesOf(tag, field, message)
+                            .contains(message.valueAt(index).toString())) {
+                throw new InvalidField(tag, Fault.VALUE);
+            }
+        }
+    }
+
+    private List<String> valuesOf(int tag, Dictionary.Field field, Fields message) {
+        // A pair has no other id than its name.
+        return tag == FIX44Tags.SecurityID
+                ? List.of(symbolOf(message))
+                : someValues.getOrDefault(tag, field.countsGroup() ? NO_ENTRIES : List.of());
+    }
+
+    private Support acts(int... tags) {
+        return describes(tags);
+    }
+
+    private Support describes(int... tags) {
+        for (int tag : tags) {
+            anyValue.set(tag);
+        }
+        return this;
+    }
+
+    private Support only(int tag, String... values) {
+        someValues.put(tag, List.of(values));
+        return this;
+    }
+}

@@ -70,9 +70,9 @@ final class TimerDrill {
 
         evidence.timerStarted(account);
         trader.host().pause(LONGER);
-        world.runFor(LONGER);
-        useUpCalls(client, account, Dice.millis(random, 10, 600));
-        world.runFor(Dice.millis(random, 10, 600));
+        // These leave as it wakes, ahead of its timer's new start.
+        useUpCalls(client, account, LONGER.plus(Dice.millis(random, 10, 600)));
+        world.runFor(LONGER.plus(Dice.millis(random, 1, 600)));
         trader.trade(false);
         // One whose cursor has expired has started afresh, with no timer.
         boolean wasGuarded = client.equals(trader.client());

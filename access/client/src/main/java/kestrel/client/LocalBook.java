@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import kestrel.protocol.PairState;
+import kestrel.protocol.market.Auction;
+import kestrel.protocol.market.AuctionNews;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
@@ -20,6 +22,7 @@ public final class LocalBook {
     private final NavigableMap<Long, Level> asks = new TreeMap<>();
     private long seq = -1;
     private @Nullable PairState state;
+    private Auction auction = Auction.NONE;
 
     public LocalBook(int pair) {
         this.pair = pair;
@@ -39,6 +42,10 @@ public final class LocalBook {
             asks.clear();
             change(depth.bids(), depth.asks(), depth.seq());
             state = depth.state();
+            auction = depth.auction();
+        } else if (item instanceof AuctionNews news) {
+            state = news.state();
+            auction = news.auction();
         } else if (item instanceof PairNews news) {
             state = news.notice().pair().state();
         } else if (item instanceof Update update) {
@@ -58,6 +65,11 @@ public final class LocalBook {
     /** What the pair takes, or null before the first depth. */
     public @Nullable PairState state() {
         return state;
+    }
+
+    /** While the book collects orders it may be crossed, and this says at what price it would trade. */
+    public Auction auction() {
+        return auction;
     }
 
     /** Null if nobody bids. */

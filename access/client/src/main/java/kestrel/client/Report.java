@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import kestrel.protocol.Detail;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
@@ -23,6 +24,9 @@ public final class Report {
 
     /** For {@code DONE}. */
     public @Nullable Outcome outcome;
+
+    /** Why an order ended as {@code expired}, unless it found nothing more within its price, or has a {@link #removal}. */
+    public @Nullable Detail detail;
 
     /** For matching events; otherwise zero. */
     public long pairSeq;
@@ -49,6 +53,9 @@ public final class Report {
 
     /** Whether a fill's liquidity is {@code maker}. */
     public boolean maker;
+
+    /** Whether an uncross made this fill or {@code DONE}. Its later order counts as the taker, and both pay the maker's fee. */
+    public boolean inUncross;
 
     /** For a fill, in units of the asset received. */
     public long fee;
@@ -109,6 +116,8 @@ public final class Report {
         copy.quantity = quantity;
         copy.tradeSeq = tradeSeq;
         copy.maker = maker;
+        copy.inUncross = inUncross;
+        copy.detail = detail;
         copy.fee = fee;
         copy.locked = locked;
         copy.own = own;
@@ -149,6 +158,8 @@ public final class Report {
         quantity = 0;
         tradeSeq = 0;
         maker = false;
+        inUncross = false;
+        detail = null;
         fee = 0;
         locked = 0;
         own = false;

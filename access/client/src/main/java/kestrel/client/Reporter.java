@@ -132,8 +132,9 @@ final class Reporter {
                 }
                 case CONTINUED -> onContinued();
                 case CAUSE, LATER -> {}
+                case PHASE -> listener.onNotice(events.phase());
                 case TAKER_FILL -> fill(ofRequester(Event.FILL, events.request.order()), false);
-                case MAKER_FILL -> fill(ofMaker(Event.FILL), true);
+                case MAKER_FILL -> fill(ofMaker(Event.FILL), events.madeTrade);
                 case RESTING -> resting();
                 case DONE -> done();
             }
@@ -163,7 +164,8 @@ final class Reporter {
             report.start(Event.FILL, fill.account(), fill.clientOrderId(), fill.pair());
             report.missed = fill;
             report.order = fill.order();
-            report.timeMicros = Stamp.micros(missed.stamp());
+            report.inUncross = fill.uncrossMicros() != 0;
+            report.timeMicros = report.inUncross ? fill.uncrossMicros() : Stamp.micros(missed.stamp());
             report.tradeTimeMicros = report.timeMicros;
             report.pairSeq = fill.pairSeq();
             report.tradeSeq = fill.tradeSeq();
@@ -379,6 +381,7 @@ final class Reporter {
             }
         }
         report.outcome = events.outcome;
+        report.detail = events.takeDetail();
         listener.onReport(report);
     }
 
@@ -411,6 +414,10 @@ final class Reporter {
 
     private Report ofMaker(Event event) {
         matching(event, events.makerAccount, events.makerOrder).order = events.states.maker;
+        if (events.inUncross) {
+            report.inUncross = true;
+            report.timeMicros = events.uncrossMicros;
+        }
         return report;
     }
 

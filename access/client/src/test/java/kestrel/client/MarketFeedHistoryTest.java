@@ -20,6 +20,7 @@ import java.util.List;
 import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.PairState;
+import kestrel.protocol.market.Auction;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.ItemCodec;
 import org.junit.jupiter.api.Test;
@@ -99,7 +100,7 @@ class MarketFeedHistoryTest {
                         + ItemCodec.SUBPROTOCOL + "\r\nSec-WebSocket-Accept: "
                         + Base64.getEncoder().encodeToString(proof) + "\r\n\r\n")
                 .getBytes(ISO_8859_1));
-        Depth depth = new Depth(0, current, 0, List.of(), List.of(), current, PairState.OPEN);
+        Depth depth = new Depth(0, current, 0, List.of(), List.of(), current, PairState.OPEN, Auction.NONE);
         Encoder message = ItemCodec.write(depth, new Encoder());
         out.write(new Encoder().u8(0x82).u8(message.size()).raw(message).toArray());
     }

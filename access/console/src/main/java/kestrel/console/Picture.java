@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
@@ -18,6 +20,7 @@ import kestrel.platform.Address;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.ListingRules;
@@ -90,9 +93,15 @@ final class Picture {
     private void writeRestrictions(Json out) {
         out.flag("halted", venue.listing().isHalted())
                 .number("partitions", venue.listing().partitions());
+        Set<String> pauses = round.answers().values().stream()
+                .flatMap(vitals -> vitals.all(Vital.PAIR_PAUSED_UNTIL_SECONDS).stream())
+                .map(Reading::label)
+                .collect(Collectors.toSet());
         out.name("pairs").array();
         for (Pair pair : ListingRules.asTraded(venue.listing()).pairs()) {
-            out.object().text("name", pair.name()).word("state", pair.state());
+            boolean paused = pauses.contains(pair.name());
+            out.object().text("name", pair.name()).flag("paused", paused);
+            out.word("state", paused ? Phase.BREAKER.shown(pair.state()) : pair.state());
             out.number("shard", pair.shard()).endObject();
         }
         out.endArray().name("frozen").array();

@@ -1,11 +1,11 @@
-// What operators have stopped: the venue, pairs and accounts.
+// What operators and breakers have stopped: the venue, pairs and accounts.
 import {byId, html, show, toned} from './dom.js';
 import {count, plural} from './format.js';
 
 const MOST_NAMED = 30;
 const MOST_SINGLE_CHANGES = 3;
 
-export const PAIR_WORDS = {open: 'open', post_only: 'post-only', cancel_only: 'cancel-only', halted: 'halted'};
+export const PAIR_WORDS = {open: 'open', auction: 'in an auction', post_only: 'post-only', cancel_only: 'cancel-only', halted: 'halted'};
 
 export const pairsIn = (state, wanted) => state.pairs.filter(pair => pair.state === wanted).map(pair => pair.name);
 
@@ -32,6 +32,8 @@ export function restrictionChanges(before, now) {
   return changes;
 }
 
+const auctions = (state, paused) => state.pairs.filter(pair => pair.state === 'auction' && pair.paused === paused).map(pair => pair.name);
+
 function line(title, names) {
   const more = names.length > MOST_NAMED ? `, and ${count(names.length - MOST_NAMED)} more` : '';
   return names.length > 0 && html('p', {}, toned('warn', `${title}: `), names.slice(0, MOST_NAMED).join(', ') + more);
@@ -42,6 +44,8 @@ export function showRestrictions(state) {
     state.halted && html('p', {}, toned('bad', 'The venue is halted, and withdrawals are off.')),
     line('Halted', pairsIn(state, 'halted')),
     line('Cancels only', pairsIn(state, 'cancel_only')),
+    line('Paused by the breaker', auctions(state, true)),
+    line('In an auction', auctions(state, false)),
     line('Post-only', pairsIn(state, 'post_only')),
     line('Frozen accounts', state.frozen),
   ].filter(Boolean);

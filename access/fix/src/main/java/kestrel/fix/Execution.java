@@ -13,12 +13,14 @@ import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
+import kestrel.protocol.Words;
 
 /** An ExecutionReport about an order that the venue has accepted, in the short form that the tape holds. Reused. */
 final class Execution {
@@ -27,6 +29,12 @@ final class Execution {
 
     /** In the same byte, for a report that may have been sent under another number. */
     private static final int POSS_RESEND = 2;
+
+    /** In the same byte, for a fill that an uncross made. */
+    private static final int IN_UNCROSS = 4;
+
+    /** The bits of that byte from here up are one more than the ordinal of an ending's {@link Detail}, or zero. */
+    private static final int DETAIL_SHIFT = 3;
 
     /** The Text of a fill that comes from the ledger. */
     static final String MISSED = "missed";
@@ -91,6 +99,7 @@ final class Execution {
         status = openStatus(state);
         pairSeq = 0;
         firstTrade = 0;
+        flags = 0;
         timeMicros = 0;
         origClOrdId = "";
         reason = "";
@@ -100,6 +109,8 @@ final class Execution {
     void setCause(Report event) {
         pairSeq = event.pairSeq;
         timeMicros = event.timeMicros;
+        Detail detail = type == ExecTypeValues.Expired ? event.detail : null;
+        flags = (event.inUncross ? IN_UNCROSS : 0) | (detail == null ? 0 : (detail.ordinal() + 1) << DETAIL_SHIFT);
     }
 
     void setTrade(Report fill) {
@@ -182,7 +193,7 @@ final class Execution {
                 out.text(statusRequestId).varint(index).varint(count);
             default -> {}
         }
-        out.u8(0);
+        out.u8(flags & ~(WORKING | POSS_RESEND));
     }
 
     void read(Decoder in, long madeMillis) {
@@ -274,6 +285,14 @@ final class Execution {
         }
         if (text.size() > 0) {
             wire.put(FIX44Tags.Text, text);
+        }
+        if (flags >> DETAIL_SHIFT != 0) {
+            // Firms compare Text with the outcome, and a stock engine rejects a tag of our own.
+            String detail = "detail=" + Words.of(Detail.values()[(flags >> DETAIL_SHIFT) - 1]);
+            wire.put(FIX44Tags.EncodedTextLen, (long) detail.length()).put(FIX44Tags.EncodedText, detail);
+        }
+        if ((flags & IN_UNCROSS) != 0) {
+            wire.put(FIX44Tags.TradingSessionSubID, "auction");
         }
         switch (type) {
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {

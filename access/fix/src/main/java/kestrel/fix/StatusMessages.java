@@ -5,6 +5,8 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import kestrel.client.Markets;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
 
@@ -23,6 +25,7 @@ final class StatusMessages {
     static PlainMessage of(Notice notice, Markets markets) {
         return switch (notice) {
             case Notice.PairChanged changed -> securityStatus(changed);
+            case Notice.PhaseChanged changed -> securityStatus(changed, markets);
             case Notice.Transferred transfer ->
                 withText(
                         new PlainMessage(FIX44MsgTypes.News).putTime(FIX44Tags.OrigTime, transfer.timeMicros()),
@@ -41,7 +44,7 @@ final class StatusMessages {
                 changed.change() == Notice.Change.STATE
                         ? SecurityTradingStatusValues.Resume
                         : SecurityTradingStatusValues.ReadyToTrade;
-            case POST_ONLY -> SecurityTradingStatusValues.PreOpen;
+            case POST_ONLY, AUCTION -> SecurityTradingStatusValues.PreOpen;
             case CANCEL_ONLY, HALTED -> SecurityTradingStatusValues.TradingHalt;
             case OTHER -> SecurityTradingStatusValues.UnknownOrInvalid;
         };
@@ -55,6 +58,31 @@ final class StatusMessages {
                         Words.of(changed.change()) + " state=" + Words.of(pair.state())
                                 + " maker_fee_bps=" + pair.makerFeeBps()
                                 + " taker_fee_bps=" + pair.takerFeeBps());
+    }
+
+    private static PlainMessage securityStatus(Notice.PhaseChanged changed, Markets markets) {
+        PhaseChange change = changed.change();
+        int pair = change.pair();
+        int status = switch (change.kind()) {
+            case AUCTION, BREAKER -> SecurityTradingStatusValues.PreOpen;
+            case SUSPENDED -> SecurityTradingStatusValues.TradingHalt;
+            case REFERENCE -> SecurityTradingStatusValues.PriceIndication;
+            case UNCROSS ->
+                markets.pair(pair).state() == PairState.POST_ONLY
+                        ? SecurityTradingStatusValues.PreOpen
+                        : SecurityTradingStatusValues.Resume;
+        };
+        return new PlainMessage(FIX44MsgTypes.SecurityStatus)
+                .put(FIX44Tags.Symbol, markets.pair(pair).name())
+                .put(FIX44Tags.UnsolicitedIndicator, 'Y')
+                .put(FIX44Tags.SecurityTradingStatus, (long) status)
+                .putTime(FIX44Tags.TransactTime, changed.timeMicros())
+                .put(
+                        FIX44Tags.Text,
+                        Words.of(change.kind()) + " pair_seq=" + change.pairSeq()
+                                + (change.price() == 0 ? "" : " price=" + markets.priceText(pair, change.price()))
+                                + (change.volume() == 0 ? "" : " volume=" + markets.quantityText(pair, change.volume()))
+                                + (change.endsAtMicros() == 0 ? "" : " ends_at_us=" + change.endsAtMicros()));
     }
 
     private static PlainMessage withText(PlainMessage news, String headline, String text) {

@@ -8,12 +8,15 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.PlainResult;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportWriter;
 
 /** Decodes an entry of a shard's log once, and hands each record to the subscriptions of the account it concerns. */
 final class EntryRouter implements Router {
     private final SubscriptionIndex index;
+    private final Set<Subscription> all;
     private final Stopwatch stopwatch;
     private final ResultReader result = new ResultReader();
     private final SubscriptionIndex.Matches requesters = new SubscriptionIndex.Matches();
@@ -26,7 +29,8 @@ final class EntryRouter implements Router {
     long nowNanos;
     private long crowdedEvents;
 
-    EntryRouter(SubscriptionIndex index, Stopwatch stopwatch) {
+    EntryRouter(SubscriptionIndex index, Set<Subscription> all, Stopwatch stopwatch) {
+        this.all = all;
         this.stopwatch = stopwatch;
         this.index = index;
     }
@@ -76,6 +80,10 @@ final class EntryRouter implements Router {
     }
 
     private void route(Feed feed, LaneRecord kind) {
+        if (result.isUnrequested()) {
+            routeUnrequested(feed, kind);
+            return;
+        }
         if (kind == LaneRecord.REQUEST) {
             stopwatch.onResult(result.request.account, result.request.clientOrderId);
             index.find(result.request.account, feed, requesters);
@@ -92,6 +100,28 @@ final class EntryRouter implements Router {
             for (int i = 0, count = afforded(makers, feed); i < count; i++) {
                 reports(makers.found[i], feed).forMaker(kind, result);
             }
+        }
+    }
+
+    /** In an uncross, each side's {@code done} goes with its fill. */
+    private void routeUnrequested(Feed feed, LaneRecord kind) {
+        if (kind == LaneRecord.TRADE) {
+            routeUncross(feed, result.request.account, false);
+            routeUncross(feed, result.trade.makerAccount, true);
+        } else if (kind == LaneRecord.PHASE) {
+            Notice.PhaseChanged notice = new Notice.PhaseChanged(Stamp.micros(feed.stream.stamp()), result.phase());
+            for (Subscription each : all) {
+                if (each.takesNotices && !each.accounts.isEmpty() && each.feeds[feed.shard] == feed) {
+                    reports(each, feed).phase(notice);
+                }
+            }
+        }
+    }
+
+    private void routeUncross(Feed feed, long account, boolean maker) {
+        index.find(account, feed, makers);
+        for (int i = 0, count = afforded(makers, feed); i < count; i++) {
+            reports(makers.found[i], feed).forUncross(result, maker);
         }
     }
 

@@ -78,6 +78,7 @@ final class NoticeQueue {
         return switch (event) {
             case Notice.PairChanged changed ->
                 changed.pair().id() < listing.pairs().size();
+            case Notice.PhaseChanged _ -> throw new IllegalArgumentException("only a shard changes a phase");
             case Notice.Transferred transfer ->
                 transfer.asset() < listing.assets().size();
             case ReversedFill reversed -> {
@@ -85,7 +86,7 @@ final class NoticeQueue {
                 // Reports that have not started will start after the trade.
                 yield reached.position(shard) == ReportCursor.UNSET
                         || Stamp.micros(reached.stamp(shard))
-                                >= Math.min(reversed.fill().timeMicros() + 1, reversed.timeMicros());
+                                >= Math.min(reversed.bookedMicros() + 1, reversed.timeMicros());
             }
         };
     }

@@ -49,7 +49,7 @@ final class Reports implements Agent {
 
     Reports(Backend backend, int shardCount, Stopwatch stopwatch, Probe probe, long catchUpBytes) {
         interest = new Interest(backend);
-        router = new EntryRouter(index, stopwatch);
+        router = new EntryRouter(index, all, stopwatch);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
         horizon = new Horizon(place -> shards[place].liveStream());

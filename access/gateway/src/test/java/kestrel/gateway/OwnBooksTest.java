@@ -206,8 +206,8 @@ class OwnBooksTest {
                         5,
                         10,
                         20,
-                        new ReverseTrade.Orders(
-                                new OrderState("", 100, 5, 5, 500), new OrderState("", 100, 5, 5, 500))));
+                        new ReverseTrade.Orders(new OrderState("", 100, 5, 5, 500), new OrderState("", 100, 5, 5, 500)),
+                        Stamp.micros(stamp)));
         rig.venue.announce(lane -> lane.operation(new Operated("operator", 1, reversal)));
     }
 }

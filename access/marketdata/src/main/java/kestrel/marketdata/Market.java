@@ -7,10 +7,13 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import kestrel.matching.BookPage;
 import kestrel.matching.PriceLevels;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.Trade;
+import kestrel.protocol.market.Auction;
+import kestrel.protocol.market.AuctionNews;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
@@ -26,7 +29,8 @@ final class Market {
     static final int LEVELS_PER_PIECE = 10_000;
 
     final Set<Feed> feeds = new LinkedHashSet<>();
-    private final int pair;
+    final AuctionView auction;
+    final int pair;
     private final PriceLevels levels;
     private final NavigableSet<Long> touchedBids = new TreeSet<>();
     private final NavigableSet<Long> touchedAsks = new TreeSet<>();
@@ -40,14 +44,18 @@ final class Market {
     private @Nullable Level bestAsk;
     private @Nullable Top top;
 
+    /** What the subscribers last had of it. */
+    private Auction told = Auction.NONE;
+
     /** What a depth says beside the book. */
-    record Heading(long timeMicros, long history, PairState state) {}
+    record Heading(long timeMicros, long history, PairState state, long nowNanos) {}
 
     private record Top(PairState state, Queues.Shared depth, Feed.@Nullable Rest rest) {}
 
     Market(int pair, PriceLevels levels) {
         this.pair = pair;
         this.levels = levels;
+        auction = new AuctionView(pair, levels);
     }
 
     long seq() {
@@ -59,9 +67,10 @@ final class Market {
         feeds.forEach(feed -> feed.offer(shared));
     }
 
-    void startAt(long pairSeq) {
-        seq = pairSeq;
-        publishedSeq = pairSeq;
+    void startAt(BookPage.Sequence last) {
+        seq = last.pairSeq();
+        publishedSeq = seq;
+        auction.startAt(last.phase(), last.pauseEndMicros(), last.referencePrice());
     }
 
     /** Returns whether this is the pair's first request since it was last published. */
@@ -82,6 +91,7 @@ final class Market {
     void onTrade(Trade trade, Side takerSide, long timeMicros) {
         Print print = new Print(trade.tradeSeq, timeMicros, trade.price, trade.quantity, takerSide);
         recent[(int) (tradesSeen++ % RECENT_TRADES)] = print;
+        auction.onTrade(trade.price);
         if (!feeds.isEmpty()) {
             prints.add(print);
         }
@@ -92,6 +102,7 @@ final class Market {
         unpublished = false;
         publishedSeq = seq;
         top = null;
+        auction.onBookChanged();
         if (feeds.isEmpty()) {
             return;
         }
@@ -111,8 +122,25 @@ final class Market {
         offer(update);
     }
 
+    boolean mayHaveAuctionNews() {
+        return !feeds.isEmpty() && (auction.phase().collects() || told.phase().collects());
+    }
+
+    /** Returns false if the indication is behind the book, and must be looked at again. */
+    boolean tellAuction(Heading heading) {
+        Auction now = auction.now(heading.nowNanos);
+        if (!now.equals(told)) {
+            told = now;
+            top = null;
+            offer(new AuctionNews(pair, seq, heading.timeMicros, now.phase().shown(heading.state), now));
+        }
+        return !auction.isBehind();
+    }
+
     /** Starts or restarts a feed, or gives it more of a deep book. Subscribers that arrive together share one depth. */
     void start(Feed feed, Heading heading) {
+        // So that all subscribers have had the same.
+        tellAuction(heading);
         Feed.Rest rest = feeds.add(feed) ? null : feed.rest();
         refreshBest();
         if (rest == null) {
@@ -153,7 +181,8 @@ final class Market {
                 ladder(levels.best(pair, Side.BUY), count),
                 ladder(levels.best(pair, Side.SELL), count),
                 heading.history,
-                heading.state);
+                auction.phase().shown(heading.state),
+                auction.now(heading.nowNanos));
     }
 
     List<Print> recentTrades() {

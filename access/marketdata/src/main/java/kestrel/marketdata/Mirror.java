@@ -3,7 +3,9 @@ package kestrel.marketdata;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import kestrel.matching.BookPage;
 import kestrel.matching.PriceLevels;
 import kestrel.protocol.Decoder;
@@ -37,6 +39,9 @@ final class Mirror {
     private final PriceLevels levels;
     private final Int2ObjectHashMap<Market> markets = new Int2ObjectHashMap<>();
     private final List<Market> changed = new ArrayList<>();
+    /** Those whose subscribers may be due news of an auction. */
+    final Set<Market> inAuction = new LinkedHashSet<>();
+
     private final ResultReader result = new ResultReader();
     private boolean whole;
     private long timeMicros;
@@ -81,7 +86,7 @@ final class Mirror {
         for (BookPage.Order order : page.orders()) {
             rest(order.account(), order.id(), order.pair(), order.side(), order.price(), order.open());
         }
-        page.sequences().forEach(last -> market(last.pair()).startAt(last.pairSeq()));
+        page.sequences().forEach(last -> market(last.pair()).startAt(last));
         whole = page.isLast();
     }
 
@@ -95,7 +100,10 @@ final class Mirror {
             if (kind == LaneRecord.REQUEST && result.pairSeq != 0) {
                 onRequest();
             } else if (kind == LaneRecord.TRADE) {
-                onTrade();
+                onTrade(stamp);
+            } else if (kind == LaneRecord.PHASE) {
+                Market market = onStep(result.phase().pair(), result.phase().pairSeq());
+                market.auction.onChange(result.phase());
             } else if (kind == LaneRecord.RESTING) {
                 rest(
                         result.account,
@@ -110,26 +118,41 @@ final class Mirror {
         }
         for (int i = 0; i < changed.size(); i++) {
             changed.get(i).publish(timeMicros);
+            if (changed.get(i).mayHaveAuctionNews()) {
+                inAuction.add(changed.get(i));
+            }
         }
         changed.clear();
     }
 
     private void onRequest() {
-        Market market = market(result.request.pair);
-        if (market.onRequest(result.pairSeq)) {
+        onStep(result.request.pair, result.pairSeq);
+    }
+
+    private Market onStep(int pair, long pairSeq) {
+        Market market = market(pair);
+        if (market.onRequest(pairSeq)) {
             changed.add(market);
+        }
+        return market;
+    }
+
+    private void onTrade(long stamp) {
+        market(result.request.pair).onTrade(result.trade, result.request.side, result.trade.timeMicros(stamp));
+        fill(orders.find(result.trade.makerAccount, result.trade.makerOrder));
+        if (result.trade.inUncross) {
+            onRequest();
+            fill(orders.find(result.request.account, result.request.clientOrderId));
         }
     }
 
-    private void onTrade() {
-        market(result.request.pair).onTrade(result.trade, result.request.side, timeMicros);
-        int maker = orders.find(result.trade.makerAccount, result.trade.makerOrder);
-        if (maker == NONE) {
-            Invariant.check(!whole, "a trade's maker is on the book");
+    private void fill(int order) {
+        if (order == NONE) {
+            Invariant.check(!whole, "a trade's resting order is on the book");
             return;
         }
-        Invariant.check(orders.add(maker, OPEN, -result.trade.quantity) >= 0, "a maker has what it trades");
-        change(maker, -result.trade.quantity, 0);
+        Invariant.check(orders.add(order, OPEN, -result.trade.quantity) >= 0, "a resting order has what it trades");
+        change(order, -result.trade.quantity, 0);
     }
 
     private void rest(long account, long id, int pair, Side side, long price, long open) {

@@ -316,17 +316,26 @@ final class Publisher implements Agent {
         return new Market.Heading(
                 mirror.timeMicros(),
                 listing.history(),
-                ListingRules.asTraded(terms, listing).state());
+                ListingRules.asTraded(terms, listing).state(),
+                mesh.platform().nanos());
     }
 
     /** Returns false if it must wait. */
     private static boolean publish(LaneEvent event, Mirror mirror) {
         if (event instanceof Notice.PairChanged notice) {
             Market market = mirror.market(notice.pair().id());
-            market.offer(new PairNews(market.seq(), notice));
-        } else if (event instanceof ReversedFill(long timeMicros, long _, long pairSeq, Fill fill, var _)) {
+            // A move to any state ends a pause, but other news leaves the pair in it.
+            Pair terms = notice.change() == Notice.Change.STATE
+                    ? notice.pair()
+                    : notice.pair()
+                            .withState(
+                                    market.auction.phase().shown(notice.pair().state()));
+            market.offer(
+                    new PairNews(market.seq(), new Notice.PairChanged(notice.timeMicros(), notice.change(), terms)));
+        } else if (event
+                instanceof ReversedFill(long timeMicros, long _, long pairSeq, Fill fill, var _, long bookedMicros)) {
             Market market = mirror.market(fill.pair());
-            if (market.seq() < pairSeq || mirror.timeMicros() < fill.timeMicros()) {
+            if (market.seq() < pairSeq || mirror.timeMicros() < bookedMicros) {
                 return false;
             }
             market.offer(new Reversal(
@@ -347,7 +356,7 @@ final class Publisher implements Agent {
             shard.follower = new ShardFollower(mesh, upstreams, shard.index, twins.get(shard.index));
             shard.starting.addAll(shard.feeds);
         }
-        long due = shard.follower.step(nowNanos);
+        long due = Math.min(shard.follower.step(nowNanos), tellAuctions(shard.follower.mirror));
         if (shard.starting.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
             return due;
         }
@@ -369,10 +378,23 @@ final class Publisher implements Agent {
         return due;
     }
 
+    /** Returns when an indication that is behind can next be worked out. */
+    private long tellAuctions(Mirror mirror) {
+        if (mirror.inAuction.isEmpty()) {
+            return IDLE;
+        }
+        mirror.inAuction.removeIf(market -> market.tellAuction(heading(mirror, market.pair)));
+        return mirror.inAuction.stream()
+                .mapToLong(market -> market.auction.restUntilNanos())
+                .min()
+                .orElse(IDLE);
+    }
+
     private void startFeeds(Shard shard, boolean followsLane) {
         Mirror mirror = shard.follower.mirror;
         for (Feed feed : shard.starting) {
             mirror.market(feed.pair).start(feed, heading(mirror, feed.pair));
+            mirror.inAuction.add(mirror.market(feed.pair));
             queues.trim(placed.keySet(), maxQueuedBytes);
         }
         if (!followsLane) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import kestrel.matching.PriceLevels;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
+import kestrel.protocol.market.Auction;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
@@ -34,16 +35,16 @@ class FeedTest {
     };
 
     private static Market.Heading at(long timeMicros) {
-        return new Market.Heading(timeMicros, 0, PairState.OPEN);
+        return new Market.Heading(timeMicros, 0, PairState.OPEN, 0);
     }
 
     @Test
     void aDepthThatSubscribersShareDoesNotOutliveThePairsState() {
         Feed late = new Feed(0, () -> {}, source, queues);
         market.start(new Feed(0, () -> {}, source, queues), at(0));
-        market.start(late, new Market.Heading(0, 0, PairState.HALTED));
+        market.start(late, new Market.Heading(0, 0, PairState.HALTED, 0));
 
-        assertThat(late.poll()).isEqualTo(new Depth(0, 0, 0, List.of(), List.of(), 0, PairState.HALTED));
+        assertThat(late.poll()).isEqualTo(new Depth(0, 0, 0, List.of(), List.of(), 0, PairState.HALTED, Auction.NONE));
     }
 
     @Test
@@ -68,7 +69,14 @@ class FeedTest {
         market.start(slow, at(7));
         assertThat(slow.poll())
                 .isEqualTo(new Depth(
-                        0, updates, 7, List.of(new Level(100, updates, updates)), List.of(), 0, PairState.OPEN));
+                        0,
+                        updates,
+                        7,
+                        List.of(new Level(100, updates, updates)),
+                        List.of(),
+                        0,
+                        PairState.OPEN,
+                        Auction.NONE));
     }
 
     @Test

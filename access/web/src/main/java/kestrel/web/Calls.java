@@ -13,6 +13,7 @@ import kestrel.client.Markets;
 import kestrel.client.Step;
 import kestrel.doors.Login;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -248,6 +249,9 @@ final class Calls {
         out.number("collar_bps", pair.protection().collarBps());
         out.amount("min_value", pair.protection().minValueUnits(), markets.unitSize(pair.quote()));
         out.amount("max_quantity", pair.protection().maxLots(), markets.lotSize(pair.id()));
+        Breaker breaker = pair.protection().breaker();
+        out.number("breaker_bps", breaker.bps()).number("breaker_window_ms", breaker.windowMillis());
+        out.number("breaker_pause_ms", breaker.pauseMillis());
         out.number("market_band_bps", pair.marketBandBps()).word("state", pair.state());
     }
 

@@ -1,6 +1,7 @@
 package kestrel.web;
 
 import kestrel.client.Markets;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.client.Notice;
 
 /** Writes status messages. */
@@ -15,6 +16,7 @@ final class Notices {
                         changed.pair(),
                         markets,
                         out.object().text("type", "pair").word("change", changed.change()));
+            case Notice.PhaseChanged(long _, PhaseChange change) -> writePhase(change, markets, out.object());
             case Notice.Transferred transfer -> {
                 out.object()
                         .text("type", transfer.units() > 0 ? "deposit" : "withdrawal")
@@ -25,5 +27,19 @@ final class Notices {
             }
         }
         return out.number("time_us", notice.timeMicros());
+    }
+
+    private static void writePhase(PhaseChange change, Markets markets, Json out) {
+        int pair = change.pair();
+        out.text("type", "phase").word("change", change.kind());
+        out.text("pair", markets.pair(pair).name()).number("pair_seq", change.pairSeq());
+        if (change.price() != 0) {
+            out.amount("price", change.price(), markets.tickSize(pair));
+        }
+        if (change.kind() == PhaseChange.Kind.UNCROSS) {
+            out.amount("volume", change.volume(), markets.lotSize(pair));
+        } else if (change.kind() == PhaseChange.Kind.BREAKER) {
+            out.number("ends_at_us", change.endsAtMicros());
+        }
     }
 }

@@ -5,7 +5,6 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReversedFill;
@@ -60,7 +59,7 @@ final class PostTrade implements Calls.Body {
         }
         out.name("records").array();
         page.forEachRecord((stamp, kind, record) -> {
-            long timeMicros = Stamp.micros(stamp);
+            long timeMicros = record.timeMicros(stamp);
             ReverseTrade reversal = record.reversal();
             if (kind == LedgerRecord.TRADE) {
                 writeTrade("trade", timeMicros, ReverseTrade.of(stamp, record.trade), markets, out)
@@ -73,7 +72,7 @@ final class PostTrade implements Calls.Body {
                     && (sees(reversal.base().payer()) || sees(reversal.base().receiver()))) {
                 writeTrade("reversal", timeMicros, reversal, markets, out);
                 if (reversal.match() != null) {
-                    out.number("trade_time_us", Stamp.micros(reversal.match().stamp()));
+                    out.number("trade_time_us", reversal.match().timeMicros());
                 }
                 out.endObject();
             }
@@ -85,7 +84,7 @@ final class PostTrade implements Calls.Body {
     private Json writeTrade(String type, long timeMicros, ReverseTrade trade, Markets markets, Json out) {
         ReverseTrade.Match match = trade.match();
         out.object().text("type", type).number("time_us", timeMicros);
-        out.number("history", markets.listing().historyAt(match == null ? timeMicros : Stamp.micros(match.stamp())));
+        out.number("history", markets.listing().historyAt(match == null ? timeMicros : match.timeMicros()));
         out.text("pair", markets.pair(trade.pair()).name()).number("trade_seq", trade.tradeSeq());
         if (match != null) {
             Reports.writeTerms(trade.pair(), match.price(), match.quantity(), markets, out);

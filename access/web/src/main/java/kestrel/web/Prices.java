@@ -4,7 +4,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.client.Markets;
 import kestrel.marketdata.MarketData;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Side;
+import kestrel.protocol.market.Auction;
+import kestrel.protocol.market.AuctionNews;
 import kestrel.protocol.market.Depth;
+import kestrel.protocol.market.Indication;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
 import kestrel.protocol.market.PairNews;
@@ -40,6 +45,13 @@ record Prices(MarketData data) {
                 writeTrade(pair, trade, markets, out.name("trade"));
             }
             case PairNews news -> Notices.write(news.notice(), markets, out);
+            case AuctionNews(int pair, long seq, long timeMicros, PairState state, Auction auction) -> {
+                out.object()
+                        .text("type", "auction")
+                        .text("pair", markets.pair(pair).name());
+                out.number("seq", seq).number("time_us", timeMicros).word("state", state);
+                writeAuction(pair, auction, markets, out);
+            }
         }
         return out.endObject();
     }
@@ -52,6 +64,28 @@ record Prices(MarketData data) {
                 .number("time_us", depth.timeMicros());
         writeSide("bids", depth.pair(), depth.bids(), markets, out);
         writeSide("asks", depth.pair(), depth.asks(), markets, out);
+        writeAuction(depth.pair(), depth.auction(), markets, out);
+    }
+
+    private static void writeAuction(int pair, Auction auction, Markets markets, Json out) {
+        if (!auction.phase().collects()) {
+            out.name("auction").literal("null");
+            return;
+        }
+        Indication now = auction.indication();
+        out.name("auction").object().word("phase", auction.phase());
+        if (auction.endsAtMicros() != 0) {
+            out.number("ends_at_us", auction.endsAtMicros());
+        }
+        if (now.price() != 0) {
+            out.amount("price", now.price(), markets.tickSize(pair));
+        }
+        out.amount("volume", now.volume(), markets.lotSize(pair));
+        out.amount("imbalance", Math.abs(now.imbalance()), markets.lotSize(pair));
+        if (now.imbalance() != 0) {
+            out.word("imbalance_side", now.imbalance() > 0 ? Side.BUY : Side.SELL);
+        }
+        out.endObject();
     }
 
     private static void writeUpdate(Update update, Markets markets, Json out) {

@@ -195,6 +195,12 @@ final class Reports {
                 out.amount("total", report.missed.total(), markets.lotSize(report.pair));
             }
         }
+        if (report.inUncross) {
+            out.flag("uncross", true);
+        }
+        if (report.detail != null) {
+            out.word("detail", report.detail);
+        }
         if (report.removal != null) {
             out.word("removal", report.removal);
         }

@@ -18,7 +18,13 @@ public enum LaneRecord {
     /** What an operator did, in the transfer lane. A shard gets only the one that brings it back. */
     OPERATION,
     /** Gives a shard that has put work off a stamp at which to go on. Only in slices: a log has other uses for the code. */
-    RESUME;
+    RESUME,
+    /** A {@link Prompt} in a slice. In a shard's log it has no fields, and says that one has been dealt with. */
+    PROMPT,
+    /** A {@link PhaseChange}, in a shard's log. */
+    PHASE,
+    /** A trade of an uncross, with the terms of its later order. {@link ResultReader} gives it as a {@link #TRADE}. */
+    CROSS;
 
     static final int ESCAPE = 7 << 5;
 

@@ -17,6 +17,10 @@ public enum Outcome {
     BELOW_MIN_VALUE,
     /** The order has made as many trades, or passed as many of its account's own orders, as one request may. */
     WORK_LIMIT,
+    /** The order cannot rest, and its next trade would have tripped its pair's breaker. The pair is now in an auction. */
+    BREAKER,
+    /** The order cannot rest, and found its pair in an auction. */
+    AUCTION,
     /** What a client reads for an outcome of a later release. The venue never writes it. It stays last. */
     OTHER
 }

@@ -28,6 +28,9 @@ public record Pair(
     /** Added to the state's code when a protection follows. */
     private static final int PROTECTED = 1 << 6;
 
+    /** Added to it when a block of {@link PairField}s comes last. */
+    private static final int TAGGED = 1 << 7;
+
     /** An open pair, without protection. */
     public Pair(
             int id,
@@ -158,10 +161,14 @@ public record Pair(
     public void write(Encoder out) {
         out.varint(id).text(name).varint(base).varint(quote).varint(lotUnits).varint(tickLotUnits);
         out.varint(makerFeeBps).varint(takerFeeBps).varint(marketBandBps).varint(shard);
-        if (protection.equals(Protection.NONE)) {
-            out.code(state);
-        } else {
-            protection.write(out.u8(state.ordinal() | PROTECTED));
+        boolean isProtected = !protection.equals(Protection.NONE);
+        Fields fields = protection.breaker().addTo(Fields.NONE);
+        out.u8(state.ordinal() | (isProtected ? PROTECTED : 0) | (fields.isEmpty() ? 0 : TAGGED));
+        if (isProtected) {
+            protection.write(out);
+        }
+        if (!fields.isEmpty()) {
+            fields.write(out);
         }
     }
 
@@ -178,7 +185,9 @@ public record Pair(
                 in.count(),
                 in.count());
         int code = in.u8();
-        return pair.withState(in.openCode(PairState.values(), code & ~PROTECTED))
-                .withProtection((code & PROTECTED) == 0 ? Protection.NONE : Protection.read(in));
+        PairState state = in.openCode(PairState.values(), code & ~(PROTECTED | TAGGED));
+        Protection protection = (code & PROTECTED) == 0 ? Protection.NONE : Protection.read(in);
+        Fields fields = (code & TAGGED) == 0 ? Fields.NONE : PairField.read(in);
+        return pair.withState(state).withProtection(protection.with(Breaker.of(fields)));
     }
 }

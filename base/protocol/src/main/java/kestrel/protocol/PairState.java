@@ -11,6 +11,8 @@ public enum PairState {
     CANCEL_ONLY,
     /** A pause: orders and replaces are refused, and may be sent again. */
     HALTED,
+    /** Orders that can rest are collected, and nothing trades until the pair is opened. */
+    AUCTION,
     /** What a client reads for a state of a later release. The venue never writes it. It stays last. */
     OTHER;
 

@@ -7,15 +7,24 @@ package kestrel.protocol;
  * @param minValueUnits the least that an order's quantity may be worth, in quote units
  * @param maxLots the largest quantity of one order
  */
-public record Protection(int collarBps, long minValueUnits, long maxLots) {
+public record Protection(int collarBps, long minValueUnits, long maxLots, Breaker breaker) {
     /**
-     * What a pair has until it is given guards, since the right values depend on its prices. Set them for any pair that
-     * customers trade: without a collar, a market sell can trade at 0.01 straight after trades at 100. Neither their
-     * gain nor their cost was measured (journal/price-protection.md).
+     * The first three are off until they are set, since the right values depend on a pair's prices. Set them for any pair
+     * that customers trade, to turn mistaken orders away before they trip its {@link Breaker}. Neither their gain nor their
+     * cost was measured (journal/price-protection.md).
      */
     public static final Protection NONE = new Protection(0, 0, 0);
 
     public static final int MAX_COLLAR_BPS = 1_000_000;
+
+    /** With no breaker. */
+    public Protection(int collarBps, long minValueUnits, long maxLots) {
+        this(collarBps, minValueUnits, maxLots, Breaker.NONE);
+    }
+
+    public Protection with(Breaker next) {
+        return new Protection(collarBps, minValueUnits, maxLots, next);
+    }
 
     /** Divides, since the value of a large order may overflow. The price is positive. */
     public boolean isTooSmall(Pair pair, long ticks, long lots) {
@@ -26,6 +35,7 @@ public record Protection(int collarBps, long minValueUnits, long maxLots) {
         return maxLots != 0 && lots > maxLots;
     }
 
+    /** Without the breaker, which is among a pair's tagged fields. */
     public void write(Encoder out) {
         out.varint(collarBps).varint(minValueUnits).varint(maxLots);
     }

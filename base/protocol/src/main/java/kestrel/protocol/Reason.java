@@ -53,6 +53,8 @@ public enum Reason {
     UNSUPPORTED(false),
     /** The request uses a feature of the installed release, and the upgrade to that has not been finalized. */
     NOT_ACTIVE(false),
+    /** The pair is in an auction, which takes only orders that can rest. */
+    PAIR_AUCTION(false),
     /** What a client reads for a refusal of a later release. The venue never writes it. These two stay last. */
     OTHER_REFUSAL(true),
     OTHER_REJECTION(false);

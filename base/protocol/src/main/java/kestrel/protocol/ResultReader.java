@@ -1,9 +1,16 @@
 package kestrel.protocol;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Reads what a {@link ResultWriter} wrote. {@link #request} and {@link #pairSeq} hold through a request's events. */
 public final class ResultReader {
     private static final Subject[] SUBJECTS = Subject.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
+
+    private static final Detail[] DETAILS = Detail.values();
+    private static final Side[] SIDES = Side.values();
+    private static final TimeInForce[] TIFS = TimeInForce.values();
 
     public final Request request = new Request();
     public long pairSeq;
@@ -25,15 +32,19 @@ public final class ResultReader {
 
     public Subject subject = Subject.REQUEST;
     public Outcome outcome = Outcome.FILLED;
+    public @Nullable Detail detail;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Decoder in = new Decoder();
     private boolean continued;
     private boolean late;
+    private boolean unrequested;
+    private @Nullable PhaseChange phase;
 
     public ResultReader wrap(Decoder entry) {
         in = entry;
         codec.reset();
+        unrequested = false;
         late = isAt(ResultWriter.LATE);
         if (late) {
             in.skip(1);
@@ -61,6 +72,15 @@ public final class ResultReader {
         return late;
     }
 
+    /** Whether the record just read belongs to no request: a change of phase, a prompt's answer, or an event of an uncross. */
+    public boolean isUnrequested() {
+        return unrequested;
+    }
+
+    public PhaseChange phase() {
+        return Objects.requireNonNull(phase);
+    }
+
     /** After the last record: whether the shard has put work off, and needs a later stamp to go on. */
     public boolean leavesWork() {
         return isCutShort() || isAt(ResultWriter.MORE_TO_DO);
@@ -78,7 +98,10 @@ public final class ResultReader {
         return taken;
     }
 
-    /** Returns {@code REQUEST}, {@code TRADE}, {@code RESTING} or {@code DONE}. */
+    /**
+     * Returns {@code REQUEST}, {@code TRADE}, {@code RESTING}, {@code DONE}, {@code PHASE} or {@code PROMPT}. A trade of an uncross
+     * sets {@link #request} to its later order, as if that had just been placed.
+     */
     public LaneRecord next() {
         int firstByte = states.readUpToRecord(in, request);
         visitedInVain = 0;
@@ -86,17 +109,27 @@ public final class ResultReader {
             visitedInVain = in.count();
             firstByte = states.readUpToRecord(in, request);
         }
+        if (detail != null) {
+            detail = null;
+        }
+        if (firstByte == ResultWriter.DETAIL) {
+            detail = in.code(DETAILS);
+            firstByte = states.readUpToRecord(in, request);
+        }
         LaneRecord kind = LaneRecord.read(firstByte, in);
         switch (kind) {
             case REQUEST -> {
                 continued = false;
+                unrequested = false;
                 codec.read(firstByte, in, request);
                 pairSeq = in.varint();
             }
             case TRADE -> trade.read(in);
             case RESTING -> readResting();
             case DONE -> readDone(firstByte);
-            default -> throw new MalformedException("a shard's log cannot hold " + kind);
+            default -> {
+                return readUnrequested(kind);
+            }
         }
         return kind;
     }
@@ -112,12 +145,31 @@ public final class ResultReader {
         return switch (kind) {
             case REQUEST -> requested;
             case TRADE -> requested || (trade.makerAccount == owner && trade.makerOrder == order);
+            case PHASE, PROMPT -> false;
             default -> account == owner && (clientOrderId == order || (requested && !endsOrder()));
         };
     }
 
     private boolean isAt(int firstByte) {
         return in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == firstByte;
+    }
+
+    private LaneRecord readUnrequested(LaneRecord kind) {
+        continued = false;
+        unrequested = true;
+        switch (kind) {
+            case PROMPT -> {}
+            case PHASE -> phase = PhaseChange.read(in);
+            case CROSS -> {
+                pairSeq = in.varint();
+                request.limit(
+                        in.varint(), in.varint(), in.count(), in.code(SIDES), in.code(TIFS), in.varint(), in.varint());
+                trade.read(in);
+                return LaneRecord.TRADE;
+            }
+            default -> throw new MalformedException("a shard's log cannot hold " + kind);
+        }
+        return kind;
     }
 
     private void readResting() {

@@ -7,6 +7,8 @@ package kestrel.protocol;
  *
  * <p>A removal whose order had gone has a pair sequence number of zero, and no events.
  *
+ * <p>Changes of phase and the trades of an uncross stand between requests. Each such trade is followed by its orders' {@code done}s.
+ *
  * <p>A shard that has more to do than fits an entry ends it with one byte that says so. If that cuts a request short, the
  * next entry starts by naming it again. Since 0.5.0, one byte before all else marks an entry that goes on with work put off.
  *
@@ -22,6 +24,7 @@ public final class ResultWriter {
     static final int VISITED = OrderState.OF_REQUESTER | 5 << 5;
 
     static final int LATE = OrderState.OF_REQUESTER | 6 << 5;
+    static final int DETAIL = OrderState.OF_REQUESTER | 7 << 5;
     private static final int NOWHERE = -1;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
@@ -32,6 +35,10 @@ public final class ResultWriter {
 
     private int nextStart = NOWHERE;
     private int nextEnd;
+
+    // Where in the entry the last request lies.
+    private int requestStart;
+    private int requestEnd;
 
     public ResultWriter wrap(Encoder entry) {
         out = entry;
@@ -53,6 +60,7 @@ public final class ResultWriter {
     }
 
     public void request(Request request, long pairSeq) {
+        requestStart = out.size();
         boolean inStep = inStepAt != NOWHERE && nextStart == inStepAt;
         if (inStep && request.isPlain()) {
             out.raw(slice, nextStart, nextEnd - nextStart);
@@ -62,7 +70,16 @@ public final class ResultWriter {
         }
         inStepAt = inStep ? nextEnd : NOWHERE;
         nextStart = NOWHERE;
-        out.varint(pairSeq);
+        requestEnd = out.varint(pairSeq).size();
+    }
+
+    /** Takes the last request back if it has had no event, and returns whether it did. Only {@link #putOff} may follow. */
+    public boolean withdrawRequest() {
+        boolean isBare = out.size() == requestEnd;
+        if (isBare) {
+            out.rewind(requestStart);
+        }
+        return isBare;
     }
 
     /** Starts an entry that may hold the results of slices from before its stamp. */
@@ -84,6 +101,30 @@ public final class ResultWriter {
     /** Goes before the end of a {@code fok} that looked at many orders and traded with none. */
     public void visitedInVain(int orders) {
         out.u8(VISITED).varint(orders);
+    }
+
+    /** Goes before the order's state and its {@code done}. */
+    public void detail(Detail detail) {
+        out.u8(DETAIL).code(detail);
+    }
+
+    public void phase(PhaseChange change) {
+        change.write(LaneRecord.PHASE.start(out));
+    }
+
+    public void answerPrompt() {
+        LaneRecord.PROMPT.start(out);
+    }
+
+    /** A trade of an uncross. Its later order takes the place of a request, also in the events that follow. */
+    public void cross(Request later, long pairSeq, Trade trade) {
+        LaneRecord.CROSS.start(out).varint(pairSeq).varint(later.account).varint(later.clientOrderId);
+        out.varint(later.pair)
+                .code(later.side)
+                .code(later.tif)
+                .varint(later.price)
+                .varint(later.quantity);
+        trade.write(out);
     }
 
     /** Goes before an event of the request's order, if that is tracked. */

@@ -16,6 +16,7 @@ public final class SliceReader {
     private Decoder in = new Decoder();
     private @Nullable Pair pair;
     private @Nullable Operated operated;
+    private @Nullable Prompt prompt;
     private long salt;
     private Rulebook rules = Rulebook.V0_2;
 
@@ -65,7 +66,7 @@ public final class SliceReader {
         return in.hasRemaining() && RequestCodec.startsRequest(in.array()[in.offset()] & 0xFF);
     }
 
-    /** Fills {@link #request}, {@link #transfer}, {@link #operated} or {@link #pair}, and says which. */
+    /** Fills {@link #request}, {@link #transfer}, {@link #operated}, {@link #prompt} or {@link #pair}, and says which. */
     public LaneRecord next() {
         return next(request);
     }
@@ -79,6 +80,7 @@ public final class SliceReader {
             case TRANSFER -> transfers.read(firstByte, in, transfer);
             case OPERATION -> operated = Operated.read(in);
             case RESUME -> {}
+            case PROMPT -> prompt = Prompt.read(in);
             case PAIR -> {
                 salt = in.varint();
                 pair = Pair.read(in);
@@ -95,6 +97,10 @@ public final class SliceReader {
 
     public Pair pair() {
         return Objects.requireNonNull(pair);
+    }
+
+    public Prompt prompt() {
+        return Objects.requireNonNull(prompt);
     }
 
     public Operated operated() {

@@ -46,6 +46,10 @@ public final class SliceWriter {
         operated.write(LaneRecord.OPERATION.start(output()));
     }
 
+    public void prompt(Prompt prompt) {
+        prompt.write(LaneRecord.PROMPT.start(output()));
+    }
+
     public void resume() {
         LaneRecord.RESUME.start(output());
     }

@@ -2,9 +2,11 @@ package kestrel.protocol;
 
 /**
  * One match. The taker is the order of the request that caused it. Each side's lock falls by what it paid, and the
- * taker's also by {@link #takerReleased}.
+ * taker's also by {@link #takerReleased}. In an uncross both orders were resting, and the later one counts as the taker.
  */
 public final class Trade {
+    private static final int IN_UNCROSS = 1 << (TradeTotals.FLAG_BITS + 1);
+
     public long tradeSeq;
     public long makerAccount;
     public long makerOrder;
@@ -12,7 +14,7 @@ public final class Trade {
     public long makerTotal;
 
     public boolean makerPostOnly;
-    /** In ticks: the maker's price. */
+    /** In ticks: the maker's price, or that of the uncross. */
     public long price;
     /** In lots. */
     public long quantity;
@@ -25,15 +27,31 @@ public final class Trade {
 
     public final TradeTotals totals = new TradeTotals();
 
+    /** The fields below hold only if this is set. */
+    public boolean inUncross;
+
+    public long makerLimit;
+    public long makerReleased;
+    /** When the uncross began. */
+    public long uncrossMicros;
+
+    /** For a trade in an entry with this stamp. */
+    public long timeMicros(long stamp) {
+        return inUncross ? uncrossMicros : Stamp.micros(stamp);
+    }
+
     public void write(Encoder out) {
         int totalsFlags = totals.flags(quantity);
         out.varint(tradeSeq)
                 .varint(makerAccount)
                 .varint(makerOrder)
                 .varint(makerTotal)
-                .u8(totalsFlags << 1 | (makerPostOnly ? 1 : 0));
+                .u8(totalsFlags << 1 | (makerPostOnly ? 1 : 0) | (inUncross ? IN_UNCROSS : 0));
         out.varint(price).varint(quantity).varint(makerFee).varint(takerFee).varint(takerReleased);
         totals.write(totalsFlags, out);
+        if (inUncross) {
+            out.varint(makerLimit).varint(makerReleased).varint(uncrossMicros);
+        }
     }
 
     public void read(Decoder in) {
@@ -48,6 +66,12 @@ public final class Trade {
         makerFee = in.varint();
         takerFee = in.varint();
         takerReleased = in.varint();
-        totals.read(flags >> 1, price, quantity, in);
+        totals.read((flags & ~IN_UNCROSS) >> 1, price, quantity, in);
+        inUncross = (flags & IN_UNCROSS) != 0;
+        if (inUncross) {
+            makerLimit = in.varint();
+            makerReleased = in.varint();
+            uncrossMicros = in.varint();
+        }
     }
 }

@@ -27,6 +27,12 @@ public final class TradeExtract {
                 writer.late();
             }
         }
+        if (trade.inUncross) {
+            writer.cross(taker, pairSeq, trade);
+            // Whatever request trades next has yet to be named.
+            lastPairSeq = 0;
+            return;
+        }
         if (first || taker.pair != lastPair || pairSeq != lastPairSeq) {
             writer.request(taker, pairSeq);
             lastPair = taker.pair;

@@ -43,6 +43,10 @@ public final class PairRegistry {
         return pair;
     }
 
+    public boolean has(int id) {
+        return id < terms.length && terms[id] != null;
+    }
+
     public boolean isEmpty() {
         return terms.length == 0;
     }

@@ -98,6 +98,11 @@ public final class Rules {
         return reach(Rulebook.V0_6);
     }
 
+    /** An order that ends as expired is told why. */
+    public boolean giveDetails() {
+        return reach(Rulebook.V0_6);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

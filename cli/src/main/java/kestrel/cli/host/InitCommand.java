@@ -62,7 +62,7 @@ public final class InitCommand implements Runnable {
         if (plan.basePort == 0 && !(hosts.isEmpty() && hostOf.isEmpty())) {
             plan.basePort = BASE_PORT_FOR_HOSTS;
         }
-        ClusterFolder folder = ClusterFolder.create(dir.path, plan, options.listing());
+        ClusterFolder folder = ClusterFolder.create(dir.path, plan, options.listing(plan));
         for (ProcessSpec member : folder.members()) {
             System.out.println(member.name() + " " + member.address());
         }

@@ -1,5 +1,7 @@
 package kestrel.cli.host;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,14 +40,19 @@ public final class StatusCommand implements Runnable {
     public void run() {
         try (Cluster cluster = new Cluster(dir.open())) {
             List<ProcessState> states = cluster.status();
+            Map<String, Long> auctions = cluster.auctions(states.stream()
+                    .filter(state -> state.status() != null)
+                    .map(ProcessState::name)
+                    .toList());
             System.out.println(
                     json
-                            ? json(cluster.folder(), states)
+                            ? json(cluster.folder(), states, auctions)
                             : table(states)
                                     + deadEnds(states)
                                     + holes(states)
                                     + sickness(states)
                                     + releases(states)
+                                    + auctions(auctions)
                                     + doors(cluster.folder()));
         }
     }
@@ -79,6 +86,17 @@ public final class StatusCommand implements Runnable {
         StringBuilder lines = new StringBuilder("\n");
         byRelease.forEach((release, names) -> lines.append("\nrelease " + release + ": " + String.join(" ", names)));
         return byRelease.size() > 1 ? lines.toString() : "";
+    }
+
+    private static String auctions(Map<String, Long> auctions) {
+        StringBuilder lines = new StringBuilder();
+        auctions.forEach((pair, endsAt) -> lines.append("\n" + pair + " is in an auction")
+                .append(
+                        endsAt == 0
+                                ? ""
+                                : ": its breaker has paused it until "
+                                        + Instant.EPOCH.plus(endsAt, ChronoUnit.MICROS)));
+        return lines.isEmpty() ? "" : "\n" + lines;
     }
 
     private static String deadEnds(List<ProcessState> states) {
@@ -136,7 +154,7 @@ public final class StatusCommand implements Runnable {
                 .stripTrailing();
     }
 
-    private static String json(ClusterFolder folder, List<ProcessState> states) {
+    private static String json(ClusterFolder folder, List<ProcessState> states, Map<String, Long> auctions) {
         ObjectNode root = JsonNodeFactory.instance.objectNode();
         ArrayNode processes = root.putArray("processes");
         for (ProcessState state : states) {
@@ -174,6 +192,9 @@ public final class StatusCommand implements Runnable {
                 status.services().forEach(service -> describe(service, services.addObject()));
             }
         }
+        ArrayNode collecting = root.putArray("auctions");
+        auctions.forEach((pair, endsAt) ->
+                collecting.addObject().put("pair", pair).put("paused_until_us", endsAt == 0 ? null : endsAt));
         return root.toString();
     }
 

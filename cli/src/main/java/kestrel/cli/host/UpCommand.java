@@ -56,7 +56,7 @@ public final class UpCommand implements Runnable {
 
     private ClusterFolder create() {
         ClusterPlan plan = options.plan();
-        Listing listing = options.listing();
+        Listing listing = options.listing(plan);
         plan.checkPortsAreFree(listing.partitions());
         return ClusterFolder.create(dir.path, plan, listing);
     }

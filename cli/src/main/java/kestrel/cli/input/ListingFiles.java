@@ -4,11 +4,14 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Protection;
+import kestrel.protocol.operate.BreakerChange;
 import kestrel.protocol.operate.ListingRules;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,10 @@ public final class ListingFiles {
             "market_band_bps",
             "collar_bps",
             "min_value",
-            "max_quantity");
+            "max_quantity",
+            "breaker_bps",
+            "breaker_window_ms",
+            "breaker_pause_ms");
     private static final int MAX_LISTED = 10_000;
     private static final String NOT_AN_ASSET =
             "looks like a row of totals; delete the row, or list an asset of that name with kestrel asset add";
@@ -38,12 +44,16 @@ public final class ListingFiles {
     private static final int STANDARD_TAKER_BPS = 4;
 
     private final int shards;
+    /** For a pair that names none. */
+    private final Breaker breaker;
+
     private final List<Asset> assets = new ArrayList<>();
     private final List<Pair> pairs = new ArrayList<>();
     private final Names assetIds = new Names(List.of());
     private final Names pairIds = new Names(List.of());
 
-    private ListingFiles(int shards) {
+    private ListingFiles(int shards, Breaker breaker) {
+        this.breaker = breaker;
         this.shards = shards;
     }
 
@@ -52,9 +62,15 @@ public final class ListingFiles {
         return read(null, null, 1, shards);
     }
 
-    /** Without a pairs file, lists a few coins against the dollar. */
+    /** For a test cluster. */
     public static Listing read(@Nullable Path assetsFile, @Nullable Path pairsFile, int partitions, int shards) {
-        ListingFiles files = new ListingFiles(shards);
+        return read(assetsFile, pairsFile, partitions, shards, Breaker.NONE);
+    }
+
+    /** Without a pairs file, lists a few coins against the dollar. */
+    public static Listing read(
+            @Nullable Path assetsFile, @Nullable Path pairsFile, int partitions, int shards, Breaker breaker) {
+        ListingFiles files = new ListingFiles(shards, breaker);
         if (assetsFile != null) {
             CsvInput.read(assetsFile, ASSETS, files::readAsset);
         }
@@ -69,15 +85,20 @@ public final class ListingFiles {
         return new Listing(partitions, shards, List.copyOf(files.assets), List.copyOf(files.pairs));
     }
 
+    /** For a test cluster. */
+    public static Listing standard(int pairs, int partitions, int shards) {
+        return standard(pairs, partitions, shards, Breaker.NONE);
+    }
+
     /**
      * The venue at its usual size, with fees: the default coins and made-up ones, against the dollar and then against
      * three more currencies.
      */
-    public static Listing standard(int pairs, int partitions, int shards) {
+    public static Listing standard(int pairs, int partitions, int shards, Breaker breaker) {
         if (pairs > MAX_LISTED) {
             throw new CommandException("at most " + MAX_LISTED + " pairs can be listed");
         }
-        ListingFiles files = new ListingFiles(shards);
+        ListingFiles files = new ListingFiles(shards, breaker);
         int bases = Math.max(DEFAULT_BASES.size(), Math.ceilDiv(pairs, STANDARD_QUOTES.size()));
         for (int id = 0; id < pairs; id++) {
             int base = id % bases;
@@ -123,7 +144,11 @@ public final class ListingFiles {
                 quote,
                 bps(row, "collar_bps", 0, Protection.MAX_COLLAR_BPS),
                 amountOrZero(row, "min_value"),
-                amountOrZero(row, "max_quantity"))));
+                amountOrZero(row, "max_quantity"),
+                new BreakerChange(
+                        given(row, "breaker_bps", Breaker.MAX_BPS),
+                        given(row, "breaker_window_ms", Breaker.MAX_MILLIS),
+                        given(row, "breaker_pause_ms", Breaker.MAX_MILLIS)))));
     }
 
     /** The grid is made coarser where the assets file gives an asset few decimals. */
@@ -140,7 +165,8 @@ public final class ListingFiles {
     private Pair newPair(
             String name, Asset base, Asset quote, long lotUnits, long tickLotUnits, int maker, int taker, int band) {
         int id = pairIds.add(name);
-        return new Pair(id, name, base.id(), quote.id(), lotUnits, tickLotUnits, maker, taker, band, id % shards);
+        return new Pair(id, name, base.id(), quote.id(), lotUnits, tickLotUnits, maker, taker, band, id % shards)
+                .withProtection(Protection.NONE.with(breaker));
     }
 
     private Asset asset(String name) {
@@ -182,7 +208,11 @@ public final class ListingFiles {
     }
 
     private static int bps(CsvInput row, String name, int otherwise, int max) {
+        return Objects.requireNonNullElse(given(row, name, max), otherwise);
+    }
+
+    private static @Nullable Integer given(CsvInput row, String name, int max) {
         int column = PAIRS.column(name);
-        return row.has(column) ? (int) row.integer(column, 0, max) : otherwise;
+        return row.has(column) ? (int) row.integer(column, 0, max) : null;
     }
 }

@@ -1,22 +1,32 @@
 package kestrel.cli.operate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
+import java.util.Map;
 import kestrel.cli.input.PairTerms;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.Amount;
 import kestrel.client.BlockingClient;
+import kestrel.cluster.Cluster;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Words;
+import kestrel.protocol.operate.BreakerChange;
 import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetReference;
+import kestrel.protocol.operate.WithReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +35,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "pair",
-        description = "Adds and lists pairs, changes their fees and protection, and halts or opens them.",
+        description = "Adds and lists pairs, changes their fees and protection, and halts, opens or auctions them.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             PairCommand.Add.class,
@@ -35,7 +45,7 @@ import picocli.CommandLine.Parameters;
             PairCommand.State.class
         })
 public final class PairCommand {
-    private static final String STATES = "open|post-only|cancel-only|halted";
+    private static final String STATES = "open|auction|post-only|cancel-only|halted";
 
     private PairCommand() {}
 
@@ -84,13 +94,44 @@ public final class PairCommand {
         @Nullable
         String maxQuantity;
 
+        @Option(
+                names = "--breaker-bps",
+                paramLabel = "N",
+                description = "How far apart trades within the window may be. An order that would go further starts an"
+                        + " auction. 0 for no breaker. A new pair has 1000, except on a test cluster.")
+        @Nullable
+        Integer breakerBps;
+
+        @Option(names = "--breaker-window-ms", paramLabel = "N", description = "A new breaker has 60000.")
+        @Nullable
+        Integer breakerWindowMillis;
+
+        @Option(
+                names = "--breaker-pause-ms",
+                paramLabel = "N",
+                description = "How long its auction lasts. A new breaker has 30000.")
+        @Nullable
+        Integer breakerPauseMillis;
+
+        boolean isEmpty() {
+            return collarBps == null
+                    && minValue == null
+                    && maxQuantity == null
+                    && breaker().equals(BreakerChange.NONE);
+        }
+
+        private BreakerChange breaker() {
+            return new BreakerChange(breakerBps, breakerWindowMillis, breakerPauseMillis);
+        }
+
         ChangeGuards changeOf(Pair pair, Listing listing) {
             Protection all = of(pair, listing);
             return new ChangeGuards(
                     pair.id(),
                     collarBps,
                     minValue == null ? null : all.minValueUnits(),
-                    maxQuantity == null ? null : all.maxLots());
+                    maxQuantity == null ? null : all.maxLots(),
+                    breaker());
         }
 
         Protection of(Pair pair, Listing listing) {
@@ -100,7 +141,34 @@ public final class PairCommand {
                     listing.assets().get(pair.quote()),
                     collarBps == null ? pair.protection().collarBps() : collarBps,
                     minValue == null ? listing.minValue(pair) : amount("--min-value", minValue),
-                    maxQuantity == null ? listing.maxQuantity(pair) : amount("--max-quantity", maxQuantity));
+                    maxQuantity == null ? listing.maxQuantity(pair) : amount("--max-quantity", maxQuantity),
+                    breaker());
+        }
+    }
+
+    static final class Reference {
+        @Option(
+                names = "--reference-price",
+                paramLabel = "X",
+                description = "The price that auctions and the breaker go by until the pair's next trade.")
+        @Nullable
+        String price;
+
+        Operation addTo(Operation change, Pair pair, Listing listing) {
+            return price == null ? change : new WithReference(change, ticks(pair, listing));
+        }
+
+        long ticks(Pair pair, Listing listing) {
+            BigDecimal tick = listing.tickSize(pair);
+            BigDecimal[] ticks =
+                    amount("--reference-price", requireNonNull(price)).divideAndRemainder(tick);
+            if (ticks[0].signum() <= 0
+                    || ticks[1].signum() != 0
+                    || ticks[0].toBigInteger().bitLength() >= Long.SIZE) {
+                throw new CommandException("--reference-price must be a price that an order could have, in steps of "
+                        + tick.toPlainString() + ", not " + price);
+            }
+            return ticks[0].longValueExact();
         }
     }
 
@@ -147,7 +215,13 @@ public final class PairCommand {
         @Mixin
         Guards guards = new Guards();
 
-        @Option(names = "--state", paramLabel = STATES, description = "Default: open.")
+        @Mixin
+        Reference reference = new Reference();
+
+        @Option(
+                names = "--state",
+                paramLabel = STATES,
+                description = "Default: open. Start in an auction, so that no single order sets the first price.")
         String state = "open";
 
         @Override
@@ -172,7 +246,10 @@ public final class PairCommand {
                     bps(takerBps),
                     bps(bandBps),
                     0);
-            operate(client, new ListPair(pair.withState(state(state)).withProtection(guards.of(pair, listing))));
+            Protection start =
+                    Protection.NONE.with(Breaker.forNewPairs(dir.open().file().test()));
+            Pair terms = pair.withState(state(state)).withProtection(guards.of(pair.withProtection(start), listing));
+            operate(client, reference.addTo(new ListPair(terms), terms, listing));
         }
 
         private static Asset asset(Listing listing, String name) {
@@ -195,11 +272,13 @@ public final class PairCommand {
     @Command(name = "list", description = "Prints the pairs as CSV, with their fees, states and protection.")
     static final class ListAll extends OperatorCommand {
         private static final String HEADER =
-                "pair,base,quote,tick_size,lot_size,maker_fee_bps,taker_fee_bps,market_band_bps,state,shard,collar_bps,min_value,max_quantity";
+                "pair,base,quote,tick_size,lot_size,maker_fee_bps,taker_fee_bps,market_band_bps,state,shard,collar_bps,min_value,max_quantity"
+                        + ",breaker_bps,breaker_window_ms,breaker_pause_ms,paused_until_us";
 
         @Override
         void run(BlockingClient client) {
             Listing listing = client.markets().listing();
+            Map<String, Long> pauses = pauses();
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER)) {
                 for (Pair pair : listing.pairs()) {
                     out.text(pair.name())
@@ -207,12 +286,22 @@ public final class PairCommand {
                             .text(listing.assets().get(pair.quote()).name());
                     out.decimal(listing.tickSize(pair)).decimal(listing.lotSize(pair));
                     out.number(pair.makerFeeBps()).number(pair.takerFeeBps()).number(pair.marketBandBps());
-                    out.text(Words.of(pair.state())).number(pair.shard());
+                    long pausedUntil = pauses.getOrDefault(pair.name(), 0L);
+                    PairState state = pausedUntil == 0 ? pair.state() : Phase.BREAKER.shown(pair.state());
+                    out.text(Words.of(state)).number(pair.shard());
                     out.number(pair.protection().collarBps())
                             .decimal(listing.minValue(pair))
-                            .decimal(listing.maxQuantity(pair))
-                            .endRow();
+                            .decimal(listing.maxQuantity(pair));
+                    Breaker breaker = pair.protection().breaker();
+                    out.number(breaker.bps()).number(breaker.windowMillis()).number(breaker.pauseMillis());
+                    (pausedUntil == 0 ? out.empty() : out.number(pausedUntil)).endRow();
                 }
+            }
+        }
+
+        private Map<String, Long> pauses() {
+            try (Cluster cluster = new Cluster(dir.open())) {
+                return cluster.auctions(cluster.folder().names());
             }
         }
     }
@@ -238,7 +327,7 @@ public final class PairCommand {
 
     @Command(
             name = "protect",
-            description = "Sets a pair's collar, smallest value or largest quantity, for later orders.",
+            description = "Sets a pair's breaker, reference price, collar, smallest value or largest quantity.",
             sortOptions = false)
     static final class Protect extends OperatorCommand {
         @Parameters(paramLabel = "NAME", description = "The pair.")
@@ -247,13 +336,22 @@ public final class PairCommand {
         @Mixin
         Guards guards = new Guards();
 
+        @Mixin
+        Reference reference = new Reference();
+
         @Override
         void run(BlockingClient client) {
-            if (guards.collarBps == null && guards.minValue == null && guards.maxQuantity == null) {
-                throw new CommandException("give --collar-bps, --min-value or --max-quantity");
+            if (guards.isEmpty() && reference.price == null) {
+                throw new CommandException(
+                        "give --collar-bps, --min-value, --max-quantity, --reference-price or a --breaker option");
             }
             Listing listing = client.markets().listing();
-            operate(client, guards.changeOf(Arguments.pair(listing, name), listing));
+            Pair pair = Arguments.pair(listing, name);
+            operate(
+                    client,
+                    guards.isEmpty()
+                            ? new SetReference(pair.id(), reference.ticks(pair, listing))
+                            : reference.addTo(guards.changeOf(pair, listing), pair, listing));
         }
     }
 
@@ -262,6 +360,7 @@ public final class PairCommand {
             description = "Changes what a pair takes. Resting orders stay, and cancels always work.",
             footer = {
                 "",
+                "  auction      collects orders, which trade at one price on a move to open or post-only",
                 "  post-only    takes only new post_only orders",
                 "  cancel-only  rejects orders and replaces",
                 "  halted       refuses them, so that clients may send them again later"
@@ -273,12 +372,14 @@ public final class PairCommand {
         @Parameters(index = "1", paramLabel = "STATE", description = STATES)
         String state = "";
 
+        @Mixin
+        Reference reference = new Reference();
+
         @Override
         void run(BlockingClient client) {
-            operate(
-                    client,
-                    new SetPairState(
-                            Arguments.pair(client.markets().listing(), name).id(), state(state)));
+            Listing listing = client.markets().listing();
+            Pair pair = Arguments.pair(listing, name);
+            operate(client, reference.addTo(new SetPairState(pair.id(), state(state)), pair, listing));
         }
     }
 }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -33,10 +34,11 @@ public final class PlanOptions {
         return shape.plan(layout);
     }
 
-    public Listing listing() {
+    public Listing listing(ClusterPlan plan) {
+        Breaker breaker = Breaker.forNewPairs(plan.test);
         return assets == null && pairs == null
                 ? ListingFiles.standard(
-                        ListingFiles.STANDARD_PAIRS, shape.partitions, ClusterPlan.checkShards(shape.shards))
-                : ListingFiles.read(assets, pairs, shape.partitions, ClusterPlan.checkShards(shape.shards));
+                        ListingFiles.STANDARD_PAIRS, shape.partitions, ClusterPlan.checkShards(shape.shards), breaker)
+                : ListingFiles.read(assets, pairs, shape.partitions, ClusterPlan.checkShards(shape.shards), breaker);
     }
 }

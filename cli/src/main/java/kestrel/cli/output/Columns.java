@@ -76,11 +76,13 @@ public final class Columns {
     /** The history of the trade that a record is, or reverses. */
     public CsvOutput history(long stamp, LedgerRecord kind, LedgerReader record) {
         if (kind == LedgerRecord.TRADE) {
-            return history(Stamp.micros(stamp));
+            return history(record.timeMicros(stamp));
         }
         return kind == LedgerRecord.OPERATION && record.operated().operation() instanceof ReverseTrade reversal
-                ? history(Stamp.micros(
-                        reversal.match() == null ? stamp : reversal.match().stamp()))
+                ? history(
+                        reversal.match() == null
+                                ? Stamp.micros(stamp)
+                                : reversal.match().timeMicros())
                 : out.empty();
     }
 

@@ -72,7 +72,7 @@ public final class HistoryRows implements OrderHistory.Listener {
     public void onOldTrade(long stamp, LedgerTrade trade) {
         Side side = Objects.requireNonNull(trade.sideOf(account, order));
         boolean taker = side == trade.takerSide;
-        long limit = taker ? (trade.takerMarket ? 0 : trade.takerLimit) : trade.price;
+        long limit = taker ? (trade.takerMarket ? 0 : trade.takerLimit) : trade.makerLimit;
         long total = taker ? trade.takerTotal : trade.makerTotal;
         TimeInForce tif = taker ? trade.takerTif : trade.makerPostOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
         List<Long> terms = List.of((long) trade.pair, (long) side.ordinal(), limit, total);
@@ -121,14 +121,19 @@ public final class HistoryRows implements OrderHistory.Listener {
 
     private void onFill(long stamp, LedgerTrade trade) {
         Side side = Objects.requireNonNull(trade.sideOf(account, order));
-        start(stamp, "fill", reversed.contains(TradeId.of(trade)) ? "reversed" : "", trade.pair, trade.pairSeq)
+        start(
+                        Stamp.at(trade.timeMicros(stamp)),
+                        "fill",
+                        reversed.contains(TradeId.of(trade)) ? "reversed" : "",
+                        trade.pair,
+                        trade.pairSeq)
                 .number(order)
                 .text(Words.of(side))
                 .empty();
         columns.priceAndQuantity(trade.pair, trade.price, trade.quantity).number(trade.tradeSeq);
         out.text(side == trade.takerSide ? "taker" : "maker");
         money(trade.receivedAsset(side), trade.fee(side));
-        columns.history(Stamp.micros(stamp)).endRow();
+        columns.history(trade.timeMicros(stamp)).endRow();
     }
 
     private CsvOutput start(long stamp, String event, String reason, int pair, long pairSeq) {

@@ -7,7 +7,6 @@ import kestrel.cli.output.Columns;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.Progress;
 import kestrel.history.Search;
-import kestrel.protocol.Stamp;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -38,7 +37,7 @@ public final class LedgerCommand implements Runnable {
                     String name = Columns.kindOf(kind, record);
                     record.postings((account, asset, units) -> {
                         out.number(records)
-                                .number(Stamp.micros(stamp))
+                                .number(record.timeMicros(stamp))
                                 .text(name)
                                 .number(account);
                         columns.assetAndAmount(asset, units);

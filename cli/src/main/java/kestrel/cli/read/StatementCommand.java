@@ -14,7 +14,6 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Side;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -73,7 +72,7 @@ public final class StatementCommand implements Runnable {
             page.forEachRecord((stamp, kind, record) -> record.postings((owner, asset, units) -> {
                 if (owner == account) {
                     open();
-                    out.number(Stamp.micros(stamp)).text(Columns.kindOf(kind, record));
+                    out.number(record.timeMicros(stamp)).text(Columns.kindOf(kind, record));
                     columns.assetAndAmount(asset, units);
                     columns.amount(asset, balances.merge(asset, units, Math::addExact));
                     columns.trade(kind, record);

@@ -7,7 +7,6 @@ import kestrel.cli.output.Columns;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.Progress;
 import kestrel.history.Search;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerRecord;
@@ -37,7 +36,7 @@ public final class TradesCommand implements Runnable {
                         search,
                         page -> page.forEachRecord((stamp, kind, record) -> {
                             if (kind == LedgerRecord.TRADE) {
-                                print(Stamp.micros(stamp), record.trade, columns)
+                                print(record.timeMicros(stamp), record.trade, columns)
                                         .text(Boolean.toString(page.isReversed(record.trade)))
                                         .endRow();
                             }

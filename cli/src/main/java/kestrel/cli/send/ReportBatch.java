@@ -8,9 +8,11 @@ import kestrel.cli.output.Columns;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.protocol.Detail;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -20,19 +22,28 @@ import org.jspecify.annotations.Nullable;
 /** Events that one thread notes as plain numbers, and another turns into rows of a reports file. */
 final class ReportBatch {
     static final String HEADER =
-            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history";
+            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history,detail";
     static final int CAPACITY = 4096;
 
-    private static final int WIDTH = 10;
+    private static final int WIDTH = 11;
     /** In place of a pair that is not listed. */
     private static final int UNLISTED = Integer.MIN_VALUE;
 
+    /** In place of an event. */
+    private static final int PHASE = 0xFF;
+
     private static final Event[] EVENTS = Event.values();
+    /** In place of a detail's code. */
+    private static final int IN_UNCROSS = -1;
+
     private static final Side[] SIDES = Side.values();
     private static final List<String> EVENT_WORDS = words(EVENTS);
     private static final List<String> SIDE_WORDS = words(SIDES);
     private static final List<String> REASON_WORDS = words(Reason.values());
     private static final List<String> OUTCOME_WORDS = words(Outcome.values());
+
+    private static final List<String> DETAIL_WORDS = words(Detail.values());
+    private static final List<String> PHASE_WORDS = words(PhaseChange.Kind.values());
 
     private final long[] fields = new long[CAPACITY * WIDTH];
     private final ArrayDeque<String> unlistedPairs = new ArrayDeque<>();
@@ -69,11 +80,25 @@ final class ReportBatch {
         add(timeMicros, report, UNLISTED);
     }
 
+    void add(long timeMicros, PhaseChange change) {
+        int at = end;
+        end += WIDTH;
+        fields[at] = (long) change.pair() << 32 | change.kind().ordinal() << 16 | PHASE << 8;
+        fields[at + 1] = timeMicros;
+        fields[at + 4] = change.pairSeq();
+        fields[at + 5] = change.price();
+        fields[at + 6] = change.volume();
+    }
+
     /** Empties the batch. The rows last until the next call. */
     ByteArrayOutputStream format() {
         text.reset();
         for (int at = 0; at < end; at += WIDTH) {
-            formatRow(at);
+            if (((int) fields[at] >> 8 & 0xFF) == PHASE) {
+                formatPhase(at);
+            } else {
+                formatRow(at);
+            }
         }
         end = 0;
         out.flush();
@@ -98,6 +123,20 @@ final class ReportBatch {
         fields[at + 7] = report.tradeSeq;
         fields[at + 8] = report.event == Event.FILL ? report.fee : report.locked;
         fields[at + 9] = report.timeMicros;
+        fields[at + 10] = report.inUncross ? IN_UNCROSS : code(report.detail);
+    }
+
+    /** It is of no account and no order, so both are zero. */
+    private void formatPhase(int at) {
+        int pair = (int) (fields[at] >> 32);
+        out.number(fields[at + 1]).number(0).number(0).text("phase");
+        out.text(PHASE_WORDS.get((int) fields[at] >> 16 & 0xFF))
+                .text(listing.pairs().get(pair).name());
+        out.number(fields[at + 4]).empty();
+        columns.price(pair, fields[at + 5]);
+        (fields[at + 6] == 0 ? out.empty() : columns.quantity(pair, fields[at + 6]))
+                .empty(6)
+                .endRow();
     }
 
     private void formatRow(int at) {
@@ -132,7 +171,10 @@ final class ReportBatch {
         } else {
             columns.amount(pair.paidAsset(side), amount);
         }
-        (event == Event.FILL ? columns.history(fields[at + 9]) : out.empty()).endRow();
+        var _ = event == Event.FILL ? columns.history(fields[at + 9]) : out.empty();
+        int detail = (int) fields[at + 10];
+        out.text(detail == 0 ? "" : detail == IN_UNCROSS ? "uncross" : DETAIL_WORDS.get(detail - 1))
+                .endRow();
     }
 
     private static int code(@Nullable Enum<?> value) {

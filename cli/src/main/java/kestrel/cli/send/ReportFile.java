@@ -11,6 +11,7 @@ import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Reason;
 import kestrel.runtime.Futures;
 
@@ -44,6 +45,10 @@ final class ReportFile implements AutoCloseable {
 
     void write(long timeMicros, Report report) {
         withRoom().add(timeMicros, report);
+    }
+
+    void write(long timeMicros, PhaseChange change) {
+        withRoom().add(timeMicros, change);
     }
 
     /** Before the first event of a pair that was listed during the run. */

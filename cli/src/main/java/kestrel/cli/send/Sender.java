@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -17,14 +19,17 @@ import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.client.ReportListener;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +61,9 @@ final class Sender implements Agent {
     private final GapMeter gaps;
     private final @Nullable Progress progress;
     private final CompletableFuture<Summary> result = new CompletableFuture<>();
+
+    /** By pair, the sequence number of the last. */
+    private final Map<Integer, Long> phasesWritten = new HashMap<>();
 
     private final OrderRow row = new OrderRow();
     private final Request timed = new Request();
@@ -100,7 +108,7 @@ final class Sender implements Agent {
             Accounts accounts = Accounts.modulo(plan.connections(), i);
             // Several connections cannot keep the file's order anyway.
             ClientOptions options = plan.options().apply(i).accounts(accounts).inOrder(plan.connections() == 1);
-            clients.add(group.add(options, this::onReport));
+            clients.add(group.add(options, new Connection(i)));
         }
     }
 
@@ -278,6 +286,33 @@ final class Sender implements Agent {
         }
         inFlight.remove(entry);
         lastAdvanceNanos = nowNanos;
+    }
+
+    private final class Connection implements ReportListener {
+        private final int index;
+
+        Connection(int index) {
+            this.index = index;
+        }
+
+        @Override
+        public void onReport(Report report) {
+            Sender.this.onReport(report);
+        }
+
+        /** Every connection hears each change of phase, and the first to hear it writes it. */
+        @Override
+        public void onNotice(Notice notice) {
+            if (reports != null
+                    && notice instanceof Notice.PhaseChanged(long _, PhaseChange change)
+                    && change.pairSeq() > phasesWritten.getOrDefault(change.pair(), 0L)) {
+                phasesWritten.put(change.pair(), change.pairSeq());
+                reports.relist(clients.get(index).markets().listing());
+                eventNanos = platform.nanos();
+                eventMicros = clock.micros(eventNanos);
+                reports.write(eventMicros, change);
+            }
+        }
     }
 
     private void write(Report report) {

@@ -38,6 +38,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--fix", description = "Add FIX sessions, and hold what they are told against the ledger.")
     boolean withFix;
 
+    /** It is off so that a seed keeps its story (journal/auctions.md). Use it after a change to matching or to funds' feedback. */
+    @Option(names = "--auctions", description = "Give pairs breakers that the traffic trips, and hold auctions.")
+    boolean withAuctions;
+
     @Option(names = "--until-failure", description = "Start no more runs once one has failed.")
     boolean untilFailure;
 
@@ -56,7 +60,7 @@ public final class SimCommand implements Runnable {
             throw new CommandException(
                     batch.failures().size() + " of " + runs + " runs failed; for a trace, run: kestrel sim --seed "
                             + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
-                            + (withFix ? " --fix" : ""));
+                            + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : ""));
         }
         // A cluster of a given size neither grows nor has drills.
         if (machines == 0
@@ -83,7 +87,9 @@ public final class SimCommand implements Runnable {
     }
 
     private Result play(long oneSeed, Run.@Nullable Trace trace) {
-        return Run.forSeed(oneSeed, machines, withFix, trace);
+        return withAuctions
+                ? Run.withAuctions(oneSeed, machines, withFix, trace)
+                : Run.forSeed(oneSeed, machines, withFix, trace);
     }
 
     private static void tellIfFailed(Result result) {

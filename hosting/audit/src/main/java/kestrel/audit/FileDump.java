@@ -125,6 +125,16 @@ public final class FileDump {
         }
     }
 
+    private static String describeCross(ResultReader result) {
+        return " in the uncross with pair_seq=%d of pair=%d taker_account=%d taker_order=%d maker_released=%d"
+                .formatted(
+                        result.pairSeq,
+                        result.request.pair,
+                        result.request.account,
+                        result.request.clientOrderId,
+                        result.trade.makerReleased);
+    }
+
     private void results(Decoder payload) {
         ResultReader result = new ResultReader().wrap(payload);
         Trade trade = result.trade;
@@ -137,15 +147,18 @@ public final class FileDump {
                         case REQUEST -> result.request + " pair_seq=" + result.pairSeq;
                         case TRADE ->
                             "  trade trade_seq=%d maker_account=%d maker_order=%d price=%d quantity=%d maker_fee=%d taker_fee=%d released=%d"
-                                    .formatted(
-                                            trade.tradeSeq,
-                                            trade.makerAccount,
-                                            trade.makerOrder,
-                                            trade.price,
-                                            trade.quantity,
-                                            trade.makerFee,
-                                            trade.takerFee,
-                                            trade.takerReleased);
+                                            .formatted(
+                                                    trade.tradeSeq,
+                                                    trade.makerAccount,
+                                                    trade.makerOrder,
+                                                    trade.price,
+                                                    trade.quantity,
+                                                    trade.makerFee,
+                                                    trade.takerFee,
+                                                    trade.takerReleased)
+                                    + (trade.inUncross ? describeCross(result) : "");
+                        case PHASE -> result.phase().toString();
+                        case PROMPT -> "prompt answered";
                         case RESTING -> "  resting quantity=%d released=%d".formatted(result.quantity, result.released);
                         default ->
                             "  done account=%d id=%d %s released=%d"

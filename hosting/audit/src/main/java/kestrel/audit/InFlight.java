@@ -115,7 +115,12 @@ final class InFlight {
                 });
                 release(funds, request.account, pair.paidAsset(request.side), results.trade.takerReleased);
                 touch(funds, trade.makerAccount, trade.makerOrder);
+                if (trade.inUncross) {
+                    release(funds, trade.makerAccount, pair.receivedAsset(request.side), results.trade.makerReleased);
+                    touch(funds, trade.takerAccount, trade.takerOrder);
+                }
             }
+            case PHASE, PROMPT -> {}
             default -> {
                 int asset = listing.pairs().get(request.pair).paidAsset(results.side);
                 release(funds, results.account, asset, results.released);

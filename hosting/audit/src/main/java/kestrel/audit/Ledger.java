@@ -5,7 +5,6 @@ import kestrel.log.Cursor;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Listing;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -42,7 +41,7 @@ public final class Ledger implements AutoCloseable {
     public void forEachTrade(TradeSink sink) {
         forEachRecord(Long.MAX_VALUE, (stamp, kind, record) -> {
             if (kind == LedgerRecord.TRADE) {
-                sink.trade(Stamp.micros(stamp), record.trade);
+                sink.trade(record.timeMicros(stamp), record.trade);
             }
         });
     }

@@ -11,6 +11,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
@@ -26,6 +27,8 @@ final class LedgerCheck {
     private record Listed(
             Pair terms, long number, long stamp, @Nullable Listed before) {}
 
+    private record Uncross(long pairSeq, long price, long timeMicros) {}
+
     private final Findings findings;
     private final OperationCheck operations;
     private final Map<Integer, Listed> pairs = new HashMap<>();
@@ -35,6 +38,9 @@ final class LedgerCheck {
 
     /** By shard, a stamp before which it has no input left to match. */
     private final Map<Integer, Long> matchedUpTo = new HashMap<>();
+
+    /** By pair, its latest. */
+    private final Map<Integer, Uncross> uncrosses = new HashMap<>();
 
     private final Memory memory = new Memory();
     private final LongArray lastTradeSeqs = memory.newArray();
@@ -158,6 +164,9 @@ final class LedgerCheck {
         if (!isWithinItsOrders(trade)) {
             report(listed, trade, "breaks the terms of its orders");
         }
+        if (trade.inUncross && !fitsItsUncross(stamp, trade)) {
+            report(listed, trade, "has another price or time than its uncross");
+        }
     }
 
     /** A shard that was set aside, or has put work off, matches orders that were accepted long before the entry's stamp. */
@@ -191,11 +200,12 @@ final class LedgerCheck {
             found.add("has other amounts or fees than the pair's terms give");
         }
         Predicate<Pair> allows =
-                terms -> terms.state() == PairState.OPEN && (fit == null || hasAmountsOf(terms, trade));
+                terms -> (terms.state() == PairState.OPEN || (trade.inUncross && terms.state() == PairState.POST_ONLY))
+                        && (fit == null || hasAmountsOf(terms, trade));
         if (knewOfStops && oldest(listed, since, allows) == null) {
             found.add("was made while the pair was " + Words.of((fit == null ? listed : fit).terms.state()));
         }
-        if (knewOfStops && operations.isFrozen(trade.takerAccount, since)) {
+        if (knewOfStops && !trade.inUncross && operations.isFrozen(trade.takerAccount, since)) {
             found.add("was made by a frozen account");
         }
         return found;
@@ -223,17 +233,28 @@ final class LedgerCheck {
                 && trade.quote == terms.quote()
                 && trade.baseUnits == terms.baseUnits(trade.quantity)
                 && trade.quoteUnits == terms.cost(trade.price, trade.quantity)
-                && trade.takerFee == Pair.fee(takerGets, terms.takerFeeBps())
+                && trade.takerFee == Pair.fee(takerGets, trade.inUncross ? terms.makerFeeBps() : terms.takerFeeBps())
                 && trade.makerFee == Pair.fee(makerGets, terms.makerFeeBps());
     }
 
     private static boolean isWithinItsOrders(LedgerTrade trade) {
-        boolean priceAllowed = trade.takerMarket
-                || (trade.takerSide == Side.BUY ? trade.price <= trade.takerLimit : trade.price >= trade.takerLimit);
-        return priceAllowed
+        return (trade.takerMarket || isWithin(trade.takerSide, trade.price, trade.takerLimit))
+                && isWithin(trade.takerSide.opposite(), trade.price, trade.makerLimit)
                 && trade.quantity > 0
                 && trade.quantity <= Math.min(trade.makerTotal, trade.takerTotal)
                 && trade.makerAccount != trade.takerAccount;
+    }
+
+    private static boolean isWithin(Side side, long price, long limit) {
+        return side == Side.BUY ? price <= limit : price >= limit;
+    }
+
+    /** An uncross has one price and one time, which is not after its entries'. */
+    private boolean fitsItsUncross(long stamp, LedgerTrade trade) {
+        Uncross now = new Uncross(trade.pairSeq, trade.price, trade.timeMicros(stamp));
+        Uncross before = uncrosses.put(trade.pair, now);
+        return now.timeMicros <= Stamp.micros(stamp)
+                && (before == null || before.pairSeq != now.pairSeq || before.equals(now));
     }
 
     private void report(Listed pair, LedgerTrade trade, String problem) {

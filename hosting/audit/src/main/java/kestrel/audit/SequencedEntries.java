@@ -30,10 +30,12 @@ final class SequencedEntries implements Entries {
             return false;
         }
         for (results.wrap(entries.payload()); results.hasNext(); ) {
+            LaneRecord kind = results.next();
             // A removal whose order had gone takes no number.
-            if (results.next() == LaneRecord.REQUEST
-                    && (results.request.action != Action.REMOVE || results.pairSeq != 0)) {
+            if (kind == LaneRecord.REQUEST && (results.request.action != Action.REMOVE || results.pairSeq != 0)) {
                 check(results.request.pair, results.pairSeq);
+            } else if (kind == LaneRecord.PHASE) {
+                check(results.phase().pair(), results.phase().pairSeq());
             }
         }
         return true;

@@ -164,14 +164,22 @@ public final class Cluster implements AutoCloseable {
         return names.stream().map(name -> state(folder.member(name), answers)).toList();
     }
 
+    /** As far as these processes tell: by name, the pairs in an auction, each with the end of its breaker's pause or zero. */
+    public Map<String, Long> auctions(Collection<String> names) {
+        List<String> asked = worthAsking(names);
+        return loop.await(loop.call(() -> probe.auctions(folder.members(), asked, STATUS_PATIENCE.toNanos())));
+    }
+
     private StatusProbe.Answers ask(Collection<String> names, Duration patience) {
-        List<ProcessSpec> members = names.stream().map(folder::member).toList();
-        // A process of this machine that holds no lock is down, and is not worth waiting for.
-        List<String> asked = members.stream()
-                .filter(member -> processes.pid(member.name()).isPresent() || !ThisMachine.hosts(member))
-                .map(ProcessSpec::name)
-                .toList();
+        List<String> asked = worthAsking(names);
         return loop.await(loop.call(() -> probe.ask(folder.members(), asked, patience.toNanos())));
+    }
+
+    /** A process of this machine that holds no lock is down. */
+    private List<String> worthAsking(Collection<String> names) {
+        return names.stream()
+                .filter(name -> processes.pid(name).isPresent() || !ThisMachine.hosts(folder.member(name)))
+                .toList();
     }
 
     @Override

@@ -6,14 +6,20 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +50,10 @@ final class StatusProbe implements Agent {
         final Map<String, ProcessStatus> statuses = new HashMap<>();
         final CompletableFuture<Answers> done = new CompletableFuture<>();
 
+        /** If set, each process is asked for these first. */
+        @Nullable
+        Consumer<Vitals> onVitals;
+
         Round(Collection<String> names, long deadlineNanos) {
             unasked = new HashSet<>(names);
             wanted = unasked.size();
@@ -66,6 +76,24 @@ final class StatusProbe implements Agent {
         return rounds.getLast().done;
     }
 
+    /** By name, the pairs that are in an auction, each with the end of its breaker's pause or zero. */
+    CompletableFuture<Map<String, Long>> auctions(
+            List<ProcessSpec> known, Collection<String> names, long patienceNanos) {
+        Map<String, Long> auctions = new TreeMap<>();
+        CompletableFuture<Answers> answered = ask(known, names, patienceNanos);
+        rounds.getLast().onVitals = vitals -> vitals.all(Vital.PAIR_PAUSED_UNTIL_SECONDS)
+                .forEach(pause -> auctions.merge(pause.label(), pause.value(), Math::max));
+        return answered.thenApply(answers -> {
+            Map<String, Long> all = new TreeMap<>(auctions);
+            if (answers.venue != null) {
+                answers.venue.listing().pairs().stream()
+                        .filter(pair -> pair.state() == PairState.AUCTION)
+                        .forEach(pair -> all.put(pair.name(), 0L));
+            }
+            return all;
+        });
+    }
+
     @Override
     public long step(long nowNanos) {
         rounds.removeIf(round -> advance(round, nowNanos));
@@ -76,6 +104,10 @@ final class StatusProbe implements Agent {
         for (String name : List.copyOf(round.unasked)) {
             if (inspector.isConnected(name)) {
                 round.unasked.remove(name);
+                Consumer<Vitals> onVitals = round.onVitals;
+                if (onVitals != null) {
+                    inspector.vitals(name, vitals -> Optional.ofNullable(vitals).ifPresent(onVitals));
+                }
                 inspector.status(name, status -> {
                     if (status == null) {
                         round.unasked.add(name);

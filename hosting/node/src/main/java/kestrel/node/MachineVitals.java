@@ -26,6 +26,11 @@ final class MachineVitals {
             out.add(Vital.SERVICE_OPEN_ORDERS, service, shard.openOrders());
             reportCount(Vital.SERVICE_REQUESTS_TOTAL, twin, shard.pairs(), shard::lastPairSeq, out);
             reportCount(Vital.SERVICE_TRADES_TOTAL, twin, shard.pairs(), shard::lastTradeSeq, out);
+            for (Pair pair : shard.pairs()) {
+                if (twin.isLive() && shard.pauseEndMicros(pair.id()) != 0) {
+                    out.add(Vital.PAIR_PAUSED_UNTIL_SECONDS, pair.name(), shard.pauseEndMicros(pair.id()));
+                }
+            }
         } else if (state.machine() instanceof SettlementMachine ledger) {
             reportCount(Vital.SERVICE_TRADES_TOTAL, twin, ledger.pairs(), ledger::lastTradeSeq, out);
             for (int asset = 0; asset < ledger.assetLimit(); asset++) {

@@ -159,7 +159,7 @@ final class Admission {
             return decideMassCancel(from, request, pastBarrier);
         }
         Pair pair = state.pair(request.pair);
-        Reason restriction = state.lag.weigh(state.restrictions.against(request, pair));
+        Reason restriction = state.lag.weigh(state.restrictions.against(request, pair, context.micros()));
         if (restriction != null) {
             return restriction.retryable() ? deny(from, request, restriction) : reject(from, request, restriction);
         }

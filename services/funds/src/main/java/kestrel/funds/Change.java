@@ -130,7 +130,11 @@ enum Change {
     /** Key tag, date: the key has been given another step of receipts. */
     RECEIPTS_COUNTED(2),
     /** Timer, its generation, its milliseconds or how it has ended, the id of a session that has started it or zero. */
-    TIMER_ADVANCED(4);
+    TIMER_ADVANCED(4),
+    /** Shard, whose slice holds a prompt. */
+    PROMPTED(1),
+    /** Pair, its phase, the end of its pause or zero. */
+    PHASE_NOTED(3);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -10,6 +10,8 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
@@ -98,6 +100,8 @@ final class EffectWriter implements FeedbackReducer {
                 }
                 case RESTING -> onRelease(results.account, results.clientOrderId, results.released);
                 case DONE -> onDone(request);
+                case PROMPT -> ownRequests += count(Listing.FEE_ACCOUNT);
+                case PHASE -> onPhase(results.phase());
                 default -> throw Invariant.broken("a shard's log holds only requests and their events");
             }
         }
@@ -203,10 +207,20 @@ final class EffectWriter implements FeedbackReducer {
         settlingLanes.clear();
     }
 
+    private void onPhase(PhaseChange change) {
+        if (change.kind() != PhaseChange.Kind.REFERENCE) {
+            Phase phase = change.kind().after(Phase.CONTINUOUS);
+            write(Kind.PHASE, change.pair(), 0, phase.ordinal(), change.endsAtMicros());
+        }
+    }
+
     private void onTrade(Request taker, Trade trade, long stamp) {
         onFill(trade.makerAccount, trade.makerOrder, taker.side.opposite(), trade.makerFee, stamp);
         onFill(taker.account, taker.order(), taker.side, trade.takerFee, stamp);
         onRelease(taker.account, taker.order(), trade.takerReleased);
+        if (trade.inUncross) {
+            onRelease(trade.makerAccount, trade.makerOrder, trade.makerReleased);
+        }
     }
 
     private void onFill(long account, long clientOrderId, Side side, long fee, long stamp) {

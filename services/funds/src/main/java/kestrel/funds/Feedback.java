@@ -6,6 +6,7 @@ import kestrel.funds.calls.DepositRoom;
 import kestrel.funds.calls.ReversalSteps;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RoomStep;
@@ -20,6 +21,7 @@ final class Feedback {
     private final ReversalSteps reversals;
     private final DepositRoom room;
     private final SessionRequests sessions;
+    private final Prompts prompts;
     private final Prefetch prefetch;
     private final Effect effect = new Effect();
     private final Decoder tail = new Decoder();
@@ -31,7 +33,9 @@ final class Feedback {
             ReversalSteps reversals,
             DepositRoom room,
             Barriers barriers,
-            SessionRequests sessions) {
+            SessionRequests sessions,
+            Prompts prompts) {
+        this.prompts = prompts;
         this.state = state;
         this.recorder = recorder;
         this.reversals = reversals;
@@ -71,7 +75,7 @@ final class Feedback {
             }
             case RECEIPT_END -> prefetch.receipt(effect.account(), effect.id());
             case POSTING -> prefetch.balance(effect.account(), effect.subject());
-            case FEE, VISITS, RESULTS_END, RESUME, LEDGER_END, OPERATION -> {}
+            case FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> {}
         }
     }
 
@@ -96,6 +100,7 @@ final class Feedback {
                 recorder.applyResults(effect.lane(), effect.id(), effect.subject(), (int) effect.units());
                 barriers.onEntry(effect.lane(), effect.id(), effect.account());
             }
+            case PHASE -> prompts.onPhase(effect.subject(), Phase.values()[(int) effect.id()], effect.units());
             case RESUME -> recorder.resume(effect.lane());
             case POSTING -> recorder.post(effect.lane(), balance(), effect.units());
             case LEDGER_END -> endLedger(effect.lane(), effect.id(), (int) effect.units());

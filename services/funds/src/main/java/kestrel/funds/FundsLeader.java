@@ -58,6 +58,7 @@ final class FundsLeader implements Leadership {
     private final TapeCalls tapes;
     private final AccountCalls accounts;
     private final Throttles throttles;
+    private final Prompts prompts;
     private final Freezer freezer;
     private final BookClearer clearer;
     private final StrayBalances strayBalances;
@@ -97,12 +98,13 @@ final class FundsLeader implements Leadership {
         sessions = new SessionRequests(state, recorder, outbox, admission, queues, keyOrders, capacity, waiters);
 
         DepositRoom room = new DepositRoom(state, context, recorder, waiters);
-        feedback = new Feedback(state, recorder, reversals, room, barriers, sessions);
+        prompts = new Prompts(state, context, recorder);
+        feedback = new Feedback(state, recorder, reversals, room, barriers, sessions, prompts);
         clearer = new BookClearer(state, recorder);
         freezer = new Freezer(state, recorder, removals, waiters);
         StrayOrders.sweep(state, recorder, waiters);
         strayBalances = new StrayBalances(state, capacity, waiters);
-        operators = new OperatorActions(state, context, recorder, outbox, reversals, this::configure);
+        operators = new OperatorActions(state, context, recorder, outbox, reversals, prompts, this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
         timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
@@ -271,6 +273,7 @@ final class FundsLeader implements Leadership {
         if (!state.isPaused()) {
             more |= timers.work();
             more |= removals.expire();
+            prompts.work(nowNanos);
         }
         more |= receipts.work(waiters.now());
         more |= finder.isSearching();

@@ -3,6 +3,7 @@ package kestrel.funds;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.CancelTimers;
@@ -13,6 +14,7 @@ import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
 import kestrel.funds.tables.Lanes;
 import kestrel.funds.tables.Orders;
+import kestrel.funds.tables.PairPhases;
 import kestrel.funds.tables.PendingReversal;
 import kestrel.funds.tables.Receipts;
 import kestrel.funds.tables.RecentFills;
@@ -28,6 +30,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
@@ -77,6 +80,7 @@ public final class FundsState {
     public final Freezes freezes;
     public final Reopening reopening;
     public final Restrictions restrictions;
+    final PairPhases phases;
     final OrderNotes notes;
     final PartFills partFills;
     public final Receipts receipts;
@@ -127,7 +131,8 @@ public final class FundsState {
         clearings = new Clearings(memory);
         freezes = new Freezes(memory);
         reopening = new Reopening(memory);
-        restrictions = new Restrictions(retiredKeys, clearings);
+        phases = new PairPhases(memory.addedIn(Rulebook.V0_6));
+        restrictions = new Restrictions(retiredKeys, clearings, phases);
         notes = new OrderNotes(memory);
         partFills = new PartFills(memory);
         receipts = new Receipts(memory, balances, rules);
@@ -331,6 +336,10 @@ public final class FundsState {
             keepOptions(request, order);
         }
         return order;
+    }
+
+    void notePhase(int pair, Phase phase, long pauseEndMicros) {
+        phases.set(pair, phase, pauseEndMicros, Objects.requireNonNull(venue).version());
     }
 
     void charge(int order, long keyTag) {

@@ -8,9 +8,12 @@ import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
+import kestrel.protocol.Prompt;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.SliceWriter;
@@ -73,6 +76,20 @@ public final class Recorder {
     void announce(Pair pair, long salt) {
         slice(pair.shard()).pair(pair, salt);
         slice(state.listing().transferLane()).pair(pair);
+    }
+
+    /** Returns its ticket. */
+    long prompt(Prompt prompt) {
+        int shard = state.pair(prompt.pair()).shard();
+        Change.PROMPTED.start(body).varint(shard);
+        slice(shard).prompt(prompt);
+        barriers.onSending(shard, Listing.FEE_ACCOUNT);
+        return state.lanes.send(shard);
+    }
+
+    void notePhase(int pair, Phase phase, long pauseEndMicros) {
+        Change.PHASE_NOTED.start(body).varint(pair).code(phase).varint(pauseEndMicros);
+        state.notePhase(pair, phase, pauseEndMicros);
     }
 
     void resume(int shard) {

@@ -10,6 +10,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -178,6 +179,8 @@ final class Replayer {
             case FORGOTTEN -> state.sessions.forget(count(), number());
             case ACCEPTED -> accept(requests[requestAt++]);
             case DENIED -> deny(count(), number(), reason(), count());
+            case PROMPTED -> state.lanes.send(count());
+            case PHASE_NOTED -> state.notePhase(count(), code(Phase.values()), number());
             case RESERVE_USED -> state.orders.useReserve(count());
             case FILLED -> state.fill(count(), number(), number(), number());
             case FEE_COLLECTED -> state.collectFee(count(), count(), number());

@@ -41,6 +41,9 @@ final class Sweeps {
         if (state.orders.size() < DEEP_VENUE_ORDERS || taker.tif == TimeInForce.POST_ONLY || !depth.crosses(taker)) {
             return 0;
         }
+        if (state.phases.of(taker.pair).collects()) {
+            return 0;
+        }
         long met = depth.ordersMetBy(taker, MAX_TRADES) + ownOrdersPassed(taker);
         return met > 1 ? met : 0;
     }

@@ -29,6 +29,7 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.BreakerChange;
 import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
@@ -232,8 +233,8 @@ class OperatorTest extends Story {
     @Test
     void twoChangesOfDifferentGuardsBothHoldAndTheLedgerHasAllThreeOfEach() {
         operate(new SetProtection(BTC_USD, new Protection(0, 21, 9)));
-        operate(new ChangeGuards(BTC_USD, 500, null, null));
-        operate(new ChangeGuards(BTC_USD, null, null, 0L));
+        operate(new ChangeGuards(BTC_USD, 500, null, null, BreakerChange.NONE));
+        operate(new ChangeGuards(BTC_USD, null, null, 0L, BreakerChange.NONE));
 
         Protection both = new Protection(500, 21, 0);
         assertThat(group.machine().state().pair(BTC_USD).protection()).isEqualTo(both);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Side;
 import kestrel.state.RecordTable;
 
@@ -11,7 +12,7 @@ import kestrel.state.RecordTable;
  * The resting orders in a range of a shard's slots, which is few enough that reading them does not hold up matching.
  * Twins use the same slots, so the pages of one reading may come from either.
  *
- * @param sequences each pair's last {@code pair_seq}, on the last page only
+ * @param sequences where each pair stands, on the last page only
  */
 public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequences) {
     public static final int FIRST_SLOT = 1;
@@ -21,7 +22,16 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
 
     public record Order(long account, long id, int pair, Side side, long price, long open) {}
 
-    public record Sequence(int pair, long pairSeq) {}
+    public record Sequence(int pair, long pairSeq, Phase phase, long pauseEndMicros, long referencePrice) {
+        private static void write(MatchingMachine machine, int pair, Encoder out) {
+            out.varint(pair).varint(machine.lastPairSeq(pair)).code(machine.phase(pair));
+            out.varint(machine.pauseEndMicros(pair)).varint(machine.referencePrice(pair));
+        }
+
+        private static Sequence read(Decoder in) {
+            return new Sequence(in.count(), in.varint(), in.code(Phase.values()), in.varint(), in.varint());
+        }
+    }
 
     public boolean isLast() {
         return nextSlot == RecordTable.NONE;
@@ -37,7 +47,7 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
         out.flag(false).varint(next);
         out.list(
                 next == RecordTable.NONE ? machine.pairs() : List.of(),
-                (pair, to) -> to.varint(pair.id()).varint(machine.lastPairSeq(pair.id())));
+                (pair, to) -> Sequence.write(machine, pair.id(), to));
     }
 
     public static BookPage read(Decoder in) {
@@ -45,6 +55,6 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
         while (in.flag()) {
             orders.add(new Order(in.varint(), in.varint(), in.count(), in.code(SIDES), in.varint(), in.varint()));
         }
-        return new BookPage(in.count(), orders, in.list(from -> new Sequence(from.count(), from.varint())));
+        return new BookPage(in.count(), orders, in.list(Sequence::read));
     }
 }

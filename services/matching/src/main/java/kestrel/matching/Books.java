@@ -3,6 +3,7 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.function.IntConsumer;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
@@ -23,12 +24,17 @@ final class Books {
     private static final int OPEN = 3;
     private static final int FIELDS = 4;
 
+    /** Beside an order's traits: it is in {@link OwnOrders}. */
+    private static final int INDEXED = 1 << 30;
+
     private final RecordTable orders;
+    private final OwnOrders own;
     private final Levels levels;
 
     Books(Memory memory) {
         orders = memory.newTable(FIELDS);
         levels = new Levels(memory);
+        own = new OwnOrders(memory.addedIn(Rulebook.V0_6));
     }
 
     Levels levels() {
@@ -87,7 +93,7 @@ final class Books {
     }
 
     int traits(int order) {
-        return Halves.high(orders.get(order, PLACE));
+        return Halves.high(orders.get(order, PLACE)) & ~INDEXED;
     }
 
     /** In lots, including what has filled. */
@@ -126,8 +132,8 @@ final class Books {
         return levels.ladderLots(Levels.ladder(pair, side));
     }
 
-    /** Puts an order at the back of its price's queue. */
-    void add(long account, long clientOrderId, int pair, Side side, long price, long total, long open, int traits) {
+    /** Puts an order at the back of its price's queue, and returns it. */
+    int add(long account, long clientOrderId, int pair, Side side, long price, long total, long open, int traits) {
         int known = orders.size();
         int order = orders.findOrInsert(account, clientOrderId);
         Invariant.check(orders.size() > known, "an account's open orders have different ids");
@@ -144,6 +150,26 @@ final class Books {
         }
         levels.setQueue(level, last == NONE ? order : levels.first(level), order);
         levels.addLots(level, open);
+        return order;
+    }
+
+    /** Has {@link #ownFront} and {@link #cameBefore} know of the order, for as long as it keeps its place. */
+    void index(int order) {
+        if (!isIndexed(order)) {
+            Halves.setHigh(orders, order, PLACE, traits(order) | INDEXED);
+            own.add(order, account(order), Levels.ladder(pair(order), side(order)), levels.rank(level(order)));
+        }
+    }
+
+    /** As {@link #front}, among an account's orders that have been indexed. */
+    int ownFront(long account, int pair, Side side, long limit) {
+        int order = own.best(account, Levels.ladder(pair, side));
+        return order != NONE && levels.rank(level(order)) <= Levels.rank(side, limit) ? order : NONE;
+    }
+
+    /** For two orders that cross. See {@link Overlap}. */
+    boolean cameBefore(int order, int other) {
+        return own.cameBefore(order, other);
     }
 
     /** Takes fewer lots than are open. */
@@ -159,6 +185,9 @@ final class Books {
     }
 
     void remove(int order) {
+        if (isIndexed(order)) {
+            own.remove(order, account(order), Levels.ladder(pair(order), side(order)));
+        }
         int level = level(order);
         int previous = previous(order);
         int next = next(order);
@@ -178,6 +207,10 @@ final class Books {
         } else {
             Halves.setHigh(orders, next, NEIGHBOURS, previous);
         }
+    }
+
+    private boolean isIndexed(int order) {
+        return (Halves.high(orders.get(order, PLACE)) & INDEXED) != 0;
     }
 
     private int firstOf(int level) {

@@ -46,11 +46,20 @@ final class Expiries {
             if (budget.isEnoughUnasked(unasked)) {
                 return true;
             }
-            int order = books.find(deadlines.firstKeyA(), deadlines.firstKeyB());
-            Invariant.check(order != NONE, "only a resting order has an expiry time");
-            end(order);
+            endFirst();
         }
         return false;
+    }
+
+    /** Returns false if the entry is full before all that are due have ended. */
+    boolean endAllDue() {
+        while (deadlines.isDue(nowMicros)) {
+            if (budget.isSpent()) {
+                return false;
+            }
+            endFirst();
+        }
+        return true;
     }
 
     /** Ends those that the request could meet. Returns false if the entry is full before that is done. */
@@ -96,6 +105,12 @@ final class Expiries {
 
     private boolean isDue(int order) {
         return extras.isDue(books, order, nowMicros);
+    }
+
+    private void endFirst() {
+        int order = books.find(deadlines.firstKeyA(), deadlines.firstKeyB());
+        Invariant.check(order != NONE, "only a resting order has an expiry time");
+        end(order);
     }
 
     private void end(int order) {

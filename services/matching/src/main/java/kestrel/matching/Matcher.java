@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
@@ -28,14 +29,21 @@ import org.jspecify.annotations.Nullable;
  * released as it comes to rest. So only the order being matched needs a running account of its lock.
  */
 final class Matcher {
+    /** In a snapshot, in place of the flag for {@link #cutShort}. */
+    private static final int WITHHELD = 2;
+
     private final PairRegistry pairs;
     private final Books books;
     private final Extras extras;
     private final PriceLimits limits;
+    private final Breakers breakers;
+    private final Phases phases;
+    private final Overlap overlap;
     private final Rules rules;
     private final WorkBudget budget;
     private final ResultWriter results;
     private final Trade trade = new Trade();
+    final RestingOrders resting;
 
     // The order being matched, and what it has left. They mean nothing between requests.
     private int traits;
@@ -48,6 +56,9 @@ final class Matcher {
 
     /** Whether the entry was full before that order was done. */
     private boolean cutShort;
+
+    /** Whether it has had no event yet, either. It is then left out of the log until it has, so no reader meets it without one. */
+    private boolean withheld;
 
     /** The latest state of the request's order, if that is tracked, until the request ends. */
     private @Nullable OrderState reported;
@@ -65,6 +76,9 @@ final class Matcher {
             Books books,
             Extras extras,
             PriceLimits limits,
+            Breakers breakers,
+            Phases phases,
+            Overlap overlap,
             Rules rules,
             WorkBudget budget,
             ResultWriter results) {
@@ -74,7 +88,11 @@ final class Matcher {
         this.books = books;
         this.extras = extras;
         this.limits = limits;
+        this.breakers = breakers;
+        this.phases = phases;
+        this.overlap = overlap;
         this.results = results;
+        resting = new RestingOrders(books, extras, rules);
     }
 
     /** Sets the logical time of the requests that follow. */
@@ -85,6 +103,11 @@ final class Matcher {
     /** If so, {@link #resume} must be given the last request before anything else happens. */
     boolean isCutShort() {
         return cutShort;
+    }
+
+    /** Whether the log has some of the last request's events, and not yet all. */
+    boolean isAmidEvents() {
+        return cutShort && !withheld;
     }
 
     /** What the order that was cut short still has locked. */
@@ -108,16 +131,27 @@ final class Matcher {
         if (reported != null) {
             reported = null;
         }
+        if (cutShort) {
+            withheld = results.withdrawRequest();
+        } else if (pair.protection().breaker().isOn()) {
+            phases.reportAnyTrip(pair.id());
+        }
     }
 
     void resume(Request request) {
         cutShort = false;
         stateWanted = request.options.isTracked();
-        results.continued(request, pairs.lastPairSeq(request.pair));
+        if (withheld) {
+            results.request(request, pairs.lastPairSeq(request.pair));
+        } else {
+            results.continued(request, pairs.lastPairSeq(request.pair));
+        }
         // A fok cannot stop halfway, and was only begun if nothing that it needs later can expire.
         boolean watchesExpiries = rules.expireBetweenPieces() && !isFok(request);
         if (watchesExpiries && extras.isDue(request.account, request.order(), traits, nowMicros)) {
-            endOrder(request, Outcome.EXPIRED);
+            expire(request, Detail.DEADLINE);
+        } else if (phases.collects(request.pair)) {
+            join(pairs.get(request.pair), request, true);
         } else {
             sweep(pairs.get(request.pair), request, watchesExpiries);
         }
@@ -125,10 +159,14 @@ final class Matcher {
             endRequest(request, applied(request));
         }
         reported = null;
+        withheld = withheld && cutShort && results.withdrawRequest();
+        if (!cutShort) {
+            phases.reportAnyTrip(request.pair);
+        }
     }
 
     void save(Encoder out) {
-        out.flag(cutShort);
+        out.u8(withheld ? WITHHELD : cutShort ? 1 : 0);
         if (cutShort) {
             out.varint(traits).varint(openLots).varint(lockedUnits);
             out.varint(limit).varint(collar).varint(trades).varint(ownOrders);
@@ -136,7 +174,9 @@ final class Matcher {
     }
 
     void load(Decoder in) {
-        cutShort = in.flag();
+        int stage = in.u8();
+        cutShort = stage != 0;
+        withheld = stage == WITHHELD;
         if (cutShort) {
             traits = in.count();
             openLots = in.varint();
@@ -158,7 +198,9 @@ final class Matcher {
         }
         TimeInForce tif = request.market ? TimeInForce.IOC : request.tif;
         if (Traits.has(traits, Traits.EXPIRES) && request.options.expiresAt() <= nowMicros) {
-            endOrder(request, Outcome.EXPIRED);
+            expire(request, Detail.DEADLINE);
+        } else if (!tif.canRest() && phases.collects(pair.id())) {
+            endOrder(request, Outcome.AUCTION);
         } else if (tif == TimeInForce.POST_ONLY && crosses(request)) {
             endOrder(request, Outcome.WOULD_CROSS);
         } else if (tif == TimeInForce.FOK) {
@@ -176,13 +218,14 @@ final class Matcher {
             return Outcome.TOO_LATE;
         }
         if (stateWanted || Traits.has(books.traits(order), Traits.TRACKED)) {
-            reported = describe(order);
+            reported = resting.describe(order);
             results.orderState(reported);
-        } else if (hasTraded(order)) {
-            results.orderState(describe(order));
+        } else if (resting.hasTraded(order)) {
+            results.orderState(resting.describe(order));
         }
-        results.done(Subject.TARGET, books.side(order), outcome, Math.addExact(lockOf(pair, order), alsoReleased));
-        discard(order);
+        results.done(
+                Subject.TARGET, books.side(order), outcome, Math.addExact(resting.lockOf(pair, order), alsoReleased));
+        resting.discard(order);
         return Outcome.APPLIED;
     }
 
@@ -195,9 +238,9 @@ final class Matcher {
         long total = books.total(order);
         traits = books.traits(order);
         openLots = request.quantity - (total - books.open(order));
-        lockedUnits = Math.addExact(lockOf(pair, order), request.locked);
+        lockedUnits = Math.addExact(resting.lockOf(pair, order), request.locked);
         if (stateWanted || Traits.has(traits, Traits.TRACKED)) {
-            reported = describe(order);
+            reported = resting.describe(order);
         }
         if (openLots <= 0) {
             takeOff(pair, order, Outcome.CANCELLED, request.locked);
@@ -230,7 +273,11 @@ final class Matcher {
         collar = limits.collar(pair, side);
         trades = 0;
         ownOrders = 0;
-        sweep(pair, request, false);
+        if (phases.collects(pair.id())) {
+            join(pair, request, false);
+        } else {
+            sweep(pair, request, false);
+        }
     }
 
     /**
@@ -264,24 +311,78 @@ final class Matcher {
                 return;
             }
             budget.spend(WorkBudget.MAKER);
-            if (!own) {
+            if (own) {
+                if (!passOwnOrder(pair, maker)) {
+                    endOrder(request, Outcome.SELF_TRADE);
+                    return;
+                }
+            } else if (breakers.admit(pair, books.price(maker))) {
                 fill(pair, request, maker, lots);
-            } else if (!passOwnOrder(pair, maker)) {
-                endOrder(request, Outcome.SELF_TRADE);
+            } else {
+                trip(pair, request);
                 return;
             }
         }
-        boolean mayRest = request.action == Action.REPLACE || (!request.market && request.tif != TimeInForce.IOC);
+        boolean mayRest = mayRest(request);
         if (openLots == 0) {
             endOrder(request, Outcome.FILLED);
         } else if (mayRest && PriceLimits.isBeyond(side, limit, collar)) {
             endOrder(request, Outcome.PRICE_COLLAR);
         } else if (mayRest) {
-            books.add(request.account, request.order(), pair.id(), side, limit, request.quantity, openLots, traits);
-            reportResting(pair, request);
+            rest(pair, request);
         } else {
-            endOrder(request, Outcome.EXPIRED);
+            expire(request, request.market ? whyMarketStopped(pair, side) : null);
         }
+    }
+
+    private void trip(Pair pair, Request request) {
+        Invariant.check(!isFok(request), "a fok was begun only if all of it lies inside the breaker");
+        phases.trip(pair.id(), nowMicros + pair.protection().breaker().pauseMicros());
+        if (mayRest(request)) {
+            join(pair, request, false);
+        } else {
+            endOrder(request, Outcome.BREAKER);
+        }
+    }
+
+    /** Puts the order on a book that collects, unless the entry is full first. Its account's orders must not cross. */
+    private void join(Pair pair, Request request, boolean goesOn) {
+        Side opposite = request.side.opposite();
+        if (!overlap.extend(pair.id(), opposite, limit, goesOn)) {
+            cutShort = true;
+            return;
+        }
+        for (int own; (own = books.ownFront(request.account, pair.id(), opposite, limit)) != NONE; ) {
+            if (!countMaker(true) || extras.isDue(books, own, nowMicros)) {
+                endOrder(request, Outcome.WORK_LIMIT);
+                return;
+            }
+            budget.spend(WorkBudget.MAKER);
+            if (!passOwnOrder(pair, own)) {
+                endOrder(request, Outcome.SELF_TRADE);
+                return;
+            }
+        }
+        overlap.onJoined(rest(pair, request));
+    }
+
+    private int rest(Pair pair, Request request) {
+        int order = books.add(
+                request.account, request.order(), pair.id(), request.side, limit, request.quantity, openLots, traits);
+        reportResting(pair, request);
+        return order;
+    }
+
+    private void expire(Request request, @Nullable Detail detail) {
+        if (detail != null && rules.giveDetails()) {
+            results.detail(detail);
+        }
+        endOrder(request, Outcome.EXPIRED);
+    }
+
+    private @Nullable Detail whyMarketStopped(Pair pair, Side side) {
+        long best = books.bestPrice(pair.id(), side.opposite());
+        return best == 0 ? null : PriceLimits.isBeyond(side, best, limit) ? Detail.BAND : Detail.BUDGET;
     }
 
     /** Returns false if the order being matched may meet no more makers of this kind. */
@@ -295,11 +396,11 @@ final class Matcher {
     private boolean passOwnOrder(Pair pair, int maker) {
         SelfTrade choice = Traits.selfTrade(traits);
         if (choice != SelfTrade.CANCEL_TAKER) {
-            if (Traits.has(books.traits(maker), Traits.TRACKED) || hasTraded(maker)) {
-                results.orderState(describe(maker));
+            if (Traits.has(books.traits(maker), Traits.TRACKED) || resting.hasTraded(maker)) {
+                results.orderState(resting.describe(maker));
             }
-            results.ownMakerDone(books.clientOrderId(maker), books.side(maker), lockOf(pair, maker));
-            discard(maker);
+            results.ownMakerDone(books.clientOrderId(maker), books.side(maker), resting.lockOf(pair, maker));
+            resting.discard(maker);
         }
         return choice == SelfTrade.CANCEL_MAKER;
     }
@@ -308,12 +409,8 @@ final class Matcher {
         Side side = request.side;
         long price = books.price(maker);
         long paid = pair.paid(side, price, lots);
-        int makerTraits = books.traits(maker);
         trade.tradeSeq = pairs.nextTradeSeq(pair.id());
-        trade.makerAccount = books.account(maker);
-        trade.makerOrder = books.clientOrderId(maker);
-        trade.makerTotal = books.total(maker);
-        trade.makerPostOnly = Traits.has(makerTraits, Traits.POST_ONLY);
+        resting.setMaker(trade, maker);
         trade.price = price;
         limits.onTrade(pair.id(), price);
         trade.quantity = lots;
@@ -323,46 +420,26 @@ final class Matcher {
         openLots -= lots;
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
-        long makerLeft = books.open(maker) - lots;
-        long makerFilled = trade.makerTotal - makerLeft;
         long takerFilled = request.quantity - openLots;
-        long makerValue = addFill(trade.makerAccount, trade.makerOrder, makerTraits, makerFilled, makerLeft > 0);
-        long takerValue = addFill(request.account, request.order(), traits, takerFilled, openLots > 0 || stateWanted);
+        long makerValue = resting.count(trade, maker);
+        long takerValue = resting.count(
+                trade, request.account, request.order(), traits, takerFilled, openLots > 0 || stateWanted);
         if (rules.keepTotals()) {
-            trade.totals.set(makerFilled, makerValue, takerFilled, takerValue);
+            trade.totals.set(resting.filledAfter(maker, lots), makerValue, takerFilled, takerValue);
         }
         reportState(request, false);
-        OrderState makerState = null;
-        if (Traits.has(makerTraits, Traits.TRACKED)) {
-            makerState = extras.describe(trade.makerAccount, trade.makerOrder, price, trade.makerTotal, makerLeft);
+        OrderState makerState = resting.describeAfter(maker, lots);
+        if (makerState != null) {
             results.makerState(makerState);
         }
         results.trade(trade);
         forSettlement.add(request, pairs.lastPairSeq(pair.id()), trade);
-        if (makerLeft > 0) {
-            books.fill(maker, lots);
-            return;
+        if (resting.fill(maker, lots)) {
+            if (makerState != null) {
+                results.makerState(makerState);
+            }
+            results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
         }
-        discard(maker);
-        if (makerState != null) {
-            results.makerState(makerState);
-        }
-        results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
-    }
-
-    /**
-     * Counts the trade that is being made for one of its orders, and returns the value of all that order's fills.
-     *
-     * @param filled with this trade
-     * @param goesOn whether the order may be described again
-     */
-    private long addFill(long account, long id, int orderTraits, long filled, boolean goesOn) {
-        if (Traits.has(orderTraits, Traits.TRACKED)) {
-            return extras.addFill(account, id, trade.price, trade.quantity);
-        }
-        return rules.keepTotals()
-                ? extras.addPlainFill(account, id, filled - trade.quantity, trade.price, trade.quantity, goesOn)
-                : 0;
     }
 
     private void reportResting(Pair pair, Request request) {
@@ -410,28 +487,6 @@ final class Matcher {
         return openLots < request.quantity && rules.keepTotals();
     }
 
-    private boolean hasTraded(int order) {
-        return books.open(order) < books.total(order) && rules.keepTotals();
-    }
-
-    private OrderState describe(int order) {
-        return extras.describe(
-                books.account(order),
-                books.clientOrderId(order),
-                books.price(order),
-                books.total(order),
-                books.open(order));
-    }
-
-    /** Takes an order that has ended off the book. */
-    private void discard(int order) {
-        boolean hasTraded = hasTraded(order);
-        if (hasTraded || Traits.has(books.traits(order), Extras.ANY)) {
-            extras.remove(books.account(order), books.clientOrderId(order), books.traits(order), hasTraded);
-        }
-        books.remove(order);
-    }
-
     private void fillOrKill(Pair pair, Request request) {
         Outcome outcome = foresee(pair, request);
         if (outcome == Outcome.FILLED) {
@@ -451,6 +506,7 @@ final class Matcher {
         furthest = PriceLimits.isBeyond(side, fok.price, furthest) ? furthest : fok.price;
         boolean passOwn = Traits.selfTrade(traits) == SelfTrade.CANCEL_MAKER;
         long missing = openLots;
+        long firstPrice = 0;
         trades = 0;
         ownOrders = 0;
         int maker = books.lots(pair.id(), side.opposite()) < missing ? NONE : books.first(pair.id(), side.opposite());
@@ -459,9 +515,10 @@ final class Matcher {
                 maker = books.behind(maker)) {
             budget.spend(1);
             boolean own = books.account(maker) == fok.account;
-            if (own && !passOwn) {
+            if (own ? !passOwn : !breakers.wouldAdmit(pair, firstPrice, books.price(maker))) {
                 break;
             }
+            firstPrice = firstPrice != 0 || own ? firstPrice : books.price(maker);
             if (mayExpireFirst(maker) || !countMaker(own)) {
                 return Outcome.WORK_LIMIT;
             }
@@ -480,6 +537,10 @@ final class Matcher {
                 && rules.expireBetweenPieces();
     }
 
+    private static boolean mayRest(Request request) {
+        return request.action == Action.REPLACE || (!request.market && request.tif != TimeInForce.IOC);
+    }
+
     private static boolean isFok(Request request) {
         return request.action == Action.NEW && !request.market && request.tif == TimeInForce.FOK;
     }
@@ -489,12 +550,10 @@ final class Matcher {
         return order != NONE && books.pair(order) == request.pair ? order : NONE;
     }
 
+    /** Whether it would trade at once. */
     private boolean crosses(Request request) {
-        return books.front(request.pair, request.side.opposite(), request.price) != NONE;
-    }
-
-    private long lockOf(Pair pair, int order) {
-        return pair.paid(books.side(order), books.price(order), books.open(order));
+        return books.front(request.pair, request.side.opposite(), request.price) != NONE
+                && !phases.collects(request.pair);
     }
 
     /** Divides, since the product of an unaffordable price and quantity may overflow. */

@@ -8,6 +8,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.Rulebook;
@@ -44,6 +45,10 @@ public final class MatchingMachine implements DerivedMachine {
     private final WorkBudget budget;
     private final Matcher matcher;
     private final Expiries expiries;
+    private final PriceLimits limits;
+    private final Breakers breakers;
+    private final Phases phases;
+    private final Auctions auctions;
     private final Prefetch prefetch;
     private final Request[] group =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
@@ -63,8 +68,16 @@ public final class MatchingMachine implements DerivedMachine {
         books = new Books(memory);
         budget = new WorkBudget(rules, tradesPerEntry);
         extras = new Extras(memory);
-        matcher = new Matcher(pairs, books, extras, new PriceLimits(memory, rules), rules, budget, results);
+        limits = new PriceLimits(memory, pairs, rules);
+        Memory added = memory.addedIn(Rulebook.V0_6);
+        breakers = new Breakers(added, limits);
+        phases = new Phases(added, pairs, results);
+        Overlap overlap = new Overlap(added, books, budget);
+        matcher = new Matcher(pairs, books, extras, limits, breakers, phases, overlap, rules, budget, results);
         expiries = new Expiries(pairs, books, extras, matcher, budget);
+        PriceSearch search = new PriceSearch(added, books.levels());
+        Uncross uncross = new Uncross(pairs, books, matcher.resting, budget, results, matcher.forSettlement);
+        auctions = new Auctions(added, pairs, phases, limits, breakers, overlap, expiries, search, uncross, budget);
         prefetch = new Prefetch(books, extras);
     }
 
@@ -82,6 +95,8 @@ public final class MatchingMachine implements DerivedMachine {
         matcher.forSettlement.clear(late);
         budget.startEntry();
         matcher.setTime(Stamp.micros(stamp));
+        breakers.setTime(Stamp.micros(stamp));
+        auctions.setTime(Stamp.micros(stamp));
         expiries.startEntry(Stamp.micros(stamp));
         if (held.holds(stamp)) {
             held.add(stamp, in, this::take);
@@ -91,10 +106,11 @@ public final class MatchingMachine implements DerivedMachine {
             }
             take(in);
         }
-        if (out.size() == headBytes) {
+        // An auction can fill an entry's budget with no event, and still needs the next stamp.
+        if (out.size() == headBytes && !budget.isSpent()) {
             out.clear();
         } else if (!deferred.isEmpty()) {
-            results.putOff(matcher.isCutShort());
+            results.putOff(matcher.isAmidEvents());
         }
     }
 
@@ -150,15 +166,16 @@ public final class MatchingMachine implements DerivedMachine {
         while (rest.hasNext()) {
             if (rest.isAtRequest()) {
                 // Only ahead of a request, so that an entry with events always has something that funds waits for.
-                boolean expiredLeft = matcher.isCutShort() || expiries.endDue();
+                boolean expiredLeft = matcher.isCutShort() || auctions.isUncrossing() || expiries.endDue();
                 for (int i = 0, count = readGroup(); i < count; i++, record++) {
                     if (!process(i, expiredLeft)) {
                         return record;
                     }
                 }
-            } else {
-                takeOther();
+            } else if (takeOther()) {
                 record++;
+            } else {
+                return record;
             }
         }
         return FINISHED;
@@ -169,7 +186,9 @@ public final class MatchingMachine implements DerivedMachine {
         Request request = group[index];
         if (matcher.isCutShort()) {
             matcher.resume(request);
-        } else if (budget.isSpent() || (expiredLeft && expiries.endDue() && !expiries.clearWayFor(request))) {
+        } else if (budget.isSpent()
+                || !auctions.prepareFor(request)
+                || (expiredLeft && expiries.endDue() && !expiries.clearWayFor(request))) {
             return false;
         } else {
             results.nextIsAt(groupOffsets[index], groupOffsets[index + 1]);
@@ -209,6 +228,21 @@ public final class MatchingMachine implements DerivedMachine {
 
     public long lastTradeSeq(int pair) {
         return pairs.lastTradeSeq(pair);
+    }
+
+    /** As the log has it so far: an uncross is reported before its trades. */
+    public Phase phase(int pair) {
+        return auctions.hasReportedUncross(pair) ? Phase.CONTINUOUS : phases.of(pair);
+    }
+
+    /** Zero unless the breaker has paused the pair. */
+    public long pauseEndMicros(int pair) {
+        return phase(pair) == Phase.BREAKER ? phases.pauseEndMicros(pair) : 0;
+    }
+
+    /** Zero if the pair has none. */
+    public long referencePrice(int pair) {
+        return auctions.hasReportedUncross(pair) ? auctions.price() : limits.reference(pair);
     }
 
     public int openOrders() {
@@ -251,16 +285,28 @@ public final class MatchingMachine implements DerivedMachine {
         return books;
     }
 
-    private void takeOther() {
+    /** Returns whether the record is done. */
+    private boolean takeOther() {
         LaneRecord kind = slice.next();
         Invariant.check(kind != LaneRecord.TRANSFER, "a shard gets no transfers");
-        if (kind != LaneRecord.PAIR) {
-            return;
+        if (kind == LaneRecord.PAIR) {
+            list(slice.pair());
+        } else if (kind == LaneRecord.PROMPT) {
+            if (budget.isSpent() || !auctions.take(slice.prompt())) {
+                return false;
+            }
+            results.answerPrompt();
         }
+        return true;
+    }
+
+    private void list(Pair pair) {
         if (pairs.isEmpty()) {
             memory.salt(slice.salt());
+        } else if (pairs.has(pair.id())) {
+            breakers.onChanging(pairs.get(pair.id()), pair.protection().breaker());
         }
-        pairs.list(slice.pair());
+        pairs.list(pair);
     }
 
     private int readGroup() {

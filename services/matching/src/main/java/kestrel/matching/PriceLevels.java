@@ -1,6 +1,7 @@
 package kestrel.matching;
 
 import kestrel.protocol.Side;
+import kestrel.protocol.market.Indication;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -9,10 +10,15 @@ import kestrel.state.Memory;
 public final class PriceLevels {
     private final Levels levels;
     private final LongArray orders;
+    private final PriceSearch search;
+
+    /** What a search found, and how many steps of a level or two it took. */
+    public record Search(Indication indication, long steps) {}
 
     public PriceLevels(Memory memory) {
         levels = new Levels(memory);
         orders = memory.newArray();
+        search = new PriceSearch(memory, levels);
     }
 
     /** A level lasts while it has orders. */
@@ -23,6 +29,16 @@ public final class PriceLevels {
             Invariant.check(levels.lots(level) == 0, "a level without orders has no lots");
             levels.remove(level);
         }
+    }
+
+    /** The reference is zero if there is none. */
+    public Search searchPrice(int pair, long reference) {
+        long steps = 0;
+        search.start(pair);
+        while (search.step()) {
+            steps++;
+        }
+        return new Search(search.result(reference), steps);
     }
 
     public int find(int pair, Side side, long price) {

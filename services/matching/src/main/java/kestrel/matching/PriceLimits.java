@@ -5,15 +5,25 @@ import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import kestrel.state.PairRegistry;
 import kestrel.state.Rules;
 
 /** How far an order may move a pair's price: the band of market orders, and the collar around the last trade. */
 final class PriceLimits {
+    private static final int REFERENCE = 0;
+    private static final int AFTER_TRADE = 1;
+
+    private final PairRegistry pairs;
     private final Rules rules;
     /** By pair. Zero until its first trade under the rules of 0.3.0. */
     private final LongArray lastPrices;
 
-    PriceLimits(Memory memory, Rules rules) {
+    /** By pair: an operator's reference price, and the pair's last trade when it was given. */
+    private final LongArray references;
+
+    PriceLimits(Memory memory, PairRegistry pairs, Rules rules) {
+        this.pairs = pairs;
+        references = memory.addedIn(Rulebook.V0_6).newArray(AFTER_TRADE + 1);
         this.rules = rules;
         lastPrices = memory.addedIn(Rulebook.V0_3).newArray();
     }
@@ -22,6 +32,19 @@ final class PriceLimits {
         if (rules.keepLastPrices()) {
             lastPrices.set(pair, price);
         }
+    }
+
+    void setReference(int pair, long price) {
+        references.set(pair, REFERENCE, price);
+        references.set(pair, AFTER_TRADE, pairs.lastTradeSeq(pair));
+    }
+
+    /** For auctions and the breaker: the last trade, or an operator's price if that is later. Zero if there is neither. */
+    long reference(int pair) {
+        long given = references.get(pair, REFERENCE);
+        return given != 0 && references.get(pair, AFTER_TRADE) == pairs.lastTradeSeq(pair)
+                ? given
+                : lastPrices.get(pair);
     }
 
     /** The highest price at which a buy may trade or rest, or the lowest for a sell. */
@@ -44,7 +67,7 @@ final class PriceLimits {
         return side == Side.BUY ? price > limit : price < limit;
     }
 
-    private static long furthest(long from, Side side, long bps, long leastTicks) {
+    static long furthest(long from, Side side, long bps, long leastTicks) {
         long room = side == Side.BUY ? Long.MAX_VALUE - from : from;
         long wholes = from / Pair.BPS;
         long rest = from % Pair.BPS * bps / Pair.BPS;

@@ -17,6 +17,8 @@ public final class WorkBudget {
     // Costs, in orders looked at.
     static final int REQUEST = 2;
     static final int MAKER = 8;
+    /** Two orders leave the book, and nobody is there to pace it, as funds paces takers. */
+    static final int UNCROSS_TRADE = 32;
 
     private static final int CHARGED_VISITS = 256;
 

@@ -69,7 +69,7 @@ class ControlRulesTest {
         assertThat(desk.at(50).limit(BOB, BUY, 1, 99))
                 .containsExactly("expiry takes 4", "#1 expired frees 4", "#4 rests 1");
         assertThat(desk.with(RequestOptions.NONE.withExpiry(50)).limit(ANN, SELL, 1, 99))
-                .containsExactly("#5 expired frees 1");
+                .containsExactly("#5 expired by deadline frees 1");
     }
 
     @Test

@@ -9,6 +9,8 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PhaseChange;
+import kestrel.protocol.Prompt;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
@@ -87,11 +89,27 @@ final class Desk {
         return send(request, addedLock);
     }
 
+    /** Gives the pair new terms, and prompts the shard as funds does after an operator's action. */
+    List<String> change(Pair terms) {
+        list(terms);
+        return prompt(true, 0);
+    }
+
+    List<String> prompt(boolean endsPause, long reference) {
+        Encoder slice = new Encoder();
+        new SliceWriter(slice).prompt(new Prompt(PAIR, endsPause, reference));
+        return apply(slice);
+    }
+
     List<String> send(Request request, long locked) {
         request.with(nextOptions).locked = locked;
         nextOptions = RequestOptions.NONE;
         Encoder slice = new Encoder();
         new SliceWriter(slice).request(request);
+        return apply(slice);
+    }
+
+    private List<String> apply(Encoder slice) {
         Encoder out = new Encoder();
         machine.apply(0, Stamp.next(0, micros, 0), new Decoder().wrap(slice), out);
 
@@ -110,16 +128,26 @@ final class Desk {
                 }
                 case TRADE -> events.add(describe(in.trade));
                 case RESTING -> events.add("#" + in.clientOrderId + " rests " + in.quantity + frees(in.released));
-                case DONE -> events.add("#" + in.clientOrderId + " " + Words.of(in.outcome) + frees(in.released));
+                case DONE ->
+                    events.add("#" + in.clientOrderId + " " + Words.of(in.outcome)
+                            + (in.detail == null ? "" : " by " + Words.of(in.detail)) + frees(in.released));
+                case PHASE -> events.add(describe(in.phase()));
                 default -> {}
             }
         }
         return events;
     }
 
+    private static String describe(PhaseChange change) {
+        return Words.of(change.kind()) + " takes " + change.pairSeq()
+                + (change.price() == 0 ? "" : ": " + change.volume() + "@" + change.price())
+                + (change.endsAtMicros() == 0 ? "" : " until " + change.endsAtMicros());
+    }
+
     private static String describe(Trade trade) {
         String fees = trade.makerFee + trade.takerFee == 0 ? "" : " fees " + trade.makerFee + "/" + trade.takerFee;
-        return trade.quantity + "@" + trade.price + " with #" + trade.makerOrder + fees + frees(trade.takerReleased);
+        return trade.quantity + "@" + trade.price + " with #" + trade.makerOrder + fees + frees(trade.takerReleased)
+                + (trade.inUncross && trade.makerReleased != 0 ? " and saves it " + trade.makerReleased : "");
     }
 
     private static String describe(OrderState state) {

@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PhaseChange;
+import kestrel.protocol.Prompt;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceWriter;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.TradeExtract;
 import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
@@ -26,7 +31,7 @@ import net.jqwik.api.constraints.IntRange;
 
 /** Holds the fast book to the plain one, byte for byte. */
 class MatchingMachineTest {
-    private record Step(Encoder slice, Encoder results) {}
+    private record Step(long stamp, Encoder slice, Encoder results) {}
 
     private static final int SLICES = 120;
 
@@ -70,17 +75,72 @@ class MatchingMachineTest {
         }
     }
 
+    /** With so small a budget, every uncross, price search and joining order is cut short, and the shard restarts there. */
+    @Property(tries = 30)
+    void piecesAddUpToTheWholeWhereverTheShardRestarts(@ForAll long seed) {
+        Random random = new Random(seed);
+        Memory memory = new Memory();
+        MatchingMachine machine = new MatchingMachine(memory, 1);
+        Encoder resume = new Encoder();
+        new SliceWriter(resume).resume();
+        for (Step step : script(random, 8, 60, new ReferenceShard())) {
+            Records pieces = new Records();
+            for (Encoder input = step.slice; pieces.add(apply(machine, step.stamp, input)); input = resume) {
+                if (random.nextInt(20) == 0) {
+                    MemoryImage image = new MemoryImage(memory, machine);
+                    memory = new Memory();
+                    machine = new MatchingMachine(memory, 1);
+                    image.restore(memory, machine);
+                }
+            }
+            Records whole = new Records();
+            whole.add(step.results);
+            assertThat(pieces.lines).isEqualTo(whole.lines);
+        }
+    }
+
+    /** The records of some entries, without what only says where each entry ends. */
+    private static final class Records {
+        final List<String> lines = new ArrayList<>();
+
+        /** Returns whether the entry leaves work. */
+        boolean add(Encoder entry) {
+            Decoder in = new Decoder().wrap(entry);
+            ResultReader results = new ResultReader().wrap(in);
+            LaneRecord kind = null;
+            while (results.hasNext()) {
+                int start = in.offset();
+                kind = results.next();
+                lines.add(
+                        kind == LaneRecord.REQUEST
+                                ? results.request + " " + results.pairSeq
+                                : HexFormat.of().formatHex(in.array(), start, in.offset()));
+            }
+            assertThat(kind).as("a request comes with an event").isNotEqualTo(LaneRecord.REQUEST);
+            return results.leavesWork();
+        }
+    }
+
     @Example
-    void theRandomFlowReachesEveryOutcome() {
+    void theRandomFlowReachesEveryOutcomeAndPhase() {
+        Set<PhaseChange.Kind> changes = EnumSet.noneOf(PhaseChange.Kind.class);
         Set<Outcome> seen = EnumSet.noneOf(Outcome.class);
-        for (Step step : script(new Random(1), 5, 20, new ReferenceShard())) {
+        Random random = new Random(1);
+        for (Step step : Stream.generate(() -> script(random, 5, 20, new ReferenceShard()))
+                .limit(12)
+                .flatMap(List::stream)
+                .toList()) {
             ResultReader results = new ResultReader().wrap(new Decoder().wrap(step.results));
             while (results.hasNext()) {
-                if (results.next() == LaneRecord.DONE) {
+                LaneRecord kind = results.next();
+                if (kind == LaneRecord.DONE) {
                     seen.add(results.outcome);
+                } else if (kind == LaneRecord.PHASE) {
+                    changes.add(results.phase().kind());
                 }
             }
         }
+        assertThat(changes).containsExactly(PhaseChange.Kind.values());
         // The limit of work needs a size that has tests of its own.
         assertThat(seen).containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Outcome.WORK_LIMIT, Outcome.OTHER)));
     }
@@ -93,12 +153,16 @@ class MatchingMachineTest {
     }
 
     private static void check(MatchingMachine machine, Step step) {
+        assertThat(apply(machine, step.stamp, step.slice).toArray()).isEqualTo(step.results.toArray());
+    }
+
+    private static Encoder apply(MatchingMachine machine, long stamp, Encoder slice) {
         Encoder out = new Encoder();
-        machine.apply(0, 0, new Decoder().wrap(step.slice), out);
-        assertThat(out.toArray()).isEqualTo(step.results.toArray());
+        machine.apply(0, stamp, new Decoder().wrap(slice), out);
         assertThat(machine.lastTrades().bytes().toArray())
                 .isEqualTo(
                         new TradeExtract().of(new Decoder().wrap(out)).bytes().toArray());
+        return out;
     }
 
     private static List<Step> script(Random random, int accounts, int priceRange, ReferenceShard reference) {
@@ -108,7 +172,8 @@ class MatchingMachineTest {
             Encoder slice = new Encoder();
             Encoder results = new Encoder();
             SliceWriter writer = new SliceWriter(slice);
-            reference.startEntry(results);
+            long micros = 1000L * (steps.size() + 1);
+            reference.startEntry(results, micros);
             if (steps.isEmpty()) {
                 writer.beginRules(Rulebook.LATEST);
             }
@@ -117,11 +182,16 @@ class MatchingMachineTest {
                 reference.list(pair);
             }
             for (int left = random.nextInt(20); left > 0; left--) {
+                if (random.nextInt(30) == 0) {
+                    Prompt prompt = flow.prompt();
+                    writer.prompt(prompt);
+                    reference.prompt(prompt);
+                }
                 Request request = flow.next();
                 writer.request(request);
                 reference.process(request);
             }
-            steps.add(new Step(slice, results));
+            steps.add(new Step(Stamp.at(micros), slice, results));
         }
         return steps;
     }

@@ -3,9 +3,14 @@ package kestrel.matching;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Prompt;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 
@@ -15,6 +20,9 @@ final class RandomFlow {
     private static final int[] BANDS = {0, 1, 150, 1_000, 10_000, Integer.MAX_VALUE};
 
     private static final int[] COLLARS = {0, 0, 0, 1, 200, 5_000, Protection.MAX_COLLAR_BPS};
+
+    private static final int[] BREAKERS = {0, 0, 1, 100, 500, 3_000, Breaker.MAX_BPS};
+    private static final int[] MILLIS = {1, 3, 20, 60_000};
 
     private final Random random;
     private final int accounts;
@@ -38,10 +46,19 @@ final class RandomFlow {
         return pairs;
     }
 
-    /** One of the pairs, with new fees, band and protection. */
+    /** One of the pairs, with new fees, band and protection, and mostly open. */
     Pair changedPair() {
         Pair old = pick(pairs);
-        return terms(old.id(), old.lotUnits(), old.tickLotUnits());
+        return terms(old.id(), old.lotUnits(), old.tickLotUnits())
+                .withState(
+                        random.nextInt(3) > 0
+                                ? PairState.OPEN
+                                : pick(List.of(PairState.AUCTION, pick(PairState.KNOWN))));
+    }
+
+    Prompt prompt() {
+        long reference = random.nextBoolean() ? 0 : lowestPrice + random.nextInt(priceRange);
+        return new Prompt(pick(pairs).id(), random.nextInt(4) == 0, reference);
     }
 
     Request next() {
@@ -67,7 +84,9 @@ final class RandomFlow {
             order.locked = pair.paid(side, order.price, order.quantity);
             placed.add(order);
         }
-        return order;
+        return random.nextInt(4) == 0
+                ? order.with(RequestOptions.NONE.withSelfTrade(pick(List.of(SelfTrade.values()))))
+                : order;
     }
 
     private Request amendment(boolean cancel) {
@@ -105,9 +124,11 @@ final class RandomFlow {
     }
 
     private Pair terms(int id, long lotUnits, long tickLotUnits) {
+        int bps = pick(BREAKERS);
+        Breaker breaker = bps == 0 ? Breaker.NONE : new Breaker(bps, pick(MILLIS), pick(MILLIS));
         return new Pair(id, "P" + id, 1, 0, lotUnits, tickLotUnits, pick(FEES), pick(FEES), pick(BANDS), 0)
-                .withProtection(
-                        new Protection(pick(COLLARS), random.nextInt(3) == 0 ? 5 * lowestPrice * tickLotUnits : 0, 0));
+                .withProtection(new Protection(
+                        pick(COLLARS), random.nextInt(3) == 0 ? 5 * lowestPrice * tickLotUnits : 0, 0, breaker));
     }
 
     private int pick(int[] values) {

@@ -7,17 +7,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import kestrel.protocol.Action;
+import kestrel.protocol.Breaker;
+import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Phase;
+import kestrel.protocol.PhaseChange;
+import kestrel.protocol.PhaseChange.Kind;
+import kestrel.protocol.Prompt;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
+import kestrel.protocol.market.Indication;
 
 /** The trading rules as plainly as they can be written: one list of orders, sorted whenever it is needed. */
 final class ReferenceShard {
@@ -30,6 +40,7 @@ final class ReferenceShard {
         final Side side;
         final TimeInForce tif;
         final boolean market;
+        final SelfTrade selfTrade;
         long price;
         long total;
         long filled;
@@ -43,6 +54,7 @@ final class ReferenceShard {
             side = request.side;
             tif = request.tif;
             market = request.market;
+            selfTrade = request.options.selfTrade();
             price = request.price;
             total = request.quantity;
             locked = request.locked;
@@ -57,26 +69,62 @@ final class ReferenceShard {
     private final Map<Integer, Long> pairSeqs = new HashMap<>();
     private final Map<Integer, Long> tradeSeqs = new HashMap<>();
     private final Map<Integer, Long> lastPrices = new HashMap<>();
+    private final Map<Integer, Long> references = new HashMap<>();
+    private final Map<Integer, Phase> phases = new HashMap<>();
+    private final Map<Integer, Long> pauseEnds = new HashMap<>();
+    /** The trades that count for a breaker. */
+    private final List<Print> window = new ArrayList<>();
+
+    private record Print(int pair, long micros, long price) {}
+
+    private long nowMicros;
+    private boolean tripped;
+
     /** Oldest first. */
     private final List<Order> resting = new ArrayList<>();
 
     private final ResultWriter out = new ResultWriter();
 
-    void startEntry(Encoder entry) {
+    void startEntry(Encoder entry, long micros) {
+        nowMicros = micros;
+        window.removeIf(print -> nowMicros - print.micros >= breaker(print.pair).windowMicros());
         out.wrap(entry);
     }
 
     void list(Pair pair) {
         pairs.put(pair.id(), pair);
+        window.removeIf(print -> !breaker(print.pair).isOn());
+    }
+
+    void prompt(Prompt prompt) {
+        followState(prompt.pair(), prompt.endsPause());
+        if (prompt.referenceTicks() != 0) {
+            references.put(prompt.pair(), prompt.referenceTicks());
+            report(prompt.pair(), Kind.REFERENCE, prompt.referenceTicks(), 0, 0);
+        }
+        out.answerPrompt();
     }
 
     List<OpenOrder> openOrders() {
-        return resting.stream()
+        return describe(resting);
+    }
+
+    private static List<OpenOrder> describe(List<Order> orders) {
+        return orders.stream()
                 .map(o -> new OpenOrder(o.account, o.id, o.pair, o.side, o.price, o.total, o.open()))
                 .toList();
     }
 
     void process(Request request) {
+        followState(request.pair, false);
+        tripped = false;
+        answer(request);
+        if (tripped) {
+            report(request.pair, Kind.BREAKER, 0, 0, pauseEnds.getOrDefault(request.pair, 0L));
+        }
+    }
+
+    private void answer(Request request) {
         out.request(request, pairSeqs.merge(request.pair, 1L, Long::sum));
         if (request.action == Action.NEW) {
             arrive(new Order(request), Subject.REQUEST);
@@ -102,6 +150,7 @@ final class ReferenceShard {
         }
         if (open > 0
                 && order.tif == TimeInForce.POST_ONLY
+                && !collects(order.pair)
                 && !makers(order, request.price).isEmpty()) {
             return Outcome.WOULD_CROSS;
         }
@@ -123,12 +172,26 @@ final class ReferenceShard {
     }
 
     private void arrive(Order order, Subject subject) {
+        if (collects(order.pair)) {
+            join(order, subject, Outcome.AUCTION);
+            return;
+        }
         List<Order> makers = order.market ? makersInBand(order) : makers(order, order.price);
         long last = lastPrices.getOrDefault(order.pair, 0L);
-        long reachable = makers.stream()
-                .takeWhile(maker -> maker.account != order.account && !isOutsideCollar(order, maker.price, last))
-                .mapToLong(Order::open)
-                .sum();
+        long reachable = 0;
+        List<Long> prices = pricesInWindow(order.pair);
+        for (Order maker : makers) {
+            if (maker.account == order.account && order.selfTrade == SelfTrade.CANCEL_MAKER) {
+                continue;
+            }
+            if (maker.account == order.account
+                    || isOutsideCollar(order, maker.price, last)
+                    || trips(order.pair, maker.price, prices)) {
+                break;
+            }
+            reachable += maker.open();
+            prices.add(maker.price);
+        }
         if (order.tif == TimeInForce.POST_ONLY && !makers.isEmpty()) {
             end(order, subject, Outcome.WOULD_CROSS);
             return;
@@ -148,17 +211,28 @@ final class ReferenceShard {
                 end(order, subject, Outcome.PRICE_COLLAR);
                 return;
             }
-            if (lots > 0 && maker.account == order.account) {
-                end(order, subject, Outcome.SELF_TRADE);
+            if (lots == 0) {
+                break;
+            } else if (maker.account == order.account) {
+                if (!meetOwn(order, subject, maker)) {
+                    return;
+                }
+            } else if (trips(order.pair, maker.price, pricesInWindow(order.pair))) {
+                tripped = true;
+                phases.put(order.pair, Phase.BREAKER);
+                pauseEnds.put(order.pair, nowMicros + breaker(order.pair).pauseMicros());
+                join(order, subject, Outcome.BREAKER);
                 return;
-            }
-            if (lots > 0) {
-                trade(order, maker, lots);
+            } else {
+                trade(order, maker, lots, maker.price, false);
             }
         }
         if (order.open() == 0) {
             end(order, subject, Outcome.FILLED);
         } else if (order.tif == TimeInForce.IOC) {
+            if (order.market && !opposite(order).isEmpty()) {
+                out.detail(makers.contains(opposite(order).getFirst()) ? Detail.BUDGET : Detail.BAND);
+            }
             end(order, subject, Outcome.EXPIRED);
         } else if (isOutsideCollar(order, order.price, last)) {
             end(order, subject, Outcome.PRICE_COLLAR);
@@ -168,10 +242,99 @@ final class ReferenceShard {
         }
     }
 
-    private void trade(Order taker, Order maker, long lots) {
+    /** Returns whether the order goes on. */
+    private boolean meetOwn(Order order, Subject subject, Order own) {
+        if (order.selfTrade != SelfTrade.CANCEL_TAKER) {
+            resting.remove(own);
+            describeIfTraded(own);
+            out.ownMakerDone(own.id, own.side, own.locked);
+        }
+        if (order.selfTrade != SelfTrade.CANCEL_MAKER) {
+            end(order, subject, Outcome.SELF_TRADE);
+        }
+        return order.selfTrade == SelfTrade.CANCEL_MAKER;
+    }
+
+    private void join(Order order, Subject subject, Outcome ifItCannotRest) {
+        if (!order.tif.canRest()) {
+            end(order, subject, ifItCannotRest);
+            return;
+        }
+        for (Order other : makers(order, order.price)) {
+            if (other.account == order.account && !meetOwn(order, subject, other)) {
+                return;
+            }
+        }
+        resting.add(order);
+        reportResting(order);
+    }
+
+    private void followState(int pair, boolean endsPause) {
+        Phase phase = phases.getOrDefault(pair, Phase.CONTINUOUS);
+        PairState state = terms(pair).state();
+        if (state == PairState.AUCTION) {
+            if (phases.put(pair, Phase.AUCTION) != Phase.AUCTION) {
+                report(pair, Kind.AUCTION, 0, 0, 0);
+            }
+        } else if (state == PairState.HALTED || state == PairState.CANCEL_ONLY) {
+            if (phase == Phase.AUCTION || phase == Phase.BREAKER) {
+                phases.put(pair, Phase.SUSPENDED);
+                report(pair, Kind.SUSPENDED, 0, 0, 0);
+            }
+        } else if (phase == Phase.BREAKER
+                ? endsPause || nowMicros >= pauseEnds.getOrDefault(pair, 0L)
+                : collects(pair)) {
+            phases.put(pair, Phase.CONTINUOUS);
+            uncross(pair);
+        }
+    }
+
+    private void uncross(int pair) {
+        List<Order> bids = side(pair, Side.BUY);
+        List<Order> asks = side(pair, Side.SELL);
+        Indication terms = PlainAuction.indicate(describe(bids), describe(asks), references.getOrDefault(pair, 0L));
+        report(pair, Kind.UNCROSS, terms.price(), terms.volume(), 0);
+        window.removeIf(print -> print.pair == pair);
+        for (long left = terms.volume(); left > 0; ) {
+            Order bid = side(pair, Side.BUY).getFirst();
+            Order ask = side(pair, Side.SELL).getFirst();
+            boolean bidIsEarlier = resting.indexOf(bid) < resting.indexOf(ask);
+            long lots = Math.min(left, Math.min(bid.open(), ask.open()));
+            trade(bidIsEarlier ? ask : bid, bidIsEarlier ? bid : ask, lots, terms.price(), true);
+            left -= lots;
+        }
+    }
+
+    private void report(int pair, Kind kind, long price, long volume, long endsAt) {
+        out.phase(new PhaseChange(pair, pairSeqs.merge(pair, 1L, Long::sum), kind, price, volume, endsAt));
+    }
+
+    private boolean collects(int pair) {
+        return phases.getOrDefault(pair, Phase.CONTINUOUS) != Phase.CONTINUOUS;
+    }
+
+    private List<Long> pricesInWindow(int pair) {
+        return window.stream()
+                .filter(print -> print.pair == pair
+                        && nowMicros - print.micros < breaker(pair).windowMicros())
+                .map(Print::price)
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private boolean trips(int pair, long price, List<Long> inWindow) {
+        List<Long> others = inWindow.isEmpty() ? List.of(references.getOrDefault(pair, price)) : inWindow;
+        long bps = breaker(pair).bps();
+        return bps != 0 && others.stream().anyMatch(other -> Math.abs(price - other) * 10_000 > other * bps);
+    }
+
+    private Breaker breaker(int pair) {
+        return terms(pair).protection().breaker();
+    }
+
+    private void trade(Order taker, Order maker, long lots, long price, boolean inUncross) {
         Pair pair = terms(taker);
         long base = lots * pair.lotUnits();
-        long quote = lots * maker.price * pair.tickLotUnits();
+        long quote = lots * price * pair.tickLotUnits();
         boolean buys = taker.side == Side.BUY;
         Trade trade = new Trade();
         trade.tradeSeq = tradeSeqs.merge(pair.id(), 1L, Long::sum);
@@ -179,22 +342,48 @@ final class ReferenceShard {
         trade.makerOrder = maker.id;
         trade.makerTotal = maker.total;
         trade.makerPostOnly = maker.tif == TimeInForce.POST_ONLY;
-        trade.price = maker.price;
+        trade.price = price;
         trade.quantity = lots;
         trade.makerFee = fee(buys ? quote : base, pair.makerFeeBps());
-        trade.takerFee = fee(buys ? base : quote, pair.takerFeeBps());
-        trade.takerReleased = buys && !taker.market ? (taker.price - maker.price) * lots * pair.tickLotUnits() : 0;
+        trade.takerFee = fee(buys ? base : quote, inUncross ? pair.makerFeeBps() : pair.takerFeeBps());
+        trade.takerReleased = buys && !taker.market ? (taker.price - price) * lots * pair.tickLotUnits() : 0;
+        trade.makerReleased = buys ? 0 : (maker.price - price) * lots * pair.tickLotUnits();
+        trade.makerLimit = maker.price;
+        trade.inUncross = inUncross;
+        trade.uncrossMicros = nowMicros;
         for (Order order : List.of(maker, taker)) {
             order.filled += lots;
-            order.value += lots * maker.price;
+            order.value += lots * price;
         }
         trade.totals.set(maker.filled, maker.value, taker.filled, taker.value);
-        out.trade(trade);
-        lastPrices.put(pair.id(), maker.price);
+        if (inUncross) {
+            out.cross(
+                    new Request()
+                            .limit(
+                                    taker.account,
+                                    taker.id,
+                                    taker.pair,
+                                    taker.side,
+                                    taker.tif,
+                                    taker.price,
+                                    taker.total),
+                    pairSeqs.getOrDefault(pair.id(), 0L),
+                    trade);
+        } else {
+            out.trade(trade);
+        }
+        lastPrices.put(pair.id(), price);
+        references.put(pair.id(), price);
+        if (breaker(pair.id()).isOn()) {
+            window.add(new Print(pair.id(), nowMicros, price));
+        }
         taker.locked -= (buys ? quote : base) + trade.takerReleased;
-        maker.locked -= buys ? base : quote;
+        maker.locked -= (buys ? base : quote) + trade.makerReleased;
         if (maker.open() == 0) {
             end(maker, Subject.MAKER, Outcome.FILLED);
+        }
+        if (inUncross && taker.open() == 0) {
+            end(taker, Subject.REQUEST, Outcome.FILLED);
         }
     }
 
@@ -214,11 +403,15 @@ final class ReferenceShard {
         return Math.min(received, Math.ceilDiv(received * bps, 10_000));
     }
 
-    /** All opposite orders, by price and then time. */
     private List<Order> opposite(Order taker) {
+        return side(taker.pair, taker.side.opposite());
+    }
+
+    /** By price and then time. */
+    private List<Order> side(int pair, Side side) {
         return resting.stream()
-                .filter(o -> o.pair == taker.pair && o.side != taker.side)
-                .sorted(Comparator.comparingLong(o -> taker.side == Side.BUY ? o.price : -o.price))
+                .filter(o -> o.pair == pair && o.side == side)
+                .sorted(Comparator.comparingLong(o -> side == Side.SELL ? o.price : -o.price))
                 .toList();
     }
 
@@ -262,6 +455,10 @@ final class ReferenceShard {
     }
 
     private Pair terms(Order order) {
-        return Objects.requireNonNull(pairs.get(order.pair));
+        return terms(order.pair);
+    }
+
+    private Pair terms(int pair) {
+        return Objects.requireNonNull(pairs.get(pair));
     }
 }

@@ -115,7 +115,8 @@ class TradingRulesTest {
         desk.limit(ANN, BUY, 1, 94);
 
         assertThat(desk.market(BOB, SELL, 3, 3))
-                .containsExactly("1@105 with #1", "#1 filled", "1@95 with #2", "#2 filled", "#4 expired frees 1");
+                .containsExactly(
+                        "1@105 with #1", "#1 filled", "1@95 with #2", "#2 filled", "#4 expired by band frees 1");
     }
 
     @Test
@@ -127,7 +128,7 @@ class TradingRulesTest {
     void aMarketBuyStopsAtTheLastWholeLotThatItsLockPaysFor() {
         desk.limit(ANN, SELL, 9, 100);
 
-        assertThat(desk.market(BOB, BUY, 5, 399)).containsExactly("3@100 with #1", "#2 expired frees 99");
+        assertThat(desk.market(BOB, BUY, 5, 399)).containsExactly("3@100 with #1", "#2 expired by budget frees 99");
         assertThat(desk.market(BOB, BUY, 2, 1000)).containsExactly("2@100 with #1", "#3 filled frees 800");
     }
 
@@ -135,7 +136,7 @@ class TradingRulesTest {
     void aMarketBuyReachesItsOwnOrderOnlyIfItCouldPayForIt() {
         desk.limit(ANN, SELL, 9, 100);
 
-        assertThat(desk.market(ANN, BUY, 5, 99)).containsExactly("#2 expired frees 99");
+        assertThat(desk.market(ANN, BUY, 5, 99)).containsExactly("#2 expired by budget frees 99");
         assertThat(desk.market(ANN, BUY, 5, 100)).containsExactly("#3 self_trade frees 100");
     }
 

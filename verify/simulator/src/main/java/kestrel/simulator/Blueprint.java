@@ -18,6 +18,7 @@ import kestrel.pipeline.stream.Upstreams;
 import kestrel.platform.Address;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -70,6 +71,22 @@ record Blueprint(ClusterSpec spec, Venue venue) {
                         Dice.pick(random, List.of(0, 50, 200, 400)),
                         Dice.pick(random, List.of(0L, pair.cost(RequestMix.MIDDLE_TICKS, 2))),
                         Dice.pick(random, List.of(0L, RequestMix.MOST_LOTS - 1)))));
+            }
+        }
+        return new Blueprint(spec, venue.withListing(listing));
+    }
+
+    /** Gives most pairs a breaker that is narrower than the traffic's prices. It draws from a stream of its own. */
+    Blueprint withBreakers() {
+        RandomGenerator random = new SplittableRandom(Long.reverse(spec.id()));
+        Listing listing = listing();
+        for (Pair pair : listing().pairs()) {
+            if (random.nextInt(4) > 0) {
+                listing = listing.with(pair.withProtection(pair.protection()
+                        .with(new Breaker(
+                                Dice.pick(random, List.of(100, 300, 600)),
+                                Dice.pick(random, List.of(1, 50, 60_000)),
+                                Dice.pick(random, List.of(1, 40, 400))))));
             }
         }
         return new Blueprint(spec, venue.withListing(listing));

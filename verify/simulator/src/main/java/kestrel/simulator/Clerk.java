@@ -30,14 +30,17 @@ import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.WithReference;
 import kestrel.simworld.World;
 
 /**
- * Halts pairs, freezes accounts, reverses trades, lists, and issues and revokes keys, while the storm goes on. The
+ * Halts pairs, holds auctions, freezes accounts, reverses trades, lists, and issues and revokes keys, while the storm goes on. The
  * checker knows one set of terms for each pair, so fees change only on pairs that nobody trades.
  */
 final class Clerk {
     private static final int RECENT_TRADES = 20;
+    private static final List<PairState> STATES =
+            List.of(PairState.OPEN, PairState.POST_ONLY, PairState.CANCEL_ONLY, PairState.HALTED);
 
     private final World world;
     private final Scenario scenario;
@@ -45,6 +48,7 @@ final class Clerk {
     private final Treasurer treasurer;
     private final Evidence evidence;
     private final RandomGenerator random;
+    private final boolean holdsAuctions;
     /** What it was told took effect, in order. It does one thing at a time. */
     private final List<Operation> done = new ArrayList<>();
 
@@ -53,7 +57,15 @@ final class Clerk {
     private boolean over;
 
     /** It draws from a stream of its own, so that a seed has the same shape and storm with and without it. */
-    Clerk(long seed, World world, Scenario scenario, Cluster cluster, Treasurer treasurer, Evidence evidence) {
+    Clerk(
+            long seed,
+            World world,
+            Scenario scenario,
+            Cluster cluster,
+            Treasurer treasurer,
+            Evidence evidence,
+            boolean holdsAuctions) {
+        this.holdsAuctions = holdsAuctions;
         this.world = world;
         this.scenario = scenario;
         this.cluster = cluster;
@@ -62,9 +74,9 @@ final class Clerk {
         random = new SplittableRandom(Long.rotateLeft(seed, Integer.SIZE));
     }
 
-    /** It works in half of the runs that ask for it. */
+    /** It works in half of the runs that ask for it, and in all that have auctions. */
     void start() {
-        if (random.nextBoolean()) {
+        if (random.nextBoolean() || holdsAuctions) {
             rest();
         }
     }
@@ -106,11 +118,13 @@ final class Clerk {
         int pair = random.nextInt(scenario.pairs());
         long account = 1 + random.nextLong(scenario.accounts());
         String name = "N" + ++named;
+        if (holdsAuctions && random.nextBoolean()) {
+            holdAuction(pair);
+            return;
+        }
         switch (random.nextInt(6)) {
             case 0 ->
-                forAWhile(
-                        new SetPairState(pair, Dice.pick(random, PairState.KNOWN)),
-                        new SetPairState(pair, PairState.OPEN));
+                forAWhile(new SetPairState(pair, Dice.pick(random, STATES)), new SetPairState(pair, PairState.OPEN));
             case 1 -> {
                 // To the checker, a freeze is a timer that may cancel the account's orders.
                 evidence.timerStarted(account);
@@ -126,6 +140,15 @@ final class Clerk {
 
     private void forAWhile(Operation begin, Operation end) {
         require(begin, _ -> later(() -> require(end, _ -> rest())));
+    }
+
+    /** On the way it may halt the pair, or let it fill up with post-only orders. */
+    private void holdAuction(int pair) {
+        Operation open = new SetPairState(pair, PairState.OPEN);
+        Operation end =
+                random.nextBoolean() ? open : new WithReference(open, RequestMix.MIDDLE_TICKS + random.nextInt(-6, 7));
+        Operation detour = new SetPairState(pair, Dice.pick(random, PairState.KNOWN));
+        require(new SetPairState(pair, PairState.AUCTION), _ -> later(() -> forAWhile(detour, end)));
     }
 
     private void list(String name) {
@@ -184,7 +207,7 @@ final class Clerk {
                 .ask(client -> client.operate(id, operation))
                 .whenComplete((venue, failure) -> world.after(0, () -> {
                     if (failure == null) {
-                        done.add(operation.withoutSecrets());
+                        done.add(operation instanceof WithReference both ? both.change() : operation.withoutSecrets());
                         then.accept(Optional.of(venue));
                     } else if (Treasurer.timedOut(failure)) {
                         send(id, operation, then);

@@ -9,17 +9,22 @@ import kestrel.protocol.Allowance;
  *
  * @param used false leaves plain orders, cancels and replaces, each with a fresh id
  * @param allowance of the traders' key
+ * @param auctions whether pairs have breakers that the traffic trips, and an operator holds auctions
  */
-record Controls(boolean used, Allowance allowance, SplittableRandom random) {
+record Controls(boolean used, Allowance allowance, SplittableRandom random, boolean auctions) {
     static Controls draw(long seed) {
         SplittableRandom random = new SplittableRandom(Long.reverse(seed));
         boolean used = random.nextInt(4) > 0;
         int rate = used && random.nextInt(4) == 0 ? random.nextInt(30, 200) : 0;
         int openOrders = used && random.nextInt(4) == 0 ? random.nextInt(2, 12) : 0;
-        return new Controls(used, new Allowance(rate, openOrders), random);
+        return new Controls(used, new Allowance(rate, openOrders), random, false);
     }
 
     static Controls none() {
-        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0));
+        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0), false);
+    }
+
+    Controls withAuctions() {
+        return new Controls(true, allowance, random, true);
     }
 }

@@ -15,7 +15,6 @@ import java.util.function.BiPredicate;
 import kestrel.client.Markets;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.ReverseTrade;
 
@@ -95,7 +94,7 @@ final class FixBooks {
                         markets.quantityText(trade.pair, trade.quantity),
                         markets.quantityText(trade.pair, state.filled()),
                         markets.quantityText(trade.pair, state.total() - state.filled()),
-                        FixEngine.TIME.format(Instant.EPOCH.plus(Stamp.micros(stamp), ChronoUnit.MICROS)));
+                        FixEngine.TIME.format(Instant.EPOCH.plus(trade.timeMicros(stamp), ChronoUnit.MICROS)));
                 Fill told = fillsOf(settled).poll();
                 if (!settled.equals(told) || rejected.contains(settled.order)) {
                     throw new Failure(name + " was told " + told + " for " + settled + ", or that it was rejected");

@@ -165,6 +165,8 @@ final class Hindsight {
             if (kind == LaneRecord.TRADE) {
                 fill(request.account, request.order(), false);
                 fill(result.trade.makerAccount, result.trade.makerOrder, true);
+            } else if (kind == LaneRecord.PHASE || kind == LaneRecord.PROMPT) {
+                continue;
             } else if (kind != LaneRecord.REQUEST) {
                 restOrEnd(kind);
             } else if (accounts.contains(request.account) && request.action != Action.REMOVE) {
@@ -195,6 +197,7 @@ final class Hindsight {
         fill.quantity = result.trade.quantity;
         fill.tradeSeq = result.trade.tradeSeq;
         fill.maker = maker;
+        fill.inUncross = result.trade.inUncross;
         fill.fee = maker ? result.trade.makerFee : result.trade.takerFee;
         judgeIfOwn(fill);
     }

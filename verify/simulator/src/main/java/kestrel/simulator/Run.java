@@ -98,7 +98,8 @@ public final class Run {
         }
         Blueprint spread = Blueprint.draw(scenario, controls.allowance(), random);
         Blueprint plain = plot.oneHost() ? spread.onOneHost() : spread;
-        Blueprint blueprint = controls.used() ? plain.withProtection() : plain;
+        Blueprint guarded = controls.used() ? plain.withProtection() : plain;
+        Blueprint blueprint = controls.auctions() ? guarded.withBreakers() : guarded;
         spec = blueprint.spec();
         cluster = new Cluster(world, blueprint, plot.ownArchives());
         redundancy = new Redundancy(cluster);
@@ -114,8 +115,12 @@ public final class Run {
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         ward = new Ward(seed, world, scenario, cluster, evidence);
         operator = new Operator(seed, world, scenario, cluster, treasurer);
-        clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence);
+        clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls.auctions());
         usesControls = controls.used();
+        if (controls.auctions()) {
+            // The checker has no rules for auctions, so fills and money are held against the ledger alone.
+            evidence.missedReports();
+        }
     }
 
     /** With zero machines, the seed picks a small number. */
@@ -126,6 +131,12 @@ public final class Run {
     /** What the command runs for a seed. */
     public static Result forSeed(long seed, int machines, boolean withFix, @Nullable Trace trace) {
         Run run = new Run(seed, machines, Controls.draw(seed), Plot.draw(seed, machines), trace);
+        return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
+    }
+
+    /** The same, with breakers and auctions. */
+    public static Result withAuctions(long seed, int machines, boolean withFix, @Nullable Trace trace) {
+        Run run = new Run(seed, machines, Controls.draw(seed).withAuctions(), Plot.draw(seed, machines), trace);
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 

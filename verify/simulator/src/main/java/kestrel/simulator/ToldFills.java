@@ -10,7 +10,6 @@ import java.util.Set;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Side;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.ReverseTrade;
@@ -90,7 +89,7 @@ final class ToldFills {
                         trade.price,
                         trade.quantity,
                         trade.fee(side),
-                        Stamp.micros(stamp));
+                        trade.timeMicros(stamp));
                 Fill heard = of(trade.account(side), trade.pair).poll();
                 if (!settled.equals(heard)) {
                     throw new Failure("account " + trade.account(side) + " was told " + heard + " for " + settled);

@@ -39,6 +39,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.market.AuctionNews;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
@@ -349,6 +350,7 @@ class MarketDataTest {
         void readWaiting() {
             for (Item item; (item = feed.poll()) != null; ) {
                 switch (item) {
+                    case AuctionNews news -> throw new AssertionError("no auction is held here: " + news);
                     case Depth depth -> {
                         depths++;
                         book.values().forEach(Map::clear);

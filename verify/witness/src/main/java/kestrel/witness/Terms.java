@@ -64,6 +64,7 @@ public final class Terms {
             case SHORT_LOCK -> Outcome.SHORT_LOCK;
             case PRICE_COLLAR -> Outcome.PRICE_COLLAR;
             case BELOW_MIN_VALUE -> Outcome.BELOW_MIN_VALUE;
+            case BREAKER, AUCTION -> throw new IllegalArgumentException("the checker has no rule for " + outcome);
             case OTHER -> throw new IllegalArgumentException("an outcome of a later release");
         };
     }

@@ -6,6 +6,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PhaseChange;
 import org.jspecify.annotations.Nullable;
 
 /** What the transfer lane holds for clients. */
@@ -49,6 +50,7 @@ public sealed interface LaneEvent permits Notice, ReversedFill {
                 new Notice.PairChanged(in.varint(), in.code(Notice.Change.values()), Pair.read(in));
             case Notice.Transferred.TYPE ->
                 new Notice.Transferred(in.varint(), in.varint(), in.count(), in.signed(), in.text());
+            case Notice.PhaseChanged.TYPE -> new Notice.PhaseChanged(in.varint(), PhaseChange.read(in));
             case ReversedFill.TYPE -> ReversedFill.read(in);
             default -> null;
         };

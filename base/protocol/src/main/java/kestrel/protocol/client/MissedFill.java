@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param total the order's whole quantity in lots when it traded
  * @param filled how much of it had filled, this fill included, or zero for a trade of a release before 0.6.0
  * @param filledValue see {@link OrderState#filledValue}
+ * @param uncrossMicros the time of a trade of an uncross, and zero for any other
  */
 public record MissedFill(
         long account,
@@ -29,7 +30,8 @@ public record MissedFill(
         long limit,
         long total,
         long filled,
-        long filledValue) {
+        long filledValue,
+        long uncrossMicros) {
     private static final Side[] SIDES = Side.values();
 
     public static MissedFill of(LedgerTrade trade, Side side) {
@@ -49,7 +51,8 @@ public record MissedFill(
                 order.price(),
                 order.total(),
                 order.filled(),
-                order.filledValue());
+                order.filledValue(),
+                trade.uncrossMicros);
     }
 
     /** As the fill left it, without its label. Null if the ledger does not have its totals. */
@@ -67,7 +70,8 @@ public record MissedFill(
                 .varint(limit)
                 .varint(total)
                 .varint(filled)
-                .varint(filledValue);
+                .varint(filledValue)
+                .varint(uncrossMicros);
     }
 
     static MissedFill read(Decoder in) {
@@ -79,6 +83,7 @@ public record MissedFill(
                 in.varint(),
                 in.code(SIDES),
                 in.flag(),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),

@@ -3,6 +3,7 @@ package kestrel.protocol.client;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.operate.ListingRules;
 
@@ -34,6 +35,24 @@ public sealed interface Notice extends LaneEvent {
         @Override
         public void write(Encoder out) {
             pair.write(out.u8(TYPE).varint(timeMicros).code(change));
+        }
+    }
+
+    /**
+     * A pair's book has begun or ended an auction. It comes from the pair's shard, in its place among the reports, and is
+     * left out in a gap.
+     */
+    record PhaseChanged(long timeMicros, PhaseChange change) implements Notice {
+        static final int TYPE = 3;
+
+        @Override
+        public long account() {
+            return EVERYONE;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            change.write(out.u8(TYPE).varint(timeMicros));
         }
     }
 

@@ -1,13 +1,17 @@
 package kestrel.protocol.client;
 
+import java.util.Objects;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Detail;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderStates;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link ReportWriter} wrote. Each field keeps its value until a record sets it again. */
 public final class ReportReader {
@@ -34,6 +38,15 @@ public final class ReportReader {
     public long makerTotal;
     public Subject subject = Subject.REQUEST;
     public Outcome outcome = Outcome.FILLED;
+
+    /** Of the last maker's fill, which in an uncross may be the taker's. The time holds only there. */
+    public boolean inUncross;
+
+    public boolean madeTrade;
+    public long uncrossMicros;
+
+    private @Nullable Detail detail;
+    private Notice.@Nullable PhaseChanged phase;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
 
@@ -71,8 +84,11 @@ public final class ReportReader {
                 makerAccount = in.varint();
                 makerOrder = in.varint();
                 makerTotal = in.varint();
+                inUncross = (firstByte & ReportRecord.IN_UNCROSS) != 0;
+                madeTrade = !inUncross || in.flag();
+                uncrossMicros = inUncross ? in.varint() : 0;
             }
-            case LATER -> in.skip(in.count());
+            case LATER, PHASE -> kind = readLater(in.blob(Decoder.lenient()));
             case RESTING -> quantity = in.varint();
             case DONE -> {
                 subject = SUBJECTS[firstByte >> ReportRecord.SUBJECT_SHIFT];
@@ -84,6 +100,32 @@ public final class ReportReader {
             }
         }
         return kind;
+    }
+
+    public Notice.PhaseChanged phase() {
+        return Objects.requireNonNull(phase);
+    }
+
+    /** The one that came before the {@code done} just read, if any. */
+    public @Nullable Detail takeDetail() {
+        Detail taken = detail;
+        if (taken != null) {
+            detail = null;
+        }
+        return taken;
+    }
+
+    private ReportRecord readLater(Decoder blob) {
+        int kind = blob.hasRemaining() ? blob.u8() : -1;
+        if (kind == Notice.PhaseChanged.TYPE) {
+            phase = new Notice.PhaseChanged(blob.varint(), PhaseChange.read(blob));
+            return ReportRecord.PHASE;
+        }
+        if (kind == ReportRecord.DETAIL_KIND) {
+            int code = blob.u8();
+            detail = code < Detail.values().length ? Detail.values()[code] : null;
+        }
+        return ReportRecord.LATER;
     }
 
     private void readFill(Decoder in) {

@@ -16,14 +16,22 @@ public enum ReportRecord {
     DONE,
     /** As {@link #ACCEPTED}, for a request whose events began in an earlier frame. It is written as that, with a negative number. */
     CONTINUED,
-    /** A zero byte and a blob, which starts with its kind. This release has no such kind, so its clients pass over all. */
-    LATER;
+    /** A zero byte and a blob, which starts with its kind. Clients pass over the kinds that they lack. */
+    LATER,
+    /** One of those kinds: a {@link Notice.PhaseChanged}. */
+    PHASE;
+
+    /** Another of them: the {@link kestrel.protocol.Detail} of the next {@code done}. */
+    static final int DETAIL_KIND = 0;
 
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;
 
     /** On a maker's fill: the order's whole quantity follows. */
     static final int WITH_TOTAL = 1 << 6;
+
+    /** On a maker's fill: it is of an uncross, where it stands for either side. Whether it made the trade follows, and the time. */
+    static final int IN_UNCROSS = 1 << 7;
 
     static final int SELL = 1 << 5;
     static final int SUBJECT_SHIFT = 6;

@@ -3,6 +3,7 @@ package kestrel.protocol.client;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.PlainResult;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
@@ -46,6 +47,9 @@ public final class ReportWriter {
 
     /** The reader's current record, for the account that made the request. */
     public void forRequester(LaneRecord kind, ResultReader result) {
+        if (result.detail != null) {
+            later(new Encoder(2).u8(ReportRecord.DETAIL_KIND).code(result.detail));
+        }
         state(OrderState.OF_REQUESTER, result.states.requester);
         switch (kind) {
             case REQUEST -> {
@@ -74,12 +78,7 @@ public final class ReportWriter {
             done(result);
             return;
         }
-        if (pairSeq != result.pairSeq || pair != result.request.pair) {
-            pair = result.request.pair;
-            highestPair = Math.max(highestPair, pair);
-            pairSeq = result.pairSeq;
-            out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
-        }
+        nameCause(result);
         state(OrderState.OF_MAKER, result.states.maker);
         Trade trade = result.trade;
         TradeTotals totals = trade.totals;
@@ -90,6 +89,50 @@ public final class ReportWriter {
         int firstByte = ReportRecord.MAKER_FILL.firstByte(result.request.side.opposite());
         fill(firstByte | ReportRecord.WITH_TOTAL, trade, trade.makerFee);
         out.varint(trade.makerAccount).varint(trade.makerOrder).varint(trade.makerTotal);
+    }
+
+    /** One side of the reader's current trade, which is of an uncross, and that order's {@code done} if it has filled. */
+    public void forUncross(ResultReader result, boolean maker) {
+        Trade trade = result.trade;
+        Request later = result.request;
+        TradeTotals totals = trade.totals;
+        OrderState tracked = maker ? result.states.maker : result.states.requester;
+        OrderState after = tracked != null
+                ? tracked
+                : maker
+                        ? new OrderState("", trade.makerLimit, trade.makerTotal, totals.makerFilled, totals.makerValue)
+                        : new OrderState("", later.price, later.quantity, totals.takerFilled, totals.takerValue);
+        Side side = maker ? later.side.opposite() : later.side;
+        nameCause(result);
+        state(OrderState.OF_MAKER, after);
+        int firstByte = ReportRecord.MAKER_FILL.firstByte(side) | ReportRecord.WITH_TOTAL | ReportRecord.IN_UNCROSS;
+        fill(firstByte, trade, maker ? trade.makerFee : trade.takerFee);
+        out.varint(maker ? trade.makerAccount : later.account).varint(maker ? trade.makerOrder : later.clientOrderId);
+        out.varint(after.total()).flag(maker).varint(trade.uncrossMicros);
+        if (after.filled() == after.total()) {
+            state(OrderState.OF_MAKER, tracked);
+            done(side, Subject.MAKER, Outcome.FILLED);
+        }
+    }
+
+    public void phase(Notice.PhaseChanged notice) {
+        highestPair = Math.max(highestPair, notice.change().pair());
+        Encoder blob = new Encoder();
+        notice.write(blob);
+        later(blob);
+    }
+
+    private void later(Encoder blob) {
+        out.u8(0).blob(blob);
+    }
+
+    private void nameCause(ResultReader result) {
+        if (pairSeq != result.pairSeq || pair != result.request.pair) {
+            pair = result.request.pair;
+            highestPair = Math.max(highestPair, pair);
+            pairSeq = result.pairSeq;
+            out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
+        }
     }
 
     private void takerFill(ResultReader result) {
@@ -121,10 +164,14 @@ public final class ReportWriter {
     }
 
     private void done(ResultReader result) {
-        out.u8(ReportRecord.DONE.firstByte(result.side) | result.subject.ordinal() << ReportRecord.SUBJECT_SHIFT);
-        out.code(result.outcome);
+        done(result.side, result.subject, result.outcome);
         if (result.subject == Subject.OWN_MAKER) {
             out.varint(result.clientOrderId);
         }
+    }
+
+    private void done(Side side, Subject subject, Outcome outcome) {
+        out.u8(ReportRecord.DONE.firstByte(side) | subject.ordinal() << ReportRecord.SUBJECT_SHIFT)
+                .code(outcome);
     }
 }

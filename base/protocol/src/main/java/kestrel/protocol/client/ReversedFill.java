@@ -15,8 +15,9 @@ import kestrel.protocol.operate.ReverseTrade;
  *
  * @param fill as it was reported, with the trade's time
  * @param order as the trade left it, without its label. All is zero for a trade of a release before 0.6.0
+ * @param bookedMicros the time of the trade's entry, which is later than its own in an uncross. Clients are not sent it
  */
-public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fill, OrderState order)
+public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros)
         implements LaneEvent {
     static final int TYPE = 2;
 
@@ -24,7 +25,7 @@ public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fil
         ReverseTrade.Match match = requireNonNull(reversal.match());
         ReverseTrade.Leg received = side == Side.BUY ? reversal.base() : reversal.quote();
         Fill fill = new Fill(
-                Stamp.micros(match.stamp()),
+                match.timeMicros(),
                 side == Side.BUY ? match.buyOrder() : match.sellOrder(),
                 reversal.pair(),
                 reversal.tradeSeq(),
@@ -36,12 +37,13 @@ public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fil
                 true);
         ReverseTrade.Orders orders = match.orders();
         OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();
-        return new ReversedFill(timeMicros, received.receiver(), match.pairSeq(), fill, order);
+        return new ReversedFill(
+                timeMicros, received.receiver(), match.pairSeq(), fill, order, Stamp.micros(match.stamp()));
     }
 
     static ReversedFill read(Decoder in) {
         return new ReversedFill(
-                in.varint(), in.varint(), in.varint(), Fill.read(in).asReversed(), OrderState.read(in));
+                in.varint(), in.varint(), in.varint(), Fill.read(in).asReversed(), OrderState.read(in), 0);
     }
 
     @Override

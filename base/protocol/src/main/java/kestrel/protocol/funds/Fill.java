@@ -3,7 +3,6 @@ package kestrel.protocol.funds;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Side;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerTrade;
 
 /**
@@ -48,7 +47,7 @@ public record Fill(
 
     public static Fill of(long stamp, LedgerTrade trade, Side side, boolean reversed) {
         return new Fill(
-                Stamp.micros(stamp),
+                trade.timeMicros(stamp),
                 trade.order(side),
                 trade.pair,
                 trade.tradeSeq,

@@ -5,6 +5,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.TransferCodec;
@@ -59,14 +60,14 @@ public final class LedgerReader {
     /** Fills {@link #trade}, {@link #transfer}, {@link #operated} or {@link #pair}, and says which. */
     public LedgerRecord next() {
         int firstByte = in.u8();
-        int totalsFlags = 0;
+        int prefix = 0;
         if ((firstByte & ((1 << LedgerWriter.TOTALS_SHIFT) - 1)) == LedgerWriter.TOTALS) {
-            totalsFlags = firstByte >> LedgerWriter.TOTALS_SHIFT;
+            prefix = firstByte;
             firstByte = in.u8();
         }
         kind = KINDS[firstByte & LedgerWriter.KIND_MASK];
         switch (kind) {
-            case TRADE -> readTrade(firstByte, totalsFlags);
+            case TRADE -> readTrade(firstByte, prefix);
             case TRANSFER -> transfers.read(firstByte, in, transfer);
             case PAIR -> pair = Pair.read(in);
             case OPERATION -> operated = Operated.read(in);
@@ -79,6 +80,11 @@ public final class LedgerReader {
         while (hasNext()) {
             visitor.record(stamp, next(), this);
         }
+    }
+
+    /** Of the record last read, in an entry with this stamp. */
+    public long timeMicros(long stamp) {
+        return kind == LedgerRecord.TRADE ? trade.timeMicros(stamp) : Stamp.micros(stamp);
     }
 
     public Pair pair() {
@@ -108,7 +114,7 @@ public final class LedgerReader {
         }
     }
 
-    private void readTrade(int firstByte, int totalsFlags) {
+    private void readTrade(int firstByte, int prefix) {
         trade.makerPostOnly = (firstByte & LedgerWriter.MAKER_POST_ONLY) != 0;
         trade.takerSide = (firstByte & LedgerWriter.TAKER_SELLS) != 0 ? Side.SELL : Side.BUY;
         trade.takerMarket = (firstByte & LedgerWriter.TAKER_MARKET) != 0;
@@ -130,7 +136,11 @@ public final class LedgerReader {
         trade.quoteUnits = in.varint();
         trade.makerFee = in.varint();
         trade.takerFee = in.varint();
+        int totalsFlags = (prefix & ~LedgerWriter.IN_UNCROSS) >> LedgerWriter.TOTALS_SHIFT;
         trade.totals.read(totalsFlags, trade.price, trade.quantity, in);
+        trade.inUncross = (prefix & LedgerWriter.IN_UNCROSS) != 0;
+        trade.makerLimit = trade.inUncross ? in.varint() : trade.price;
+        trade.uncrossMicros = trade.inUncross ? in.varint() : 0;
     }
 
     private void readRequest() {

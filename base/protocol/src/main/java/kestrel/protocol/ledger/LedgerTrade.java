@@ -5,6 +5,7 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
 import kestrel.protocol.TradeTotals;
@@ -22,7 +23,7 @@ public final class LedgerTrade {
     public long pairSeq;
 
     public long tradeSeq;
-    /** In ticks. It is also the maker's limit. */
+    /** In ticks. */
     public long price;
     /** In lots. */
     public long quantity;
@@ -32,6 +33,8 @@ public final class LedgerTrade {
 
     public long makerAccount;
     public long makerOrder;
+    /** The trade's price, unless that is an uncross's. */
+    public long makerLimit;
     /** The order's whole quantity in lots. */
     public long makerTotal;
 
@@ -51,6 +54,17 @@ public final class LedgerTrade {
     public long takerFee;
 
     public final TradeTotals totals = new TradeTotals();
+
+    /** If so, both orders were resting, the later counts as the taker, and both paid the maker's fee. */
+    public boolean inUncross;
+
+    /** Zero for any other trade. */
+    public long uncrossMicros;
+
+    /** For a trade in an entry with this stamp. The later pieces of an uncross have later stamps, but the time of its start. */
+    public long timeMicros(long stamp) {
+        return inUncross ? uncrossMicros : Stamp.micros(stamp);
+    }
 
     /** Describes a shard's trade, which {@code taker} caused. */
     public LedgerTrade set(Pair terms, Request taker, long takerPairSeq, Trade trade) {
@@ -77,6 +91,9 @@ public final class LedgerTrade {
         takerTotal = taker.quantity;
         takerFee = trade.takerFee;
         totals.set(trade.totals);
+        inUncross = trade.inUncross;
+        makerLimit = inUncross ? trade.makerLimit : price;
+        uncrossMicros = inUncross ? trade.uncrossMicros : 0;
         return this;
     }
 
@@ -92,7 +109,7 @@ public final class LedgerTrade {
     public OrderState stateAfter(Side side) {
         return side == takerSide
                 ? new OrderState("", takerMarket ? 0 : takerLimit, takerTotal, totals.takerFilled, totals.takerValue)
-                : new OrderState("", price, makerTotal, totals.makerFilled, totals.makerValue);
+                : new OrderState("", makerLimit, makerTotal, totals.makerFilled, totals.makerValue);
     }
 
     /** The side that an order took in this trade, or null if it had no part. */

@@ -12,7 +12,7 @@ import kestrel.protocol.operate.Operated;
  *
  * <p>A trade's first byte holds, from the low bit: the kind (2 bits), whether the request is that of the trade before,
  * maker post-only, taker sells, taker is a market order, and the taker's time in force (2). That leaves no room, so a trade with
- * {@link kestrel.protocol.TradeTotals} has their flags in a byte before it.
+ * {@link kestrel.protocol.TradeTotals} has their flags in a byte before it, which also marks a trade of an uncross.
  */
 public final class LedgerWriter {
     static final int KIND_MASK = 3;
@@ -24,6 +24,7 @@ public final class LedgerWriter {
     static final int PROMPT = LedgerRecord.PAIR.ordinal() | 1 << 2;
     static final int TOTALS = LedgerRecord.PAIR.ordinal() | 1 << 3;
     static final int TOTALS_SHIFT = 4;
+    static final int IN_UNCROSS = 1 << 7;
     private static final int NO_PAIR = -1;
 
     private final TransferCodec transfers = new TransferCodec();
@@ -51,11 +52,13 @@ public final class LedgerWriter {
     }
 
     public void trade(LedgerTrade trade) {
-        boolean sameRequest =
-                trade.pair == lastPair && trade.pairSeq == lastPairSeq && trade.tradeSeq == lastTradeSeq + 1;
+        boolean sameRequest = !trade.inUncross
+                && trade.pair == lastPair
+                && trade.pairSeq == lastPairSeq
+                && trade.tradeSeq == lastTradeSeq + 1;
         int totalsFlags = trade.totals.flags(trade.quantity);
-        if (totalsFlags != 0) {
-            start(TOTALS | totalsFlags << TOTALS_SHIFT);
+        if (totalsFlags != 0 || trade.inUncross) {
+            start(TOTALS | totalsFlags << TOTALS_SHIFT | (trade.inUncross ? IN_UNCROSS : 0));
         }
         start(LedgerRecord.TRADE.ordinal()
                 | (sameRequest ? SAME_REQUEST : 0)
@@ -73,6 +76,9 @@ public final class LedgerWriter {
         out.varint(trade.price).varint(trade.quantity).varint(trade.baseUnits).varint(trade.quoteUnits);
         out.varint(trade.makerFee).varint(trade.takerFee);
         trade.totals.write(totalsFlags, out);
+        if (trade.inUncross) {
+            out.varint(trade.makerLimit).varint(trade.uncrossMicros);
+        }
         lastPair = trade.pair;
         lastPairSeq = trade.pairSeq;
         lastTradeSeq = trade.tradeSeq;

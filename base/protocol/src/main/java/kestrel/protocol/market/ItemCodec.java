@@ -18,6 +18,7 @@ public final class ItemCodec {
     private static final int UPDATE = 1;
     private static final int REVERSAL = 2;
     private static final int PAIR_NEWS = 3;
+    private static final int AUCTION_NEWS = 4;
 
     private ItemCodec() {}
 
@@ -26,7 +27,7 @@ public final class ItemCodec {
             case Depth depth -> {
                 out.u8(DEPTH).varint(depth.pair()).varint(depth.seq()).varint(depth.timeMicros());
                 out.list(depth.bids(), ItemCodec::writeLevel).list(depth.asks(), ItemCodec::writeLevel);
-                out.varint(depth.history()).code(depth.state());
+                depth.auction().write(out.varint(depth.history()).code(depth.state()));
             }
             case Update update -> {
                 out.u8(UPDATE).varint(update.pair()).varint(update.previousSeq());
@@ -40,6 +41,12 @@ public final class ItemCodec {
             case Reversal(int pair, long seq, long timeMicros, Print trade) ->
                 writePrint(trade, out.u8(REVERSAL).varint(pair).varint(seq).varint(timeMicros));
             case PairNews news -> news.notice().write(out.u8(PAIR_NEWS).varint(news.seq()));
+            case AuctionNews(int pair, long seq, long timeMicros, PairState state, Auction auction) ->
+                auction.write(out.u8(AUCTION_NEWS)
+                        .varint(pair)
+                        .varint(seq)
+                        .varint(timeMicros)
+                        .code(state));
         }
         return out;
     }
@@ -55,7 +62,8 @@ public final class ItemCodec {
                         in.list(ItemCodec::readLevel),
                         in.list(ItemCodec::readLevel),
                         in.varint(),
-                        in.code(PairState.values()));
+                        in.code(PairState.values()),
+                        Auction.read(in));
             case UPDATE ->
                 new Update(
                         in.count(),
@@ -69,6 +77,9 @@ public final class ItemCodec {
                         readBest(in),
                         in.flag());
             case REVERSAL -> new Reversal(in.count(), in.varint(), in.varint(), readPrint(in));
+            case AUCTION_NEWS ->
+                new AuctionNews(
+                        in.count(), in.varint(), in.varint(), in.openCode(PairState.values()), Auction.read(in));
             case PAIR_NEWS -> new PairNews(in.varint(), readChange(in));
             default -> throw new MalformedException("unknown market data " + type);
         };

@@ -5,6 +5,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Protection;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,20 @@ public record ChangeGuards(
         int pair,
         @Nullable Integer collarBps,
         @Nullable Long minValueUnits,
-        @Nullable Long maxLots) implements Operation {
+        @Nullable Long maxLots,
+        BreakerChange breaker)
+        implements Operation {
+    /** Added to the pair when a change of its breaker comes last. */
+    private static final long WITH_BREAKER = 1L << Integer.SIZE;
+
     static ChangeGuards read(Decoder in) {
+        long pair = in.varint();
         return new ChangeGuards(
-                in.count(),
+                Decoder.toCount(pair & ~WITH_BREAKER),
                 in.flag() ? in.count() : null,
                 in.flag() ? in.varint() : null,
-                in.flag() ? in.varint() : null);
+                in.flag() ? in.varint() : null,
+                (pair & WITH_BREAKER) == 0 ? BreakerChange.NONE : BreakerChange.read(in));
     }
 
     @Override
@@ -31,11 +39,17 @@ public record ChangeGuards(
     }
 
     @Override
+    public Rulebook since() {
+        return breaker.equals(BreakerChange.NONE) ? Operation.super.since() : Rulebook.V0_6;
+    }
+
+    @Override
     public void writeFields(Encoder out) {
-        out.varint(pair);
+        out.varint(pair | WITH_BREAKER);
         write(collarBps, out);
         write(minValueUnits, out);
         write(maxLots, out);
+        breaker.write(out);
     }
 
     @Override
@@ -56,10 +70,11 @@ public record ChangeGuards(
                 new Protection(
                         Objects.requireNonNullElse(collarBps, now.collarBps()),
                         Objects.requireNonNullElse(minValueUnits, now.minValueUnits()),
-                        Objects.requireNonNullElse(maxLots, now.maxLots())));
+                        Objects.requireNonNullElse(maxLots, now.maxLots()),
+                        breaker.applyTo(now.breaker())));
     }
 
-    private static void write(@Nullable Number guard, Encoder out) {
+    static void write(@Nullable Number guard, Encoder out) {
         out.flag(guard != null);
         if (guard != null) {
             out.varint(guard.longValue());

@@ -7,7 +7,9 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 
@@ -20,6 +22,14 @@ public record ListPair(Pair terms) implements Operation {
     @Override
     public Kind kind() {
         return Kind.LIST_PAIR;
+    }
+
+    @Override
+    public Rulebook since() {
+        return terms.state() == PairState.AUCTION
+                        || terms.protection().breaker().isOn()
+                ? Rulebook.V0_6
+                : Operation.super.since();
     }
 
     @Override

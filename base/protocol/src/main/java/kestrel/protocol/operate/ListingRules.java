@@ -3,6 +3,7 @@ package kestrel.protocol.operate;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -67,7 +68,8 @@ public final class ListingRules {
     }
 
     static boolean isHeldBack(Pair pair, Listing listing) {
-        return (pair.state() == PairState.OPEN || pair.state() == PairState.POST_ONLY)
+        return pair.state() != PairState.CANCEL_ONLY
+                && pair.state() != PairState.HALTED
                 && overcharges(pair, listing.assets().get(pair.base()));
     }
 
@@ -84,6 +86,20 @@ public final class ListingRules {
         Declined.unless(
                 protection.minValueUnits() >= 0 && protection.maxLots() >= 0,
                 "a smallest value or largest quantity cannot be negative");
+        checkBreaker(protection.breaker());
+    }
+
+    private static void checkBreaker(Breaker breaker) {
+        Declined.unless(
+                breaker.bps() >= 0 && breaker.bps() <= Breaker.MAX_BPS,
+                "a breaker is from 0 to " + Breaker.MAX_BPS + " basis points");
+        for (int millis : new int[] {breaker.windowMillis(), breaker.pauseMillis()}) {
+            Declined.unless(
+                    breaker.isOn() || millis == 0, "a window or a pause needs a breaker; give its basis points too");
+            Declined.unless(
+                    !breaker.isOn() || (millis >= 1 && millis <= Breaker.MAX_MILLIS),
+                    "a breaker's window and pause are from 1 to " + Breaker.MAX_MILLIS + " ms");
+        }
     }
 
     private static String overcharge(long lotUnits, Asset base, int bps) {

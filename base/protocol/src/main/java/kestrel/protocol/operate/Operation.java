@@ -42,7 +42,9 @@ public interface Operation {
         SET_ISOLATED(SetIsolated::read),
         ROOM_STEP(RoomStep::read),
         CHANGE_GUARDS(ChangeGuards::read),
-        FINALIZE_UPGRADE(FinalizeUpgrade::read);
+        FINALIZE_UPGRADE(FinalizeUpgrade::read),
+        SET_REFERENCE(SetReference::read),
+        WITH_REFERENCE(WithReference::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

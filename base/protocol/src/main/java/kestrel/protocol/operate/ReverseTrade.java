@@ -7,6 +7,7 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.PostingSink;
@@ -94,7 +95,8 @@ public record ReverseTrade(
                         trade.order(Side.SELL),
                         trade.totals.areKnown()
                                 ? new Orders(trade.stateAfter(Side.BUY), trade.stateAfter(Side.SELL))
-                                : null));
+                                : null,
+                        trade.timeMicros(stamp)));
     }
 
     public TradeId trade() {
@@ -114,6 +116,7 @@ public record ReverseTrade(
     /**
      * What each side was told of the trade, so that it can be told the same of the reversal.
      *
+     * @param stamp of the trade's entry
      * @param orders null for a trade of a release before 0.6.0
      */
     public record Match(
@@ -124,40 +127,50 @@ public record ReverseTrade(
             long quantity,
             long buyOrder,
             long sellOrder,
-            @Nullable Orders orders) {
+            @Nullable Orders orders,
+            long timeMicros) {
         /** Added to the taker's side. */
         private static final int ORDERS_FOLLOW = 2;
+
+        /** Also added to it, if the time is not the stamp's, as in a later piece of an uncross. */
+        private static final int TIME_FOLLOWS = 4;
 
         /** Of a trade whose orders are not known. */
         public Match(
                 long stamp, long pairSeq, Side takerSide, long price, long quantity, long buyOrder, long sellOrder) {
-            this(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, null);
+            this(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, null, Stamp.micros(stamp));
         }
 
         private static Match read(Decoder in) {
             long stamp = in.varint();
             long pairSeq = in.varint();
             int flags = in.u8();
-            if (flags > (ORDERS_FOLLOW | Side.SELL.ordinal())) {
+            if (flags > (TIME_FOLLOWS | ORDERS_FOLLOW | Side.SELL.ordinal())) {
                 throw new MalformedException("a reversal's match has unknown flags");
             }
             return new Match(
                     stamp,
                     pairSeq,
-                    Side.values()[flags & ~ORDERS_FOLLOW],
+                    Side.values()[flags & ~(TIME_FOLLOWS | ORDERS_FOLLOW)],
                     in.varint(),
                     in.varint(),
                     in.varint(),
                     in.varint(),
-                    flags < ORDERS_FOLLOW ? null : new Orders(OrderState.read(in), OrderState.read(in)));
+                    (flags & ORDERS_FOLLOW) == 0 ? null : new Orders(OrderState.read(in), OrderState.read(in)),
+                    (flags & TIME_FOLLOWS) == 0 ? Stamp.micros(stamp) : in.varint());
         }
 
         private void write(Encoder out) {
-            out.varint(stamp).varint(pairSeq).u8(takerSide.ordinal() | (orders == null ? 0 : ORDERS_FOLLOW));
+            boolean hasOwnTime = timeMicros != Stamp.micros(stamp);
+            out.varint(stamp).varint(pairSeq);
+            out.u8(takerSide.ordinal() | (orders == null ? 0 : ORDERS_FOLLOW) | (hasOwnTime ? TIME_FOLLOWS : 0));
             out.varint(price).varint(quantity).varint(buyOrder).varint(sellOrder);
             if (orders != null) {
                 orders.buy.write(out);
                 orders.sell.write(out);
+            }
+            if (hasOwnTime) {
+                out.varint(timeMicros);
             }
         }
     }

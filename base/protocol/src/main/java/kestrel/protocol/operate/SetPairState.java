@@ -5,6 +5,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 
@@ -17,6 +18,11 @@ public record SetPairState(int pair, PairState state) implements Operation {
     @Override
     public Kind kind() {
         return Kind.SET_PAIR_STATE;
+    }
+
+    @Override
+    public Rulebook since() {
+        return state == PairState.AUCTION ? Rulebook.V0_6 : Operation.super.since();
     }
 
     @Override

@@ -1,16 +1,26 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Fields;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairField;
 import kestrel.protocol.Protection;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 
 /** Changes a pair's guards for later orders and replaces. Resting orders stay. */
 public record SetProtection(int pair, Protection protection) implements Operation {
+    /** Added to the pair when a block of its fields comes last. */
+    private static final long TAGGED = 1L << Integer.SIZE;
+
     static SetProtection read(Decoder in) {
-        return new SetProtection(in.count(), Protection.read(in));
+        long pair = in.varint();
+        Protection protection = Protection.read(in);
+        Fields fields = (pair & TAGGED) == 0 ? Fields.NONE : PairField.read(in);
+        return new SetProtection(Decoder.toCount(pair & ~TAGGED), protection.with(Breaker.of(fields)));
     }
 
     @Override
@@ -19,8 +29,17 @@ public record SetProtection(int pair, Protection protection) implements Operatio
     }
 
     @Override
+    public Rulebook since() {
+        return protection.breaker().isOn() ? Rulebook.V0_6 : Operation.super.since();
+    }
+
+    @Override
     public void writeFields(Encoder out) {
-        protection.write(out.varint(pair));
+        Fields fields = protection.breaker().addTo(Fields.NONE);
+        protection.write(out.varint(pair | (fields.isEmpty() ? 0 : TAGGED)));
+        if (!fields.isEmpty()) {
+            fields.write(out);
+        }
     }
 
     @Override
@@ -39,6 +58,7 @@ public record SetProtection(int pair, Protection protection) implements Operatio
 
     static String describe(Pair pair, Listing listing) {
         Protection guards = pair.protection();
+        Breaker breaker = guards.breaker();
         return String.join(
                 ", ",
                 guards.collarBps() == 0 ? "no collar" : "collar " + guards.collarBps() + " bps",
@@ -47,6 +67,10 @@ public record SetProtection(int pair, Protection protection) implements Operatio
                         : "smallest value " + listing.minValue(pair).toPlainString(),
                 guards.maxLots() == 0
                         ? "no largest quantity"
-                        : "largest quantity " + listing.maxQuantity(pair).toPlainString());
+                        : "largest quantity " + listing.maxQuantity(pair).toPlainString(),
+                breaker.isOn()
+                        ? "breaker %s bps within %s ms, pausing for %s ms"
+                                .formatted(breaker.bps(), breaker.windowMillis(), breaker.pauseMillis())
+                        : "no breaker");
     }
 }

@@ -26,7 +26,14 @@ class ItemCodecTest {
         Pair pair = new Pair(1, "A-B", 1, 0, 100, 7, 10, 25, 1000, 0);
         return List.of(
                 new Depth(
-                        1, 2, 3, List.of(LEVEL), List.of(new Level(Long.MAX_VALUE, 1, 2), LEVEL), 4, PairState.HALTED),
+                        1,
+                        2,
+                        3,
+                        List.of(LEVEL),
+                        List.of(new Level(Long.MAX_VALUE, 1, 2), LEVEL),
+                        4,
+                        PairState.HALTED,
+                        Auction.NONE),
                 UPDATE,
                 new Reversal(1, 2, 3, TRADE.asReversed()),
                 new PairNews(2, new Notice.PairChanged(3, Notice.Change.FEES, pair)));

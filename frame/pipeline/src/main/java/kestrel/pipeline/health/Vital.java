@@ -40,7 +40,8 @@ public enum Vital {
     ASSET_NET_DEPOSITS("asset", "Deposits minus withdrawals, in units."),
     ASSET_FEES("asset", "Units in the venue's own account."),
 
-    SICK("cause", "Whether the process is passed over, for this cause, while others can serve.");
+    SICK("cause", "Whether the process is passed over, for this cause, while others can serve."),
+    PAIR_PAUSED_UNTIL_SECONDS("pair", "For a pair that its breaker has paused: when that ends, since the Unix epoch.");
 
     private final String label;
     private final String help;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts an entry of a shard's log down to what concerns other funds partitions than the one whose batch caused it: the
- * requests that traded, or touched another account. That is a few in a hundred, and the same for every consumer.
+ * requests that traded, or touched another account, and all that no request caused. That is a few in a hundred, and the same for every consumer.
  */
 public final class Digests {
     /** Consumers that fall behind must still share the work, or they would slow the shard and fall further. */
@@ -68,7 +68,10 @@ public final class Digests {
             }
             int recordAt = entry.offset();
             LaneRecord kind = results.next();
-            if (kind == LaneRecord.REQUEST) {
+            if (results.isUnrequested()) {
+                kept = false;
+                out.raw(entry.array(), recordAt, entry.offset() - recordAt);
+            } else if (kind == LaneRecord.REQUEST) {
                 eventsAt = entry.offset();
                 kept = listing.partitionOf(results.request.account) != origin;
                 if (kept) {

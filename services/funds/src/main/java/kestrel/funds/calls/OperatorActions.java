@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
+import kestrel.funds.Prompts;
 import kestrel.funds.Recorder;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
@@ -31,6 +32,7 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.WithReference;
 import kestrel.state.LeaderContext;
 
 /** Decides operators' actions, even under pressure, since that is when they are needed. A "no" is logged too, so that a late copy cannot succeed. */
@@ -52,6 +54,7 @@ public final class OperatorActions {
     private final Outbox outbox;
     private final Consumer<Venue> configure;
     private final ReversalSteps reversals;
+    private final Prompts prompts;
     /** Every account that is frozen has been so since this version of the venue. */
     private long frozenSince;
 
@@ -61,7 +64,9 @@ public final class OperatorActions {
             Recorder recorder,
             Outbox outbox,
             ReversalSteps reversals,
+            Prompts prompts,
             Consumer<Venue> configure) {
+        this.prompts = prompts;
         this.reversals = reversals;
         this.state = state;
         this.context = context;
@@ -93,9 +98,11 @@ public final class OperatorActions {
                 : "";
         if (version == Decisions.UNDECIDED) {
             try {
-                version = call.operation() instanceof ReverseTrade reversal
-                        ? reversals.reverse(key.id(), call.operationId(), reversal)
-                        : carryOut(key, call.operation(), venue);
+                version = switch (call.operation()) {
+                    case ReverseTrade reversal -> reversals.reverse(key.id(), call.operationId(), reversal);
+                    case WithReference both -> carryOutSteps(key, both, venue);
+                    default -> carryOut(key, call.operation(), venue);
+                };
             } catch (Declined declined) {
                 version = Reply.Decided.DECLINED;
                 why = String.valueOf(declined.getMessage());
@@ -133,12 +140,20 @@ public final class OperatorActions {
         }
     }
 
+    private long carryOutSteps(Key key, WithReference both, Venue venue) {
+        // Either step may be declined, and then neither is made.
+        requireActive(both);
+        requireRoom(both.applyTo(venue), venue, both.change() instanceof ListPair);
+        long version = venue.version();
+        for (Operation step : both.steps(venue.listing())) {
+            version = carryOut(key, step, Objects.requireNonNull(state.venue()));
+        }
+        return version;
+    }
+
     /** Throws {@link Declined}, or leaves the action undecided, before it changes anything. */
     private long carryOut(Key key, Operation operation, Venue venue) {
-        Declined.unless(
-                state.rules.active().includes(operation.since()),
-                "that came with release " + operation.since().release()
-                        + ", which is not active yet; run upgrade finalize first");
+        requireActive(operation);
         Venue next = RetiredKeys.dropOldest(venue, operation.applyTo(venue));
         if (operation instanceof SetFrozen set && !key.isVenues()) {
             requireFirmMay(key, set);
@@ -158,10 +173,7 @@ public final class OperatorActions {
                 || operation instanceof IssueKey
                 || operation instanceof ListAsset
                 || operation instanceof ListPair;
-        int limit = adds ? MAX_VENUE_BYTES * 3 / 4 : MAX_VENUE_BYTES;
-        Declined.unless(
-                bytes(next) <= Math.max(limit, bytes(venue)),
-                "the venue's configuration would pass " + limit + " bytes");
+        requireRoom(next, venue, adds);
 
         List<List<String>> twins = venue.placement().twins();
         if (operation instanceof MoveTwin(int service, String _, String to)
@@ -181,6 +193,7 @@ public final class OperatorActions {
         configure.accept(next);
         recorder.operate(new Operated(
                 key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
+        prompts.onOperated(operation, venue.listing());
         return next.version();
     }
 
@@ -225,6 +238,20 @@ public final class OperatorActions {
         return Stream.of(venue.listing(), venue.ownership())
                 .map(listing -> listing.partitionOf(account))
                 .allMatch(owner -> owner == state.partition || context.hasTaken(owner, frozenSince));
+    }
+
+    private void requireActive(Operation operation) {
+        Declined.unless(
+                state.rules.active().includes(operation.since()),
+                "that came with release " + operation.since().release()
+                        + ", which is not active yet; run upgrade finalize first");
+    }
+
+    private static void requireRoom(Venue next, Venue before, boolean adds) {
+        int limit = adds ? MAX_VENUE_BYTES * 3 / 4 : MAX_VENUE_BYTES;
+        Declined.unless(
+                bytes(next) <= Math.max(limit, bytes(before)),
+                "the venue's configuration would pass " + limit + " bytes");
     }
 
     private static int bytes(Venue venue) {

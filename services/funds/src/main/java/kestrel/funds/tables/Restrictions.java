@@ -20,16 +20,20 @@ import org.jspecify.annotations.Nullable;
 public final class Restrictions {
     private final RetiredKeys retiredKeys;
     private final Clearings clearings;
+    private final PairPhases phases;
+    private long version;
     private final BitSet overcharging = new BitSet();
     private long[] frozen = {};
     private long[] revokedKeyTags = {};
 
-    public Restrictions(RetiredKeys retiredKeys, Clearings clearings) {
+    public Restrictions(RetiredKeys retiredKeys, Clearings clearings, PairPhases phases) {
+        this.phases = phases;
         this.clearings = clearings;
         this.retiredKeys = retiredKeys;
     }
 
     public void set(Venue venue) {
+        version = venue.version();
         Listing listing = venue.listing();
         for (Pair pair : listing.pairs()) {
             overcharging.set(
@@ -53,7 +57,7 @@ public final class Restrictions {
     }
 
     /** Why the request may not go to the pair, or null. */
-    public @Nullable Reason against(Request request, Pair pair) {
+    public @Nullable Reason against(Request request, Pair pair, long nowMicros) {
         if (request.action != Action.NEW && request.action != Action.REPLACE) {
             return null;
         }
@@ -74,8 +78,11 @@ public final class Restrictions {
         if (request.price > 0 && protection.isTooSmall(pair, request.price, request.quantity)) {
             return Reason.BELOW_MIN_VALUE;
         }
-        if (pair.state() == PairState.OPEN) {
-            return null;
+        if (pair.state() == PairState.OPEN || pair.state() == PairState.AUCTION) {
+            boolean mayWait = request.action == Action.REPLACE || request.tif.canRest();
+            return mayWait || (pair.state() == PairState.OPEN && !phases.isSurelyPaused(pair.id(), nowMicros, version))
+                    ? null
+                    : Reason.PAIR_AUCTION;
         }
         if (pair.state() == PairState.POST_ONLY) {
             // A replace keeps its order's time in force, so it could trade.

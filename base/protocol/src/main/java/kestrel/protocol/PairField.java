@@ -1,0 +1,17 @@
+package kestrel.protocol;
+
+/** A pair's tagged fields. Ordinals are stored tags. */
+public enum PairField implements Field {
+    BREAKER_BPS,
+    BREAKER_WINDOW_MILLIS,
+    BREAKER_PAUSE_MILLIS;
+
+    @Override
+    public int tag() {
+        return ordinal();
+    }
+
+    public static Fields read(Decoder in) {
+        return Fields.read(in, "a pair", values().length);
+    }
+}

@@ -1,0 +1,33 @@
+package kestrel.protocol;
+
+/**
+ * Whether a pair's book trades or collects orders. Its shard decides that, from the pair's {@link PairState} and its breaker.
+ * Ordinals are stored codes.
+ */
+public enum Phase {
+    CONTINUOUS,
+    /** It collects until an operator opens the pair. */
+    AUCTION,
+    /** It collects until the breaker's pause is over. */
+    BREAKER,
+    /** The pair was stopped while it collected, so its book may be crossed. */
+    SUSPENDED;
+
+    public boolean collects() {
+        return this != CONTINUOUS;
+    }
+
+    /** The pair's state as users see it. A pause does not change the one that an operator gave it. */
+    public PairState shown(PairState given) {
+        return this == BREAKER && next(given, false) == BREAKER ? PairState.AUCTION : given;
+    }
+
+    /** Where a book in this phase belongs. The way to {@link #CONTINUOUS} from any other is an uncross. */
+    public Phase next(PairState state, boolean pauseIsOver) {
+        return switch (state) {
+            case AUCTION -> AUCTION;
+            case HALTED, CANCEL_ONLY, OTHER -> collects() ? SUSPENDED : CONTINUOUS;
+            case OPEN, POST_ONLY -> this == BREAKER && !pauseIsOver ? BREAKER : CONTINUOUS;
+        };
+    }
+}

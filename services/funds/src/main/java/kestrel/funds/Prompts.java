@@ -1,0 +1,95 @@
+package kestrel.funds;
+
+import java.util.BitSet;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Phase;
+import kestrel.protocol.Prompt;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetReference;
+import kestrel.state.LeaderContext;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Sends a {@link Prompt} whenever a pair's book is not in the phase where it belongs, as when a pause has run out. That follows
+ * from replicated state, so a new leader goes on by itself. A prompt that comes twice does nothing. Only partition 0 sends any.
+ */
+public final class Prompts {
+    private static final long LOOK_NANOS = 1_000_000;
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Recorder recorder;
+
+    /** By pair, the ticket of its last prompt in this term. */
+    private final Long2LongHashMap tickets = new Long2LongHashMap(0);
+
+    /** The pairs that may need one. */
+    private final BitSet watched = new BitSet();
+
+    private long watchedVersion = -1;
+    private long nextLookNanos = Long.MIN_VALUE;
+
+    Prompts(FundsState state, LeaderContext context, Recorder recorder) {
+        this.state = state;
+        this.context = context;
+        this.recorder = recorder;
+    }
+
+    /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross. */
+    public void onOperated(Operation operation, Listing before) {
+        if (operation instanceof SetReference(int pair, long ticks)) {
+            send(new Prompt(pair, false, ticks));
+        }
+        for (Pair pair : state.listing().pairs()) {
+            boolean named = operation instanceof SetPairState set && set.pair() == pair.id();
+            boolean moved = pair.id() >= before.pairs().size()
+                    || before.pairs().get(pair.id()).state() != pair.state();
+            if ((named || moved) && (isInAuction(pair) || !isAnswered(pair))) {
+                send(new Prompt(pair.id(), named, 0));
+            }
+        }
+    }
+
+    void onPhase(int pair, Phase phase, long pauseEndMicros) {
+        recorder.notePhase(pair, phase, pauseEndMicros);
+        watched.set(pair);
+    }
+
+    void work(long nowNanos) {
+        Venue venue = state.venue();
+        if (state.partition != 0 || venue == null || nowNanos < nextLookNanos) {
+            return;
+        }
+        nextLookNanos = nowNanos + LOOK_NANOS;
+        if (venue.version() != watchedVersion) {
+            watchedVersion = venue.version();
+            watched.set(0, venue.listing().pairs().size());
+        }
+        long nowMicros = Math.max(context.micros(), Stamp.micros(context.stampFloor()));
+        for (int id = watched.nextSetBit(0); id >= 0; id = watched.nextSetBit(id + 1)) {
+            Pair pair = state.pair(id);
+            Phase phase = state.phases.of(id);
+            if (phase.next(pair.state(), nowMicros >= state.phases.pauseEndMicros(id)) != phase && isAnswered(pair)) {
+                send(new Prompt(id, false, 0));
+            }
+            watched.set(id, isInAuction(pair));
+        }
+    }
+
+    private boolean isInAuction(Pair pair) {
+        return pair.state() == PairState.AUCTION || state.phases.of(pair.id()).collects();
+    }
+
+    private boolean isAnswered(Pair pair) {
+        return state.lanes.answered(pair.shard()) >= tickets.get(pair.id());
+    }
+
+    private void send(Prompt prompt) {
+        tickets.put(prompt.pair(), recorder.prompt(prompt));
+    }
+}

@@ -1,0 +1,158 @@
+package kestrel.matching;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Breaker;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Side;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/**
+ * Says which prices a pair's breaker allows. Buys are bounded by the lowest trade in the window, and sells by the highest. For
+ * each it keeps a queue of the trades that may yet become that, so the first is the one that counts.
+ */
+final class Breakers {
+    private static final int TIME = 0;
+    /** The earlier and the later trade in the queue. */
+    private static final int NEIGHBOURS = 1;
+
+    private static final Side[] SIDES = Side.values();
+
+    private final PriceLimits limits;
+
+    /** By ladder and price. */
+    private final RecordTable trades;
+
+    /** By ladder, its queue's first and last. */
+    private final LongArray queues;
+
+    private long nowMicros;
+
+    Breakers(Memory memory, PriceLimits limits) {
+        this.limits = limits;
+        trades = memory.newTable(NEIGHBOURS + 1);
+        queues = memory.newArray();
+    }
+
+    void setTime(long micros) {
+        nowMicros = micros;
+    }
+
+    /** Whether the pair may trade at this price now. If so, the trade is counted. */
+    boolean admit(Pair pair, long price) {
+        if (!pair.protection().breaker().isOn()) {
+            return true;
+        }
+        boolean allowed = allows(pair, price);
+        if (allowed) {
+            onTrade(pair, price, nowMicros);
+        }
+        return allowed;
+    }
+
+    /**
+     * The same for a sweep that is only foreseen. Its prices run one way, so of its own trades only the first can bound it.
+     *
+     * @param firstPrice zero if this would be the first
+     */
+    boolean wouldAdmit(Pair pair, long firstPrice, long price) {
+        return !pair.protection().breaker().isOn()
+                || (firstPrice == 0
+                        ? allows(pair, price)
+                        : isNear(pair, firstPrice, price) && isNearWindow(pair, price));
+    }
+
+    void onTrade(Pair pair, long price, long micros) {
+        for (Side side : SIDES) {
+            int ladder = Levels.ladder(pair.id(), side);
+            while (last(ladder) != NONE && PriceLimits.isBeyond(side, trades.keyB(last(ladder)), price)) {
+                remove(ladder, last(ladder));
+            }
+            int last = last(ladder);
+            trades.set(last != NONE && trades.keyB(last) == price ? last : append(ladder, price), TIME, micros);
+        }
+    }
+
+    /** Goes before a pair gets new terms. A longer window must not depend on when the last one was looked at. */
+    void onChanging(Pair before, Breaker next) {
+        long windowStart = nowMicros - before.protection().breaker().windowMicros();
+        forget(before, next.isOn() ? windowStart : Long.MAX_VALUE);
+    }
+
+    void clear(Pair pair) {
+        forget(pair, Long.MAX_VALUE);
+    }
+
+    private boolean allows(Pair pair, long price) {
+        forget(pair, nowMicros - pair.protection().breaker().windowMicros());
+        if (first(Levels.ladder(pair.id(), Side.BUY)) != NONE) {
+            return isNearWindow(pair, price);
+        }
+        long reference = limits.reference(pair.id());
+        return reference == 0 || isNear(pair, reference, price);
+    }
+
+    private boolean isNearWindow(Pair pair, long price) {
+        for (Side side : SIDES) {
+            int extreme = first(Levels.ladder(pair.id(), side));
+            if (extreme != NONE && isTooFar(pair, side, trades.keyB(extreme), price)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isNear(Pair pair, long from, long price) {
+        return !isTooFar(pair, price > from ? Side.BUY : Side.SELL, from, price);
+    }
+
+    private static boolean isTooFar(Pair pair, Side direction, long from, long price) {
+        long furthest = PriceLimits.furthest(
+                from, direction, pair.protection().breaker().bps(), 0);
+        return PriceLimits.isBeyond(direction, price, furthest);
+    }
+
+    private void forget(Pair pair, long upToMicros) {
+        for (Side side : SIDES) {
+            int ladder = Levels.ladder(pair.id(), side);
+            while (first(ladder) != NONE && trades.get(first(ladder), TIME) <= upToMicros) {
+                remove(ladder, first(ladder));
+            }
+        }
+    }
+
+    private int append(int ladder, long price) {
+        int last = last(ladder);
+        int trade = trades.insert(ladder, price);
+        trades.set(trade, NEIGHBOURS, Halves.of(last, NONE));
+        if (last != NONE) {
+            Halves.setLow(trades, last, NEIGHBOURS, trade);
+        }
+        queues.set(ladder, Halves.of(last == NONE ? trade : first(ladder), trade));
+        return trade;
+    }
+
+    /** It is at one end of its queue. */
+    private void remove(int ladder, int trade) {
+        int earlier = Halves.high(trades.get(trade, NEIGHBOURS));
+        int later = Halves.low(trades.get(trade, NEIGHBOURS));
+        trades.remove(trade);
+        if (earlier != NONE) {
+            Halves.setLow(trades, earlier, NEIGHBOURS, NONE);
+        }
+        if (later != NONE) {
+            Halves.setHigh(trades, later, NEIGHBOURS, NONE);
+        }
+        queues.set(ladder, Halves.of(earlier == NONE ? later : first(ladder), later == NONE ? earlier : last(ladder)));
+    }
+
+    private int first(int ladder) {
+        return Halves.high(queues.get(ladder));
+    }
+
+    private int last(int ladder) {
+        return Halves.low(queues.get(ladder));
+    }
+}

@@ -1,0 +1,120 @@
+package kestrel.matching;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/**
+ * Some of the resting orders, by account and ladder, so that an account's best is found at once. Each account's are a leftist
+ * heap, whose every change takes a logarithm at worst. An order is named by its slot in {@link Books}.
+ */
+final class OwnOrders {
+    private static final int RANK = 0;
+    /** Counts from 1, in the order in which they were added. */
+    private static final int ARRIVAL = 1;
+
+    private static final int CHILDREN = 2;
+    /** The parent, and how far down the nearest empty place is. */
+    private static final int PLACE = 3;
+
+    private static final int FIELDS = 4;
+
+    private final LongArray nodes;
+    private final LongArray arrivals;
+    private final RecordTable roots;
+
+    OwnOrders(Memory memory) {
+        nodes = memory.newArray(FIELDS);
+        arrivals = memory.newArray();
+        roots = memory.newTable(1);
+    }
+
+    void add(int order, long account, int ladder, long rank) {
+        nodes.set(order, RANK, rank);
+        nodes.set(order, ARRIVAL, arrivals.add(0, 1));
+        nodes.set(order, PLACE, Halves.of(NONE, 1));
+        int root = roots.findOrInsert(account, ladder);
+        setRoot(root, merge((int) roots.get(root, 0), order));
+    }
+
+    void remove(int order, long account, int ladder) {
+        int parent = parent(order);
+        int heir = merge(left(order), right(order));
+        for (int field = 0; field < FIELDS; field++) {
+            nodes.set(order, field, 0);
+        }
+        if (parent == NONE) {
+            setRoot(roots.find(account, ladder), heir);
+            return;
+        }
+        boolean shifted = join(parent, left(parent) == order ? right(parent) : left(parent), heir);
+        for (int node = parent(parent); shifted && node != NONE; node = parent(node)) {
+            shifted = join(node, left(node), right(node));
+        }
+    }
+
+    /** By price and then arrival. */
+    int best(long account, int ladder) {
+        return (int) roots.get(roots.find(account, ladder), 0);
+    }
+
+    /** An order that is not here comes after all that are. */
+    boolean cameBefore(int order, int other) {
+        return Long.compareUnsigned(nodes.get(order, ARRIVAL) - 1, nodes.get(other, ARRIVAL) - 1) < 0;
+    }
+
+    private void setRoot(int root, int order) {
+        if (order == NONE) {
+            roots.remove(root);
+        } else {
+            roots.set(root, 0, order);
+            setParent(order, NONE);
+        }
+    }
+
+    private int merge(int one, int other) {
+        if (one == NONE || other == NONE) {
+            return one == NONE ? other : one;
+        }
+        int byRank = Long.compare(nodes.get(one, RANK), nodes.get(other, RANK));
+        int top = byRank < 0 || (byRank == 0 && cameBefore(one, other)) ? one : other;
+        join(top, left(top), merge(right(top), top == one ? other : one));
+        return top;
+    }
+
+    /** Hangs two subtrees under a node, and returns whether that has moved its nearest empty place. */
+    private boolean join(int node, int one, int other) {
+        int right = distance(one) < distance(other) ? one : other;
+        nodes.set(node, CHILDREN, Halves.of(right == one ? other : one, right));
+        setParent(one, node);
+        setParent(other, node);
+        int before = distance(node);
+        nodes.set(node, PLACE, Halves.of(parent(node), distance(right) + 1));
+        return distance(node) != before;
+    }
+
+    private void setParent(int node, int parent) {
+        if (node != NONE) {
+            nodes.set(node, PLACE, Halves.of(parent, distance(node)));
+        }
+    }
+
+    private int left(int node) {
+        return Halves.high(nodes.get(node, CHILDREN));
+    }
+
+    private int right(int node) {
+        return Halves.low(nodes.get(node, CHILDREN));
+    }
+
+    private int parent(int node) {
+        return Halves.high(nodes.get(node, PLACE));
+    }
+
+    /** Zero for {@code NONE}, whose row is never written. */
+    private int distance(int node) {
+        return Halves.low(nodes.get(node, PLACE));
+    }
+}

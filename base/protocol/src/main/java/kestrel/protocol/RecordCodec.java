@@ -59,9 +59,11 @@ public final class RecordCodec {
 
     private static Codec ofComponents(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
-        Class<?>[] types = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        Class<?>[] types =
+                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
         Constructor<?> canonical = (Constructor<?>) reflect(() -> type.getConstructor(types));
-        List<Codec> codecs = Arrays.stream(components).map(RecordCodec::ofComponent).toList();
+        List<Codec> codecs =
+                Arrays.stream(components).map(RecordCodec::ofComponent).toList();
         return new Codec((record, out) -> codecs.forEach(codec -> codec.writer.accept(record, out)), in -> {
             Object[] values = new Object[codecs.size()];
             Arrays.setAll(values, i -> codecs.get(i).reader.apply(in));
@@ -82,19 +84,28 @@ public final class RecordCodec {
             codec = new Codec((value, out) -> out.signed((long) value), Decoder::signed);
         }
         Method accessor = component.getAccessor();
-        return new Codec((record, out) -> codec.writer.accept(reflect(() -> accessor.invoke(record)), out), codec.reader);
+        return new Codec(
+                (record, out) -> codec.writer.accept(reflect(() -> accessor.invoke(record)), out), codec.reader);
     }
 
     private static Codec of(Type type) {
         return switch (type) {
-            case ParameterizedType list when list.getRawType() == List.class -> {
+            case ParameterizedType list
+            when list.getRawType() == List.class -> {
                 Codec item = of(list.getActualTypeArguments()[0]);
-                yield new Codec((items, out) -> out.list((List<?>) items, item.writer::accept), in -> in.list(item.reader));
+                yield new Codec(
+                        (items, out) -> out.list((List<?>) items, item.writer::accept), in -> in.list(item.reader));
             }
-            case Class<?> c when c == int.class || c == Integer.class -> new Codec((value, out) -> out.varint((int) value), Decoder::count);
-            case Class<?> c when c == long.class || c == Long.class -> new Codec((value, out) -> out.varint((long) value), Decoder::varint);
-            case Class<?> c when c == boolean.class -> new Codec((value, out) -> out.flag((boolean) value), Decoder::flag);
-            case Class<?> c when c == String.class -> new Codec((value, out) -> out.text((String) value), Decoder::text);
+            case Class<?> c
+            when c == int.class || c == Integer.class ->
+                new Codec((value, out) -> out.varint((int) value), Decoder::count);
+            case Class<?> c
+            when c == long.class || c == Long.class ->
+                new Codec((value, out) -> out.varint((long) value), Decoder::varint);
+            case Class<?> c
+            when c == boolean.class -> new Codec((value, out) -> out.flag((boolean) value), Decoder::flag);
+            case Class<?> c
+            when c == String.class -> new Codec((value, out) -> out.text((String) value), Decoder::text);
             case Class<?> c when c.isEnum() -> ofEnum((Enum<?>[]) c.getEnumConstants());
             case Class<?> c when c.isRecord() -> ofRecord(c);
             default -> throw new IllegalArgumentException("no encoding is defined for " + type);
@@ -103,7 +114,8 @@ public final class RecordCodec {
 
     private static Codec ofEnum(Enum<?>[] constants) {
         boolean isOpen = constants[constants.length - 1].name().equals("OTHER");
-        return new Codec((value, out) -> out.code((Enum<?>) value), in -> isOpen ? in.openCode(constants) : in.code(constants));
+        return new Codec(
+                (value, out) -> out.code((Enum<?>) value), in -> isOpen ? in.openCode(constants) : in.code(constants));
     }
 
     private static Codec ofRecord(Class<?> type) {
@@ -115,7 +127,8 @@ public final class RecordCodec {
         } catch (NoSuchMethodException _) {
             return OF_RECORDS.get(type);
         }
-        return new Codec((value, out) -> reflect(() -> write.invoke(value, out)), in -> reflect(() -> read.invoke(null, in)));
+        return new Codec(
+                (value, out) -> reflect(() -> write.invoke(value, out)), in -> reflect(() -> read.invoke(null, in)));
     }
 
     /** What the record's own code throws, such as a {@link MalformedException}, passes as it is. */

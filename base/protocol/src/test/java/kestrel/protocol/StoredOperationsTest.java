@@ -55,8 +55,13 @@ class StoredOperationsTest {
         stored("0f0001", new SplitPartition(0, 1));
         stored("1000", new SetHalted(false));
         stored("110201f0a204", new NoteBackup(List.of(1L, 70_000L)));
-        stored("13010100000000000000feffffffffffffff0300000000000000040000000000000005060702ffffffffffffffffff0108", new RetireBatch(true, new RetireBatch.Digest(1, -2), new RetireBatch.Digest(3, 4), 5, 6, 7, List.of(-1L, 8L)));
-        stored("1500010101660566756e64730168d936000162", new AddPartition(0, 1, List.of(new Enrolment("f", "funds", "h", 7001, 0, "b"))));
+        stored(
+                "13010100000000000000feffffffffffffff0300000000000000040000000000000005060702ffffffffffffffffff0108",
+                new RetireBatch(
+                        true, new RetireBatch.Digest(1, -2), new RetireBatch.Digest(3, 4), 5, 6, 7, List.of(-1L, 8L)));
+        stored(
+                "1500010101660566756e64730168d936000162",
+                new AddPartition(0, 1, List.of(new Enrolment("f", "funds", "h", 7001, 0, "b"))));
         stored("1602", new CallOffPartition(2));
         stored("170701", new SetIsolated(7, true));
         stored("18010102ac02010506", new RoomStep(true, 1, 2, 300, -1, 5, 6));
@@ -64,8 +69,12 @@ class StoredOperationsTest {
 
     @Example
     void soDoThoseOfTheActionsAddedSince() {
-        stored(HexFormat.of().toHexDigits((byte) Operation.Kind.FINALIZE_UPGRADE.ordinal()) + "06", new FinalizeUpgrade(6));
-        stored(HexFormat.of().toHexDigits((byte) Operation.Kind.SET_REFERENCE.ordinal()) + "01ac02", new SetReference(1, 300));
+        stored(
+                HexFormat.of().toHexDigits((byte) Operation.Kind.FINALIZE_UPGRADE.ordinal()) + "06",
+                new FinalizeUpgrade(6));
+        stored(
+                HexFormat.of().toHexDigits((byte) Operation.Kind.SET_REFERENCE.ordinal()) + "01ac02",
+                new SetReference(1, 300));
     }
 
     @Example

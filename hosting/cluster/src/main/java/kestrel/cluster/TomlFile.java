@@ -33,8 +33,8 @@ final class TomlFile {
         try {
             TomlFile toml = parse(Files.readString(file));
             if (toml.number("version") < 1 || toml.number("version") > newest) {
-                throw new CommandException(
-                        "it has version " + toml.number("version") + ", and this build reads up to " + newest + "; run the later release");
+                throw new CommandException("it has version " + toml.number("version") + ", and this build reads up to "
+                        + newest + "; run the later release");
             }
             return reader.apply(toml);
         } catch (IOException e) {

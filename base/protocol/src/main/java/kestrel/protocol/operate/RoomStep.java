@@ -13,8 +13,14 @@ import kestrel.protocol.Venue;
  * @param units in a question, how much the asker lacks. In an answer, how much is handed over
  * @param left in an answer, the room that its sender keeps
  */
-public record RoomStep(boolean isAnswer, int asset, int asker, long round, @Signed int donor, long units, long left)
-        implements Operation {
+public record RoomStep(
+        boolean isAnswer,
+        int asset,
+        int asker,
+        long round,
+        @Signed int donor,
+        long units,
+        long left) implements Operation {
     public static final int NOBODY = -1;
 
     public RoomStep answer(long given, long kept) {

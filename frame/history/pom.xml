@@ -8,11 +8,11 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kestrel-history</artifactId>
-  <description>Indexes the ledger, and searches it and the shards' logs.</description>
+  <description>Indexes the ledger, and searches it, the shards' logs and the funds log.</description>
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-pipeline</artifactId>
+      <artifactId>kestrel-replication</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

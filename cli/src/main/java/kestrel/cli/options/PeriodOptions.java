@@ -29,6 +29,10 @@ public final class PeriodOptions {
     @Nullable
     String to;
 
+    public boolean isGiven() {
+        return from != null || to != null;
+    }
+
     public Search limit(Search search) {
         long first = from == null ? 0 : stamp("--from", from);
         long end = to == null ? Long.MAX_VALUE : stamp("--to", to);

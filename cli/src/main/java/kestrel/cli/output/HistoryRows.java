@@ -69,6 +69,11 @@ public final class HistoryRows implements OrderHistory.Listener {
     }
 
     @Override
+    public void onOldRequest(long stamp, Request request) {
+        onRequest(stamp, listing.pairs().get(request.pair), request, 0);
+    }
+
+    @Override
     public void onOldTrade(long stamp, LedgerTrade trade) {
         Side side = Objects.requireNonNull(trade.sideOf(account, order));
         boolean taker = side == trade.takerSide;

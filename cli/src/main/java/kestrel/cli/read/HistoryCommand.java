@@ -1,5 +1,10 @@
 package kestrel.cli.read;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import kestrel.protocol.Stamp;
+import kestrel.cluster.Progress;
+import kestrel.cli.options.PeriodOptions;
 import kestrel.audit.History;
 import kestrel.audit.OrderHistory;
 import kestrel.cli.options.Arguments;
@@ -18,7 +23,8 @@ import picocli.CommandLine.Option;
         name = "history",
         description = {
             "Prints one order's history as CSV, from its request to its postings.",
-            "Its trades and postings are kept for good. Its other events are known while its shard's log still holds them."
+            "Its trades and postings are kept for good, its requests for 30 days by default, and its other events for minutes.",
+            "--from and --to say which of the archived requests to search."
         })
 public final class HistoryCommand implements Runnable {
     @Mixin
@@ -37,20 +43,52 @@ public final class HistoryCommand implements Runnable {
     @Nullable
     String pairName;
 
+    @Mixin
+    PeriodOptions period = new PeriodOptions();
+
     @Override
     public void run() {
         try (History history = Clients.history(dir.open())) {
             History.Moment now = history.now();
             Pair pair = pairName == null ? null : Arguments.pair(now.listing(), pairName);
-            OrderHistory found = OrderHistory.find(now, account, order, pair);
+            OrderHistory found = OrderHistory.find(now, account, order, pair, period.isGiven() ? period::limit : null);
             if (found.isEmpty()) {
-                throw new CommandException(
-                        "account %d has no order %d that traded or is still in the logs; a rejected request leaves no history"
-                                .formatted(account, order));
+                throw new CommandException(absence(found));
             }
             try (CsvOutput out = CsvOutput.toStandardOutput(HistoryRows.HEADER)) {
                 found.tell(new HistoryRows(now.listing(), account, order, found.reversed(), out));
             }
+            tellWhatIsLeftOut(found);
         }
+    }
+
+    private String absence(OrderHistory found) {
+        if (found.unknownBefore() > 0) {
+            return "cannot tell whether account %d had an order %d: none traded, and %s"
+                    .formatted(account, order, missingRequests(found));
+        }
+        return "account %d has no order %d%s%s; a rejected request leaves no history"
+                .formatted(
+                        account,
+                        order,
+                        pairName == null ? "" : " on " + pairName,
+                        period.isGiven() ? " in that period" : "");
+    }
+
+    private static void tellWhatIsLeftOut(OrderHistory found) {
+        if (found.leavesOutRequests()) {
+            Progress.say("the order's first requests have left its shard's log; --from searches the archive for them");
+        }
+        if (found.hasOldRequests()) {
+            Progress.say("requests with no pair_seq are from the archive, which has no resting or done rows for them");
+        }
+        if (found.unknownBefore() > 0) {
+            Progress.say(missingRequests(found));
+        }
+    }
+
+    private static String missingRequests(OrderHistory found) {
+        return "the archive does not have all requests before "
+                + Instant.EPOCH.plus(Stamp.micros(found.unknownBefore()), ChronoUnit.MICROS);
     }
 }

@@ -23,7 +23,7 @@ import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the ledger's index up to date on a process that holds settlement, and answers searches of any derived log.
+ * Keeps the ledger's index up to date on a process that holds settlement, and answers searches of any log.
  * The process's own thread only hands work to two workers, which read the files.
  */
 public final class Historian implements Agent {
@@ -182,7 +182,9 @@ public final class Historian implements Agent {
         try {
             Page page = asked.service.equals(ServiceNames.SETTLEMENT)
                     ? searchLedger(asked.search, searched.open(segments, archive::segments, asked.end))
-                    : ResultSearch.run(asked.search, searched.open(segments, () -> null, asked.end), start);
+                    : ServiceNames.isFunds(asked.service)
+                            ? new RequestSearch(asked.search, searched.open(segments, archive::segments, asked.end)).run()
+                            : ResultSearch.run(asked.search, searched.open(segments, () -> null, asked.end), start);
             page.write(out.code(Answer.FOUND));
         } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
             out.code(Answer.FAILED).text(String.valueOf(e.getMessage()));

@@ -1,5 +1,9 @@
 package kestrel.history;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 import kestrel.log.Block;
@@ -40,6 +44,44 @@ final class LogFiles {
 
     long end() {
         return end;
+    }
+
+    /** Where the next file starts, in the log or its archive. */
+    OptionalLong fileAfter(long position) {
+        return Stream.of(own, archived)
+                .map(files -> files == null ? null : files.starts().higher(position))
+                .filter(Objects::nonNull)
+                .mapToLong(Long::longValue)
+                .min();
+    }
+
+    /** The start of a file from which to read for a stamp, or the position if that is later. */
+    long seek(long position, long stamp) {
+        archived = archive.get();
+        List<Long> starts = Stream.of(own, archived)
+                .filter(Objects::nonNull)
+                .flatMap(files -> files.starts().subSet(position, Math.max(position, end)).stream())
+                .sorted()
+                .toList();
+        long found = position;
+        for (int low = 0, high = starts.size() - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            if (startsBy(starts.get(middle), stamp)) {
+                found = starts.get(middle);
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return found;
+    }
+
+    private boolean startsBy(long position, long stamp) {
+        try {
+            return at(position, 1).stamp() <= stamp;
+        } catch (Unreadable _) {
+            return false;
+        }
     }
 
     /** Valid until the next call. If the entry is not in memory, about {@code wantedBytes} are read. */

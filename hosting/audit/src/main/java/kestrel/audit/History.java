@@ -1,5 +1,8 @@
 package kestrel.audit;
 
+import kestrel.protocol.Split;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.stream.Upstreams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +26,7 @@ import kestrel.runtime.LoopThread;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches a running cluster's ledger, archive included, and its shards' logs. Calls block, may come from any thread,
+ * Searches a running cluster's ledger, its funds logs, their archives, and its shards' logs. Calls block, may come from any thread,
  * and throw {@link CommandException}. A search reflects all that any client had been told when {@link #now} was called.
  */
 public final class History implements AutoCloseable {
@@ -61,7 +64,8 @@ public final class History implements AutoCloseable {
     public Page settledPage(Search search) {
         Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
         Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now().wiring;
-        return page(wiring, wiring.venue().placement().settlementIndex(), 0, search);
+        int ledger = wiring.venue().placement().settlementIndex();
+        return page(wiring.service(ledger), wiring.twins(ledger), 0, search);
     }
 
     @Override
@@ -70,8 +74,7 @@ public final class History implements AutoCloseable {
     }
 
     /** It waits for as long as the log keeps moving. */
-    private Page page(Wiring wiring, int index, long throughStamp, Search search) {
-        String service = wiring.service(index);
+    private Page page(String service, List<String> copies, long throughStamp, Search search) {
         Encoder question = Historian.question(service, throughStamp, search);
         Patience patience = new Patience(Patience.RECOVERY);
         for (long watermark = 0; ; LockSupport.parkNanos(RETRY_NANOS)) {
@@ -80,7 +83,7 @@ public final class History implements AutoCloseable {
             }
             List<String> problems = new ArrayList<>();
             Page furthest = null;
-            for (String twin : wiring.twins(index)) {
+            for (String twin : copies) {
                 Said said = ask(twin, question);
                 if (said.page == null) {
                     problems.add(twin + " " + said.problem);
@@ -141,22 +144,37 @@ public final class History implements AutoCloseable {
             read(shard, search, pages);
         }
 
+        /** From the log's start, or from its fork. It asks the member with that index first. */
+        void readFunds(int partition, int member, Search search, Consumer<Page> pages) {
+            Split split = wiring.venue().placement().split(partition);
+            read(
+                    ServiceNames.funds(partition),
+                    Upstreams.preferring(wiring.spec().members(partition), member),
+                    search.from(split == null ? 0 : split.start().position()),
+                    pages);
+        }
+
         /** One page, which may be empty without being the last. */
         public Page ledgerPage(Search search) {
-            return page(wiring.venue().placement().settlementIndex(), search);
+            int ledger = wiring.venue().placement().settlementIndex();
+            return page(wiring.service(ledger), wiring.twins(ledger), search);
         }
 
         private void read(int index, Search search, Consumer<Page> pages) {
+            read(wiring.service(index), wiring.twins(index), search, pages);
+        }
+
+        private void read(String service, List<String> copies, Search search, Consumer<Page> pages) {
             for (long next = search.position(); next != Page.END; ) {
-                Page page = page(index, search.from(next));
+                Page page = page(service, copies, search.from(next));
                 pages.accept(page);
                 next = page.next();
             }
         }
 
-        private Page page(int index, Search search) {
+        private Page page(String service, List<String> copies, Search search) {
             return History.this.page(
-                    wiring, index, stamp, search.between(search.fromStamp(), Math.min(search.toStamp(), stamp + 1)));
+                    service, copies, stamp, search.between(search.fromStamp(), Math.min(search.toStamp(), stamp + 1)));
         }
     }
 }

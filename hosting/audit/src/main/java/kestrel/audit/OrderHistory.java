@@ -1,5 +1,12 @@
 package kestrel.audit;
 
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import kestrel.history.RequestSearch;
+import kestrel.protocol.Action;
+import kestrel.protocol.Request;
+import kestrel.protocol.SliceReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,12 +29,18 @@ import kestrel.protocol.operate.ReverseTrade;
 import kestrel.runtime.Futures;
 import org.jspecify.annotations.Nullable;
 
-/** What the ledger and the shards' logs hold about one order. */
+/** 
+ * What the ledger, the shards' logs and the funds logs hold about one order. A shard's log has its requests and their results, but
+ * only for a while. The archived funds log has the requests alone.
+ */
 public final class OrderHistory {
     /** Hears the history in order. What it is given is valid only during the call. */
     public interface Listener {
         /** A request for the order, or one of its events. */
         void onResult(long stamp, LaneRecord kind, ResultReader result);
+
+        /** A request whose results have left the shard's log. */
+        void onOldRequest(long stamp, Request request);
 
         /** A trade that only the ledger still knows of. Its record follows. */
         void onOldTrade(long stamp, LedgerTrade trade);
@@ -36,7 +49,21 @@ public final class OrderHistory {
         void onSettled(long stamp, LedgerRecord kind, LedgerReader record);
     }
 
-    private record Piece(Page.Found entry, int lane, boolean fromLedger) {}
+    /** In the order in which those of one stamp are told. */
+    private enum Source {
+        FUNDS,
+        SHARD,
+        LEDGER
+    }
+
+    private record Piece(Page.Found entry, int lane, Source source) {}
+
+    /** A shard that has put work off logs a request under a later stamp than funds did, so stamps cannot match them. */
+    private record RequestId(int pair, Action action, long clientOrderId, int session, long number) {
+        RequestId(Request request) {
+            this(request.pair, request.action, request.clientOrderId, request.session, request.number);
+        }
+    }
 
     private record EntryId(long stamp, int lane) {}
 
@@ -46,17 +73,30 @@ public final class OrderHistory {
     private final List<Piece> pieces = new ArrayList<>();
     private final Set<TradeId> trades = new HashSet<>();
     private final Set<TradeId> reversed = new HashSet<>();
+    private final Set<RequestId> inShardLogs = new HashSet<>();
+    private final Search search;
+    private long unknownBefore;
+    private boolean hasResults;
+    private boolean hasOldRequests;
+    private boolean leavesOutRequests;
 
     private OrderHistory(long account, long order, @Nullable Pair pair) {
         this.account = account;
         this.order = order;
         this.pair = pair;
+        search = Search.of(Search.Topic.ORDER, account, order);
     }
 
-    /** Without a pair, it looks in every shard, since the id may have been used again on any. */
-    public static OrderHistory find(History.Moment now, long account, long order, @Nullable Pair pair) {
+    /**
+     * Without a pair, it looks in every shard, since the id may have been used again on any.
+     *
+     * @param period narrows the search of the funds logs, which reads all that they hold. With null, they are searched only if
+     *     nothing else shows the order's terms
+     */
+    public static OrderHistory find(
+            History.Moment now, long account, long order, @Nullable Pair pair, @Nullable UnaryOperator<Search> period) {
         OrderHistory history = new OrderHistory(account, order, pair);
-        Search search = Search.of(Search.Topic.ORDER, account, order);
+        Search search = history.search;
         now.readLedger(search, history::addTrades);
         Set<Integer> shards = new TreeSet<>();
         if (pair != null) {
@@ -73,9 +113,48 @@ public final class OrderHistory {
             }
             searches.forEach(found -> history.pieces.addAll(Futures.join(found)));
         }
+        history.addOldRequests(now, period);
         history.pieces.sort(
-                Comparator.comparingLong((Piece piece) -> piece.entry.stamp()).thenComparing(Piece::fromLedger));
+                Comparator.comparingLong((Piece piece) -> piece.entry.stamp()).thenComparing(Piece::source));
         return history;
+    }
+
+    private void addOldRequests(History.Moment now, @Nullable UnaryOperator<Search> period) {
+        for (Piece piece : pieces) {
+            if (piece.source == Source.SHARD) {
+                forEachResult(piece, (kind, result) -> {
+                    hasResults = true;
+                    if (kind == LaneRecord.REQUEST) {
+                        inShardLogs.add(new RequestId(result.request));
+                    }
+                });
+            }
+        }
+        boolean isRecent = inShardLogs.stream().anyMatch(request -> request.action == Action.NEW);
+        if (period == null && (isRecent || !trades.isEmpty())) {
+            leavesOutRequests = !isRecent;
+            return;
+        }
+        ArchivedRequests archived = ArchivedRequests.find(now, period == null ? search : period.apply(search));
+        unknownBefore = archived.unknownBefore();
+        for (Page.Found slice : archived.slices()) {
+            pieces.add(new Piece(slice, 0, Source.FUNDS));
+            forEachOldRequest(slice, _ -> hasOldRequests = true);
+        }
+    }
+
+    /** The stamp before which the archive lacks requests that were searched for, or zero. */
+    public long unknownBefore() {
+        return unknownBefore;
+    }
+
+    public boolean hasOldRequests() {
+        return hasOldRequests;
+    }
+
+    /** Whether its first requests have left the shard's log, and the funds logs were not searched for them. */
+    public boolean leavesOutRequests() {
+        return leavesOutRequests;
     }
 
     /** Those of its trades. */
@@ -84,7 +163,7 @@ public final class OrderHistory {
     }
 
     public boolean isEmpty() {
-        return trades.isEmpty() && pieces.stream().allMatch(piece -> piece.fromLedger || !tellResults(piece, null));
+        return trades.isEmpty() && !hasResults && !hasOldRequests;
     }
 
     public void tell(Listener listener) {
@@ -92,9 +171,13 @@ public final class OrderHistory {
         LedgerReader reader = new LedgerReader();
         for (Piece piece : pieces) {
             EntryId id = new EntryId(piece.entry.stamp(), piece.lane);
-            if (!piece.fromLedger) {
+            if (piece.source == Source.FUNDS) {
+                forEachOldRequest(piece.entry, request -> listener.onOldRequest(id.stamp, request));
+                continue;
+            }
+            if (piece.source == Source.SHARD) {
                 inLogs.add(id);
-                tellResults(piece, listener);
+                forEachResult(piece, (kind, result) -> listener.onResult(id.stamp, kind, result));
                 continue;
             }
             reader.wrap(piece.entry.read()).visit(id.stamp, (stamp, kind, record) -> {
@@ -111,7 +194,7 @@ public final class OrderHistory {
     private static List<Piece> results(History.Moment now, int shard, Search search) {
         List<Piece> found = new ArrayList<>();
         now.readShard(
-                shard, search, page -> page.entries().forEach(entry -> found.add(new Piece(entry, shard, false))));
+                shard, search, page -> page.entries().forEach(entry -> found.add(new Piece(entry, shard, Source.SHARD))));
         return found;
     }
 
@@ -128,23 +211,25 @@ public final class OrderHistory {
     private void addLedgerPage(Page page) {
         page.entries()
                 .forEach(entry -> pieces.add(
-                        new Piece(entry, new LedgerReader().wrap(entry.read()).lane(), true)));
+                        new Piece(entry, new LedgerReader().wrap(entry.read()).lane(), Source.LEDGER)));
     }
 
-    /** Returns whether there were any. */
-    private boolean tellResults(Piece piece, @Nullable Listener listener) {
+    private void forEachResult(Piece piece, BiConsumer<LaneRecord, ResultReader> action) {
         ResultReader results = new ResultReader().wrap(piece.entry.read());
-        boolean any = false;
         while (results.hasNext()) {
             LaneRecord kind = results.next();
             if (isWanted(results.request.pair) && results.concerns(kind, account, order)) {
-                any = true;
-                if (listener != null) {
-                    listener.onResult(piece.entry.stamp(), kind, results);
-                }
+                action.accept(kind, results);
             }
         }
-        return any;
+    }
+
+    private void forEachOldRequest(Page.Found slice, Consumer<Request> action) {
+        RequestSearch.forEachRequest(new SliceReader().wrap(slice.read()), search, request -> {
+            if (isWanted(request.pair) && !inShardLogs.contains(new RequestId(request))) {
+                action.accept(request);
+            }
+        });
     }
 
     private boolean isOurs(LedgerRecord kind, LedgerReader record) {

@@ -11,6 +11,10 @@ public final class ServiceNames {
         return "funds-" + partition;
     }
 
+    public static boolean isFunds(String service) {
+        return service.startsWith("funds-");
+    }
+
     public static String shard(int shard) {
         return "shard-" + shard;
     }

@@ -1,0 +1,97 @@
+package kestrel.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import kestrel.log.Entry;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.Request;
+import kestrel.protocol.SliceReader;
+import kestrel.replication.BatchReader;
+import kestrel.replication.FeedbackCursors;
+
+/**
+ * Finds the slices of a funds log, archive included, that hold a request for an order. It passes over what has expired or is
+ * missing, and says so with an {@link #isGap empty entry}, whose stamp is the first after that.
+ */
+public final class RequestSearch {
+    private final Search search;
+    private final LogFiles log;
+    private final BatchReader batch = new BatchReader();
+    private final FeedbackCursors cursors = new FeedbackCursors(List.of());
+    private final SliceReader slice = new SliceReader();
+    private final Decoder view = new Decoder();
+    private final List<Page.Found> found = new ArrayList<>();
+    private long foundBytes;
+    private boolean mentioned;
+
+    RequestSearch(Search search, LogFiles log) {
+        this.search = search;
+        this.log = log;
+    }
+
+    public static boolean isGap(Page.Found entry) {
+        return entry.payload().isEmpty();
+    }
+
+    /** Hands over the requests for the search's order that a slice holds. Each is valid only during its call. */
+    public static void forEachRequest(SliceReader slice, Search search, Consumer<Request> action) {
+        while (slice.hasNext()) {
+            if (slice.next() == LaneRecord.REQUEST
+                    && slice.request.account == search.owner()
+                    && slice.request.order() == search.id()) {
+                action.accept(slice.request);
+            }
+        }
+    }
+
+    Page run() {
+        long position = search.fromStamp() == 0 ? search.position() : log.seek(search.position(), search.fromStamp());
+        long stop = position + Page.MAX_READ_BYTES;
+        boolean afterGap = false;
+        while (position < log.end() && (afterGap || (position < stop && foundBytes < Page.FULL_BYTES))) {
+            Entry entry;
+            try {
+                entry = log.at(position, LogFiles.BULK_BYTES);
+            } catch (LogFiles.Unreadable unreadable) {
+                position = log.fileAfter(position).orElseThrow(() -> unreadable);
+                afterGap = true;
+                continue;
+            }
+            if (afterGap && entry.stamp() > search.fromStamp()) {
+                found.add(new Page.Found(entry.stamp(), new Encoder(0)));
+            }
+            afterGap = false;
+            if (entry.stamp() >= search.toStamp()) {
+                return new Page(found, Map.of(), true, position);
+            }
+            if (entry.stamp() >= search.fromStamp()) {
+                searchBatch(entry);
+            }
+            position = entry.end();
+        }
+        if (afterGap) {
+            found.add(new Page.Found(search.toStamp(), new Encoder(0)));
+        }
+        return new Page(found, Map.of(), position >= log.end(), position);
+    }
+
+    private void searchBatch(Entry entry) {
+        batch.read(entry.payload(), cursors);
+        for (int lane = 0; lane < batch.laneLimit(); lane++) {
+            Decoder bytes = batch.slice(lane);
+            if (bytes.hasRemaining()) {
+                mentioned = false;
+                slice.wrap(view.wrap(bytes.array(), bytes.offset(), bytes.remaining()));
+                forEachRequest(slice, search, _ -> mentioned = true);
+                if (mentioned) {
+                    foundBytes += bytes.remaining();
+                    found.add(new Page.Found(entry.stamp(), new Encoder(0).raw(bytes)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package kestrel.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import kestrel.cluster.Progress;
+import kestrel.history.Page;
+import kestrel.history.RequestSearch;
+import kestrel.history.Search;
+import kestrel.pipeline.spec.ClusterSpec;
+
+/**
+ * The slices of the funds logs that hold an order's requests.
+ *
+ * @param unknownBefore the stamp from which every request has been searched, or zero if all in the period have
+ */
+record ArchivedRequests(List<Page.Found> slices, long unknownBefore) {
+    /** It looks in every partition, since a split moves accounts. */
+    static ArchivedRequests find(History.Moment now, Search search) {
+        Progress progress = new Progress("searching the archived requests, which --from and --to shorten", 0);
+        List<Page.Found> slices = new ArrayList<>();
+        long unknownBefore = 0;
+        for (int partition = 0; partition < now.listing().partitions(); partition++) {
+            ArchivedRequests part = findIn(now, partition, search, progress);
+            slices.addAll(part.slices);
+            unknownBefore = Math.max(unknownBefore, part.unknownBefore);
+        }
+        return new ArchivedRequests(slices, unknownBefore);
+    }
+
+    /** Members can have archives of their own, so each is asked for what those before it lacked. */
+    private static ArchivedRequests findIn(History.Moment now, int partition, Search search, Progress progress) {
+        TreeMap<Long, List<Page.Found>> byStamp = new TreeMap<>();
+        long unknownBefore = search.toStamp();
+        for (int member = 0; member < ClusterSpec.MEMBERS && unknownBefore > 0; member++) {
+            TreeMap<Long, List<Page.Found>> theirs = new TreeMap<>();
+            long[] lastGap = {0};
+            now.readFunds(partition, member, search.between(search.fromStamp(), unknownBefore), page -> {
+                progress.update("funds-" + partition + " at byte " + page.reached());
+                for (Page.Found entry : page.entries()) {
+                    if (RequestSearch.isGap(entry)) {
+                        lastGap[0] = entry.stamp();
+                    } else {
+                        theirs.computeIfAbsent(entry.stamp(), _ -> new ArrayList<>())
+                                .add(entry);
+                    }
+                }
+            });
+            byStamp.putAll(theirs);
+            unknownBefore = Math.min(unknownBefore, lastGap[0]);
+        }
+        return new ArchivedRequests(
+                byStamp.values().stream().flatMap(List::stream).toList(), unknownBefore);
+    }
+}

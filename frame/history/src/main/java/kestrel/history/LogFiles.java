@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a log's entries at any position, from its own files or its archive. One worker uses it. */
 final class LogFiles {
     static final int BULK_BYTES = 256 * 1024;
+    private static final int PROBE_BYTES = 4096;
 
     /** No file has a valid entry there. */
     static final class Unreadable extends RuntimeException {
@@ -78,7 +79,7 @@ final class LogFiles {
 
     private boolean startsBy(long position, long stamp) {
         try {
-            return at(position, 1).stamp() <= stamp;
+            return at(position, PROBE_BYTES).stamp() <= stamp;
         } catch (Unreadable _) {
             return false;
         }

@@ -1,32 +1,51 @@
 package kestrel.log;
 
-import kestrel.platform.DiskFile;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sealed segments that are kept for good, away from the service's disk. Both twins may share one. Every call blocks,
- * and throws {@code UncheckedIOException} while the archive cannot be reached.
+ * A log's entries, away from the service's disk. Several copies of the log may share one, and write at once: they write the same
+ * bytes at the same positions, and each skips what it finds there. Every call blocks, and throws {@code UncheckedIOException}
+ * while the archive cannot be reached.
  */
 public final class Archive {
-    private static final int PROBE_BYTES = 4096;
-
     private final Folder folder;
-    private final String partialName;
-    private final String patchName;
+    private final String processName;
+    private final boolean takesOpenSegments;
 
+    /** For sealed segments, each of which appears whole. */
     public Archive(Folder folder, String processName) {
+        this(folder, processName, false);
+    }
+
+    private Archive(Folder folder, String processName, boolean takesOpenSegments) {
         this.folder = folder;
-        this.partialName = processName + ".partial";
-        this.patchName = processName + ".patch";
+        this.processName = processName;
+        this.takesOpenSegments = takesOpenSegments;
+    }
+
+    /** For an archive that keeps close behind its log, and so takes the segment that is still being written. */
+    public static Archive ofTail(Folder folder, String processName) {
+        return new Archive(folder, processName, true);
     }
 
     /** As {@link Segments#readAfter}. */
     public boolean readAfter(Cursor cursor, long limit, int wantedBytes, Block into) {
-        return new Segments(folder).readAfter(cursor, limit, wantedBytes, into);
+        return segments().readAfter(cursor, limit, wantedBytes, into);
     }
 
     /** Whether its folder is there. A bucket has no folders, and fails while it is away. */
     public boolean exists() {
         return !folder.disk().canChangeFiles() || folder.disk().exists(folder.path());
+    }
+
+    /** Whether its files grow and can be deleted. If not, each call of {@link #extend} makes a new one, for good. */
+    public boolean changesFiles() {
+        return takesOpenSegments && folder.disk().canChangeFiles();
+    }
+
+    public long freeBytes() {
+        return folder.disk().freeBytes();
     }
 
     /** The files as they are now. */
@@ -40,89 +59,82 @@ public final class Archive {
         return segments();
     }
 
-    /** Where the file that should hold a position ends, judged by its size, or zero if there is none. */
-    public long fileEnd(long position) {
-        return segments().fileEnd(position);
-    }
-
-    /** Adds entries from another copy to a new file that starts at {@code first}. It counts only after {@link #keep}. */
-    public void patch(Cursor first, Block entries) {
-        boolean begins = entries.start() == first.position();
-        String path = folder.file(patchName);
-        try (DiskFile file = begins ? createAfresh(path) : folder.disk().open(path)) {
-            if (begins) {
-                segments().writeHeader(file, first);
-            }
-            append(file, first.position(), entries);
-        }
-    }
-
-    /** From {@code first} on, the patch takes the place of a file in which those entries cannot be read. */
-    public void keep(Cursor first) {
-        publish(folder.file(patchName), first);
-        folder.sync();
-    }
-
     /** Copies the segment that starts at {@code start}. Returns true once it has been read back whole. */
-    public boolean store(Segments from, long start, long end, Block scratch) {
-        Cursor first = from.startCursor(start);
-        return first != null && store(from, first, end, scratch);
+    public boolean store(Segments log, long start, long end, Block scratch) {
+        Cursor first = log.startCursor(start);
+        return first != null && extend(log, first, end, scratch) != null;
     }
 
-    boolean store(Segments from, Cursor first, long end, Block scratch) {
-        Segments stored = new Segments(folder);
-        Cursor missing = stored.scan(first, end, scratch);
-        if (missing.position() < end) {
-            Cursor cursor = missing;
-            try (DiskFile file = createAfresh(folder.file(partialName))) {
-                stored.writeHeader(file, missing);
-                while (cursor.position() < end) {
-                    if (!from.readAfter(cursor, end, scratch.capacity(), scratch)) {
-                        return false;
-                    }
-                    append(file, missing.position(), scratch);
-                    cursor = scratch.endCursor();
-                }
-            }
-            if (!publish(folder.file(partialName), missing)) {
-                return store(from, first, end, scratch);
-            }
+    /** Makes the archive hold a stretch of one segment, durably. Returns its end, or null if it does not read back. */
+    public @Nullable Cursor extend(Segments log, Cursor from, long end, Block scratch) {
+        if (from.position() >= end) {
+            return from;
         }
-        // Also when the other twin stored it, whose rename may not be durable yet.
-        folder.sync();
-        return new Segments(folder).scan(first, end, scratch).position() == end;
+        Segments stored = segments();
+        Cursor missing = stored.scan(from, end, scratch);
+        while (true) {
+            boolean isDurable = copy(log, stored, missing, end, scratch);
+            Segments now = segments();
+            Cursor reached = now.scan(from, end, scratch);
+            if (isDurable && reached.position() == end) {
+                return reached;
+            }
+            // A file that another copy has begun meanwhile takes the place of ours, or hides its end.
+            if (reached.position() <= missing.position() && now.starts().equals(stored.starts())) {
+                return null;
+            }
+            stored = now;
+            missing = reached;
+        }
     }
 
-    /** A file left under this name may also be linked into the archive, so it must not be emptied. */
-    private DiskFile createAfresh(String path) {
-        folder.disk().delete(path);
-        return folder.disk().create(path);
-    }
-
-    /**
-     * Returns false, and drops the file, if the twin has meanwhile stored one that starts there. That one may be longer,
-     * and the twin may already have trimmed its log by it.
-     */
-    private boolean publish(String path, Cursor first) {
-        String name = segments().path(first.position());
-        if (folder.disk().renameIfAbsent(path, name)) {
+    private boolean copy(Segments log, Segments stored, Cursor from, long end, Block scratch) {
+        if (from.position() == end) {
+            // The copy that wrote it may have died before its sync, or just after that failed.
+            if (changesFiles()) {
+                ArchiveWriter.sync(stored, stored.starts().floor(end - 1));
+            }
+            folder.sync();
             return true;
         }
-        if (readAfter(first, Long.MAX_VALUE, PROBE_BYTES, new Block(PROBE_BYTES))) {
-            folder.disk().delete(path);
-            return false;
+        Long segment = log.starts().floor(from.position());
+        ArchiveWriter writer = writer(stored, from, segment == null ? from.position() : segment, ".partial");
+        for (Cursor at = from; at.position() < end && !writer.isFull(); at = scratch.endCursor()) {
+            if (!log.readAfter(at, end, scratch.capacity(), scratch)) {
+                return false;
+            }
+            writer.add(scratch);
         }
-        folder.disk().rename(path, name);
-        return true;
+        boolean mayGrow = takesOpenSegments && !log.starts().contains(end);
+        return !(mayGrow && writer.wouldShorten()) && writer.keep();
     }
 
-    private static void append(DiskFile file, long fileStart, Block entries) {
-        write(file, fileStart, entries);
-        file.sync();
+    /** Starts to put entries from another copy where they cannot be read. */
+    public ArchiveWriter patch(Cursor first, long segmentBytes) {
+        return writer(segments(), first, first.position() / segmentBytes * segmentBytes, ".patch");
     }
 
-    static void write(DiskFile file, long fileStart, Block entries) {
-        int length = (int) (entries.end() - entries.start());
-        file.write(Segments.HEADER_BYTES + entries.start() - fileStart, entries.array(), Block.CHAIN_BYTES, length);
+    /** Files end where the log's segments do, so that all copies agree on the file that an entry belongs in. */
+    private ArchiveWriter writer(Segments stored, Cursor first, long segment, String suffix) {
+        long position = first.position();
+        Long file = stored.starts().floor(position);
+        if (changesFiles() && file != null) {
+            Block before = new Block(0);
+            boolean leadsThere = (file >= segment || stored.fileEnd(position) > position)
+                    && stored.read(position, position, 0, before)
+                    && before.chainAt(position) == first.chain();
+            // A second file would hide what other copies add to this one.
+            if (file == position || leadsThere) {
+                return ArchiveWriter.inPlace(stored, file, first);
+            }
+        }
+        return ArchiveWriter.ofNewFile(stored, folder.file(processName + suffix), first, changesFiles());
+    }
+
+    /** Deletes the files that start before a position, where files can be deleted. */
+    public void dropBefore(Segments stored, long start) {
+        if (changesFiles()) {
+            List.copyOf(stored.starts().headSet(start, false)).forEach(file -> stored.remove(file, null));
+        }
     }
 }

@@ -23,7 +23,7 @@ class ArchiveTailTest {
     private final TestLog source = new TestLog(1);
     private final SimDisk disk = new SimDisk(new SplittableRandom(2));
     private final Folder folder = new Folder(disk, "funds-0", TestLog.CLUSTER);
-    private final List<ArchiveTail> members = List.of(new ArchiveTail(folder, "a"), new ArchiveTail(folder, "b"));
+    private final List<Archive> members = List.of(Archive.ofTail(folder, "a"), Archive.ofTail(folder, "b"));
     private final Block scratch = new Block(128);
 
     @BeforeEach
@@ -127,9 +127,9 @@ class ArchiveTailTest {
     }
 
     @Test
-    void dropsOnlyFilesThatEndBeforeTheBackup() {
+    void dropsOnlyTheFilesBeforeOne() {
         extend(0, extend(0, extend(0, Cursor.START, 512), 1024), 1536);
-        members.getFirst().dropBefore(960);
+        members.getFirst().dropBefore(new Segments(folder), 512);
         assertThat(new Segments(folder).starts()).containsExactly(512L, 1024L);
         assertThat(readableFrom(512)).isEqualTo(1536);
     }
@@ -149,15 +149,49 @@ class ArchiveTailTest {
 
         for (long position : new long[] {0, 1024}) {
             source.log.segments().read(position, 1536, 512, scratch);
-            members.getFirst().mend(scratch);
+            ArchiveWriter patch = members.getFirst().patch(new Cursor(position, scratch.chainAt(position)), 512);
+            patch.add(scratch);
+            patch.keep();
         }
         assertThat(new Segments(folder).starts()).containsExactly(0L, 512L, 1024L);
         assertThat(readableFrom(0)).isEqualTo(1536);
     }
 
+    /** In a bucket the two replace the object, which no condition guards. The one that is paused has less of the log. */
+    @ParameterizedTest
+    @ValueSource(longs = {128, 192, 256})
+    void membersThatReplaceADamagedObjectAtOnceLeaveNoGapInWhatEitherHasStored(long pausedEnd) {
+        for (int pause = 0; pause < 120; pause++) {
+            disk.wipe();
+            member("a", Cursor.START, 192).accept(bucket(() -> {}));
+            disk.flipBit(new Segments(folder).path(0), Segments.HEADER_BYTES + 6, 0);
+            AtomicInteger calls = new AtomicInteger(pause);
+            Disk paused = bucket(() -> {
+                if (calls.getAndDecrement() == 0) {
+                    member("b", Cursor.START, 448).accept(bucket(() -> {}));
+                }
+            });
+
+            var _ = Archive.ofTail(new Folder(paused, "funds-0", TestLog.CLUSTER), "a")
+                    .extend(source.log.segments(), Cursor.START, pausedEnd, new Block(1024));
+
+            if (calls.get() < 0) {
+                assertThat(readableFrom(0)).as("call %d", pause).isEqualTo(448);
+            }
+        }
+    }
+
+    private Disk bucket(Runnable beforeEachCall) {
+        InvocationHandler handler = (_, method, arguments) -> {
+            beforeEachCall.run();
+            return method.getName().equals("canChangeFiles") ? Boolean.FALSE : method.invoke(disk, arguments);
+        };
+        return (Disk) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, handler);
+    }
+
     /** Fails unless the member's entries read back. */
     private Consumer<Disk> member(String name, Cursor from, long end) {
-        return shared -> assertThat(new ArchiveTail(new Folder(shared, "funds-0", TestLog.CLUSTER), name)
+        return shared -> assertThat(Archive.ofTail(new Folder(shared, "funds-0", TestLog.CLUSTER), name)
                         .extend(source.log.segments(), from, end, new Block(1024)))
                 .isNotNull();
     }

@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import org.jspecify.annotations.Nullable;
 import kestrel.log.Archive;
 import kestrel.log.Mark;
 import kestrel.log.Segments;
@@ -11,13 +12,13 @@ import kestrel.log.Segments;
 final class ArchiveGuard {
     private final Archive archive;
     private final ArchiveVisits visits;
-    /** Exists once this copy has used an archive, and says how far it has itself stored one. */
-    private final Mark mark;
+    /** Exists once this copy has used an archive, and says how far it has itself stored one. Null where files expire, and may all go. */
+    private final @Nullable Mark mark;
 
     private final boolean isLedger;
     private boolean marked;
 
-    ArchiveGuard(Archive archive, ArchiveVisits visits, Mark mark, boolean isLedger) {
+    ArchiveGuard(Archive archive, ArchiveVisits visits, @Nullable Mark mark, boolean isLedger) {
         this.visits = visits;
         this.archive = archive;
         this.mark = mark;
@@ -26,11 +27,14 @@ final class ArchiveGuard {
 
     /** Whether entries from a position on may be written. An archive of the funds log may start anywhere. */
     boolean mayWrite(long position) {
-        return visits.isThere() && (archive.exists() || (mark.get().isEmpty() && (position == 0 || !isLedger)));
+        return visits.isThere() && (mark == null || archive.exists() || (mark.get().isEmpty() && (position == 0 || !isLedger)));
     }
 
     /** Whether a segment may leave the log for it: it must have what it had, or all that comes before the segment. */
     boolean mayAdd(long start) {
+        if (mark == null) {
+            return mayWrite(start);
+        }
         Segments stored = archive.segments();
         return mayWrite(start)
                 && (reaches(stored, mark.get().orElse(0))
@@ -53,7 +57,9 @@ final class ArchiveGuard {
         if (!visits.onUse()) {
             return false;
         }
-        mark.set(Math.max(end, mark.get().orElse(0)));
+        if (mark != null) {
+ mark.set(Math.max(end, mark.get().orElse(0)));
+}
         marked = true;
         return true;
     }

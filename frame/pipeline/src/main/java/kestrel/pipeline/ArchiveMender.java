@@ -1,5 +1,14 @@
 package kestrel.pipeline;
 
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import kestrel.log.ArchiveWriter;
+import kestrel.pipeline.ArchiveReader.Gap;
+import kestrel.pipeline.ArchiveReader.Start;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -19,16 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills one gap of an archive at a time from the other copies, or learns that none of them has its entries. */
 final class ArchiveMender {
-    private static final int READ_BYTES = 256 * 1024;
-
-    /**
-     * What cannot be read from {@code first} on.
-     *
-     * @param end where the next file starts
-     * @param fileEnd where the damaged file ends. A patch hides the rest of that file, so it must cover it
-     */
-    record Gap(Cursor first, long end, long fileEnd) {}
-
     sealed interface Outcome {
         record Mended() implements Outcome {}
 
@@ -42,21 +41,51 @@ final class ArchiveMender {
     private final Store<?> store;
     private final Archive archive;
     private final ArchiveGuard guard;
-    private final long segmentBytes;
     private final Block block = new Block(0);
     private String helper = "";
 
-    ArchiveMender(Host host, Store<?> store, Archive archive, ArchiveGuard guard, long segmentBytes) {
+    ArchiveMender(Host host, Store<?> store, Archive archive, ArchiveGuard guard) {
         this.host = host;
         this.store = store;
         this.archive = archive;
         this.guard = guard;
-        this.segmentBytes = segmentBytes;
     }
 
     /** @param witnesses those who have said before that they lack it. Their word stands while they are silent. */
     void mend(Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
         new Attempt(gap, witnesses, done).askAll();
+    }
+
+    /**
+     * Finds the earliest place from which this copy or another has the log. That is final once one other has said so, and none
+     * that can be reached has yet to.
+     */
+    void findStart(Cursor origin, Cursor own, Consumer<Start> done) {
+        List<String> peers = store.peers();
+        List<Cursor> starts = new ArrayList<>();
+        int[] unanswered = {peers.size()};
+        boolean[] isUnsure = {false};
+        for (String peer : peers) {
+            ask(peer, origin, Long.MAX_VALUE, answer -> {
+                if (answer != null && answer.hasRemaining()) {
+                    starts.add(answer.u8() == CopyServer.BLOCK ? origin : Remains.read(answer).next());
+                } else {
+                    isUnsure[0] |= answer != null;
+                }
+                if (--unanswered[0] == 0) {
+                    boolean isFinal = !starts.isEmpty() && !isUnsure[0];
+                    // Last, since its chain is a guess if its header is damaged.
+                    starts.add(own);
+                    done.accept(new Start(Collections.min(starts, comparingLong(Cursor::position)), isFinal));
+                }
+            });
+        }
+    }
+
+    private void ask(String peer, Cursor from, long end, Consumer<@Nullable Decoder> answer) {
+        Encoder question = new Encoder().text(store.service()).varint(end);
+        from.write(question);
+        host.mesh().link(peer).call(MessageType.READ_ARCHIVED, question, answer::accept);
     }
 
     private final class Attempt {
@@ -68,6 +97,8 @@ final class ArchiveMender {
         private Cursor at;
 
         private @Nullable Cursor next;
+        /** Only the worker uses it. */
+        private @Nullable ArchiveWriter patch;
 
         Attempt(Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
             this.gap = gap;
@@ -94,9 +125,7 @@ final class ArchiveMender {
                 giveUp();
                 return;
             }
-            Encoder question = new Encoder().text(store.service()).varint(gap.end());
-            at.write(question);
-            host.mesh().link(peer).call(MessageType.READ_ARCHIVED, question, answer -> onAnswer(peer, answer));
+            ask(peer, at, gap.end(), answer -> onAnswer(peer, answer));
         }
 
         private void onAnswer(String peer, @Nullable Decoder answer) {
@@ -123,7 +152,8 @@ final class ArchiveMender {
             if (!guard.mayWrite(0)) {
                 return false;
             }
-            archive.patch(gap.first(), block);
+            patch = patch != null ? patch : archive.patch(gap.first(), store.segmentBytes());
+            patch.add(block);
             return true;
         }
 
@@ -132,14 +162,14 @@ final class ArchiveMender {
             at = block.endCursor();
             witnesses.clear();
             next = null;
-            long enough = Math.max(gap.first().position() + segmentBytes, gap.fileEnd());
+            long enough = Math.max(gap.first().position() + store.segmentBytes(), gap.fileEnd());
             if (at.position() >= Math.min(gap.end(), enough)) {
                 keep();
             } else if (at.position() >= gap.fileEnd()) {
                 askAll();
             } else {
                 Cursor from = at;
-                onWorker(() -> archive.readAfter(from, gap.end(), READ_BYTES, block) && patch(), own -> {
+                onWorker(() -> archive.readAfter(from, gap.end(), ArchiveReader.READ_BYTES, block) && patch(), own -> {
                     if (own) {
                         goOn();
                     } else {
@@ -152,7 +182,7 @@ final class ArchiveMender {
         private void keep() {
             onWorker(
                     () -> {
-                        archive.keep(gap.first());
+                        Objects.requireNonNull(patch).keep();
                         return new Outcome.Mended();
                     },
                     done);
@@ -180,16 +210,7 @@ final class ArchiveMender {
 
         /** The attempt fails if the task gives null, or if the archive cannot be reached. */
         private <T> void onWorker(Supplier<@Nullable T> task, Consumer<? super T> then) {
-            host.archiveWorker()
-                    .submit(
-                            () -> {
-                                try {
-                                    return Optional.ofNullable(task.get());
-                                } catch (UncheckedIOException _) {
-                                    return Optional.<T>empty();
-                                }
-                            },
-                            result -> result.ifPresentOrElse(then, () -> done.accept(new Outcome.Failed())));
+            host.<T>tryArchive(task, result -> result.ifPresentOrElse(then, () -> done.accept(new Outcome.Failed())));
         }
     }
 }

@@ -12,7 +12,10 @@ import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
-import kestrel.pipeline.ArchiveMender.Gap;
+import kestrel.pipeline.ArchiveReader.Gap;
+import kestrel.pipeline.ArchiveReader.Start;
+import kestrel.pipeline.health.Damage;
+import kestrel.log.Log;
 import kestrel.pipeline.ArchiveMender.Outcome;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
@@ -21,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an archive from its start in the background, and takes what is missing or damaged from the other copies. Without a
- * shared folder, this is how a new twin comes to hold the ledger from before its time. It passes over what no copy has, and
+ * shared folder, this is how a new copy comes to hold the log from before its time. It passes over what no copy has, and
  * keeps asking for that.
  */
 final class ArchiveScrubber {
-    private static final int READ_BYTES = 256 * 1024;
+    private static final long STRETCH_BYTES = 16 << 20;
     private static final long RETRY_NANOS = 1_000_000_000;
     /** An archive only grows, so passes are spaced to take at most a tenth of the time. */
     private static final int REST_PER_WORK = 9;
@@ -34,21 +37,25 @@ final class ArchiveScrubber {
 
     private final Host host;
     private final Store<?> store;
-    private final Archive archive;
+    private final ArchiveReader reader;
     private final ArchiveGuard guard;
-    private final Worker worker;
+    private final Supplier<@Nullable ArchivePolicy> policies;
     private final Runnable onGap;
-    private final Block block = new Block(0);
     private final ArchiveMender mender;
     private final long intervalNanos;
     /** The gaps that no copy can fill, by their first positions. */
     private final TreeMap<Long, Loss> losses = new TreeMap<>();
 
-    /** How far the pass has verified. */
-    private Cursor cursor = Cursor.START;
-    /** The files as last listed. Only the worker uses it. */
-    private @Nullable Segments files;
+    /** How far the pass has verified, or null until it knows where to begin. */
+    private @Nullable Cursor cursor;
+    /** No copy has anything before this that is wanted. */
+    private long start = Long.MAX_VALUE;
+    /** What lies before this, this copy has never had. */
+    private long ownStart;
 
+    private boolean startsAtOrigin = true;
+    private boolean hasPassed;
+    private long passEnd;
     private long verified;
     private long lastRetried;
     private boolean busy;
@@ -61,19 +68,29 @@ final class ArchiveScrubber {
     private long dueAt;
     private long passStartedAt = -1;
 
-    ArchiveScrubber(Host host, Store<?> store, Archive archive, ArchiveGuard guard, Worker worker, Runnable onGap) {
+    ArchiveScrubber(
+            Host host,
+            Store<?> store,
+            Archive archive,
+            ArchiveGuard guard,
+            Supplier<@Nullable ArchivePolicy> policies,
+            Runnable onGap) {
         this.host = host;
         this.store = store;
-        this.archive = archive;
         this.guard = guard;
-        this.worker = worker;
+        this.policies = policies;
         this.onGap = onGap;
+        reader = new ArchiveReader(archive);
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
-        mender = new ArchiveMender(host, store, archive, guard, host.tuning().get(Setting.SEGMENT_BYTES));
+        mender = new ArchiveMender(host, store, archive, guard);
     }
 
     boolean hasGap() {
-        return gapNoted;
+        return gapNoted || lacksStart(policies.get());
+    }
+
+    private boolean lacksStart(@Nullable ArchivePolicy policy) {
+        return policy != null && !startsAtOrigin && start > policy.requiredFrom();
     }
 
     /** Whether the archive has a gap that another copy may fill, or could not be reached when it was last tried. */
@@ -98,66 +115,122 @@ final class ArchiveScrubber {
         suspected = true;
     }
 
-    /** The same, unless the place is known to be lost. */
+    /** The same, unless the place is known to be lost or expired. */
     void suspect(long position) {
         Map.Entry<Long, Loss> loss = losses.floorEntry(position);
-        suspected |= loss == null || position >= loss.getValue().lost().next().position();
+        suspected |= position >= start && (loss == null || position >= loss.getValue().lost().next().position());
     }
 
     /** The archive should hold all that lies before {@code end}. */
-    long step(long nowNanos, long end) {
+    long step(long nowNanos, Log log, long end) {
+        if (busy || nowNanos < dueAt) {
+            return busy ? Agent.IDLE : dueAt;
+        }
         if (passStartedAt < 0 && (suspected || (restUntil > 0 && nowNanos >= restUntil))) {
             urgent = suspected;
             suspected = false;
             restUntil = 0;
-            cursor = Cursor.START;
+            cursor = null;
         }
-        if (busy || nowNanos < dueAt) {
-            return busy ? Agent.IDLE : dueAt;
+        ArchivePolicy policy = policies.get();
+        if (policy == null || policy.heldFrom() == Long.MAX_VALUE) {
+            dueAt = Upkeep.nextTick(nowNanos);
+        } else if (cursor == null) {
+            begin(nowNanos, policy, log, end);
+        } else {
+            checkNext(nowNanos, policy, cursor, end);
         }
+        return busy ? Agent.IDLE : Math.max(dueAt, Upkeep.nextTick(nowNanos));
+    }
+
+    /** An archive that need not start at the log's origin starts where the earliest copy's does. */
+    private void begin(long nowNanos, ArchivePolicy policy, Log log, long end) {
         Cursor origin = store.origin();
-        if (origin == null) {
-            return Agent.IDLE;
+        if (origin == null || !(policy.forGood() || store.hasWholeLog())) {
+            dueAt = Upkeep.nextTick(nowNanos);
+            return;
         }
-        cursor = cursor.position() < origin.position() ? origin : cursor;
-        verified = Math.max(verified, origin.position());
-        for (Loss loss = losses.get(cursor.position()); loss != null; loss = losses.get(cursor.position())) {
-            cursor = loss.lost().next();
-            verified = Math.max(verified, cursor.position());
+        busy = true;
+        onWorker(() -> reader.start(policy, origin, log.segments()), own -> {
+            Consumer<Start> begin = found -> {
+                if (found.isFinal() || hasPassed) {
+                    ownStart = own.cursor().position();
+                    beginAt(found.cursor(), found.cursor().position() <= origin.position(), end);
+                } else {
+                    retryLater();
+                }
+            };
+            if (own.isFinal()) {
+                begin.accept(own);
+            } else {
+                mender.findStart(origin, own.cursor(), begin);
+            }
+        });
+    }
+
+    private void beginAt(Cursor first, boolean isOrigin, long end) {
+        boolean lacked = lacksStart(policies.get());
+        cursor = first;
+        start = first.position();
+        startsAtOrigin = isOrigin;
+        verified = Math.max(verified, start);
+        losses.headMap(start).clear();
+        passEnd = end;
+        passStartedAt = host.platform().nanos();
+        if (!lacked && lacksStart(policies.get())) {
+            host.platform()
+                    .note("the archive is damaged or missing before position " + start
+                            + ", so a restore would stop short; take a new backup");
         }
-        if (cursor.position() >= end) {
+        resume(0);
+    }
+
+    private void checkNext(long nowNanos, ArchivePolicy policy, Cursor reached, long end) {
+        Cursor at = reached;
+        for (Loss loss = losses.get(at.position()); loss != null; loss = losses.get(at.position())) {
+            at = loss.lost().next();
+            verified = Math.max(verified, at.position());
+        }
+        Cursor from = at;
+        cursor = from;
+        // What this copy adds meanwhile it reads back itself, so a pass need not chase a growing log.
+        if (from.position() >= (verified < end ? end : Math.min(end, passEnd))) {
             finishPass(nowNanos);
-            retryLoss(end);
-            return Agent.IDLE;
+            dueAt = Upkeep.nextTick(nowNanos);
+            retryLoss(policy, end);
+            return;
         }
         passStartedAt = passStartedAt < 0 ? nowNanos : passStartedAt;
         busy = true;
-        Cursor from = cursor;
-        onWorker(() -> check(from, end), gap -> {
-            if (gap.first().position() > from.position()) {
+        // Others wait for the first pass, and weeks of requests would take it days to read.
+        long bySizeUntil = hasPassed || urgent ? 0 : policy.requiredFrom();
+        onWorker(() -> check(policy, from, end, bySizeUntil), gap -> {
+            long next = gap.first().position();
+            if (next > from.position()) {
                 cursor = gap.first();
-                boolean first = cursor.position() > verified;
-                verified = Math.max(verified, cursor.position());
+                boolean isAwaited = next > verified;
+                verified = Math.max(verified, next);
                 resume(host.bookScrub(
-                        cursor.position() - from.position(),
-                        urgent || suspected || mending ? Long.MAX_VALUE : first ? end : 0));
+                        Math.min(next - from.position(), next <= bySizeUntil ? 1 : ArchiveReader.READ_BYTES),
+                        urgent || suspected || mending ? Long.MAX_VALUE : isAwaited ? end - start : 0));
             } else {
                 verified = Math.min(verified, from.position());
-                noteGap();
+                noteGap(from.position());
                 mender.mend(gap, Set.of(), outcome -> {
                     if (outcome instanceof Outcome.Lost lost) {
                         losses.put(from.position(), new Loss(from, lost));
+                        gapNoted = true;
                     }
                     resume(outcome instanceof Outcome.Failed ? host.platform().nanos() + RETRY_NANOS : 0);
                 });
             }
         });
-        return Agent.IDLE;
     }
 
     private void finishPass(long nowNanos) {
         unreachable = false;
         mending = false;
+        hasPassed = true;
         if (gapNoted && losses.isEmpty()) {
             gapNoted = false;
             host.platform().note("the archive is whole again");
@@ -169,7 +242,7 @@ final class ArchiveScrubber {
     }
 
     /** A file may have been put back, here or with another copy, and a new copy has yet to be asked. */
-    private void retryLoss(long end) {
+    private void retryLoss(ArchivePolicy policy, long end) {
         if (losses.isEmpty()) {
             return;
         }
@@ -177,7 +250,7 @@ final class ArchiveScrubber {
                 .getValue();
         lastRetried = loss.first().position();
         busy = true;
-        onWorker(() -> check(loss.first(), end), gap -> {
+        onWorker(() -> check(policy, loss.first(), end, 0), gap -> {
             if (gap.first().equals(loss.first())) {
                 mender.mend(gap, loss.lost().witnesses(), outcome -> onRetried(loss, outcome));
             } else {
@@ -193,55 +266,98 @@ final class ArchiveScrubber {
             losses.put(position, new Loss(loss.first(), lost));
         } else if (!(outcome instanceof Outcome.Failed)) {
             losses.remove(position);
-            cursor = cursor.position() > position ? loss.first() : cursor;
+            cursor = cursor != null && cursor.position() > position ? loss.first() : cursor;
             verified = Math.min(verified, position);
             mending = true;
         }
         retryLater();
     }
 
-    /** The gap starts after {@code from} if entries can be read there. */
-    private Gap check(Cursor from, long end) {
-        if (files == null || !files.readAfter(from, end, READ_BYTES, block)) {
-            files = archive.relisted();
-            if (!files.readAfter(from, end, READ_BYTES, block)) {
-                Long next = files.starts().higher(from.position());
-                long fileEnd = archive.fileEnd(from.position());
-                long gapEnd = Math.min(next == null ? Long.MAX_VALUE : next, Math.max(end, fileEnd));
-                return new Gap(from, gapEnd, fileEnd);
-            }
+    private Gap check(ArchivePolicy policy, Cursor from, long end, long bySizeUntil) {
+        Gap gap = reader.skim(policy, from, end, bySizeUntil);
+        if (!gap.first().equals(from)) {
+            guard.onRead();
         }
-        guard.onRead();
-        return new Gap(block.endCursor(), block.end(), block.end());
+        return gap;
     }
 
-    private void noteGap() {
-        if (!mending) {
-            mending = true;
-            gapNoted = true;
-            onGap.run();
-            host.platform()
-                    .note("the archive is damaged or missing at position " + cursor.position() + "; copying it from "
-                            + store.peers()
-                            + ". If that does not end, put the segment back from a backup. If all are missing, "
-                            + ArchiveVisits.REMEDY);
+    private void noteGap(long position) {
+        if (mending) {
+            return;
         }
+        mending = true;
+        if (position < ownStart) {
+            host.platform().note("copying the earlier part of the archive from " + store.peers());
+            return;
+        }
+        gapNoted = true;
+        onGap.run();
+        host.platform()
+                .note("the archive is damaged or missing at position " + position + "; copying it from "
+                        + store.peers()
+                        + ". If that does not end, put the segment back from a backup. If all are missing, "
+                        + ArchiveVisits.REMEDY);
+    }
+
+    /** Reads it all now, and describes where that fails; an empty text means nowhere. */
+    void verify(Log log, long end, Consumer<String> done) {
+        ArchivePolicy policy = policies.get();
+        Cursor origin = store.origin();
+        if (policy == null || origin == null) {
+            done.accept("its start is not known yet");
+            return;
+        }
+        host.tryArchive(() -> reader.start(policy, origin, log.segments()).cursor(), first -> {
+            if (first.isEmpty()) {
+                done.accept(Damage.UNREACHABLE);
+            } else if (first.get().position() > Math.max(origin.position(), policy.requiredFrom())) {
+                failVerifying(Damage.gapAt(policy.requiredFrom()), done);
+            } else {
+                verifyFrom(policy, first.get(), end, done);
+            }
+        });
+    }
+
+    /** In stretches, between which the worker archives and serves. */
+    private void verifyFrom(ArchivePolicy policy, Cursor from, long end, Consumer<String> done) {
+        if (from.position() >= end) {
+            done.accept("");
+            return;
+        }
+        host.tryArchive(() -> reader.readOn(policy, from, end, STRETCH_BYTES), reached -> {
+            if (reached.isPresent() && !reached.get().equals(from)) {
+                verifyFrom(policy, reached.get(), end, done);
+            } else {
+                failVerifying(reached.isPresent() ? Damage.gapAt(from.position()) : Damage.UNREACHABLE, done);
+            }
+        });
+    }
+
+    /** Storage that is away says nothing of what it holds. */
+    private void failVerifying(String problem, Consumer<String> done) {
+        suspect();
+        host.tryArchive(
+                () -> guard.mayWrite(0), there -> done.accept(there.orElse(false) ? problem : Damage.UNREACHABLE));
+    }
+
+    /** For a process that is stopping, whose worker is idle. It blocks. See {@link ArchiveReader#firstGap}. */
+    long gapAfterBackup(ArchivePolicy policy, long end, long deadlineNanos) {
+        for (Loss loss : losses.values()) {
+            if (loss.lost().next().position() > policy.lastBackup()
+                    && reader.check(policy, loss.first(), end).first().equals(loss.first())) {
+                return loss.first().position();
+            }
+        }
+        return reader.firstGap(
+                policy, policy.lastBackup(), end, () -> host.platform().nanos() < deadlineNanos);
     }
 
     /** An archive that cannot be reached is tried again later. The archiver tells the operator. */
     private <T> void onWorker(Supplier<T> task, Consumer<T> done) {
-        worker.submit(
-                () -> {
-                    try {
-                        return Optional.of(task.get());
-                    } catch (UncheckedIOException _) {
-                        return Optional.<T>empty();
-                    }
-                },
-                result -> {
-                    unreachable = result.isEmpty();
-                    result.ifPresentOrElse(done, this::retryLater);
-                });
+        host.tryArchive(task, result -> {
+            unreachable = result.isEmpty();
+            result.ifPresentOrElse(done, this::retryLater);
+        });
     }
 
     private void retryLater() {

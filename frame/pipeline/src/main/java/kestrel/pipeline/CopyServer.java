@@ -115,16 +115,10 @@ final class CopyServer {
             }
             send(out, answer);
         };
-        if (log == null || !store.wholeness().hasLog() || from.position() >= log.start()) {
+        if (log == null || store.archiver == null || !store.wholeness().hasLog() || from.position() >= log.start()) {
             tell.accept(null);
-        } else if (store.archiver != null) {
-            store.archiver.lookPast(from, log, tell);
         } else {
-            // The archiving of a funds log is turned on one member at a time.
-            long start = log.start();
-            host.readWorker.submit(
-                    () -> Optional.ofNullable(log.segments().startCursor(start)),
-                    first -> tell.accept(first.map(next -> new Remains(0, next)).orElse(null)));
+            store.archiver.lookPast(from, log, tell);
         }
     }
 

@@ -1,5 +1,9 @@
 package kestrel.pipeline;
 
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -51,7 +55,7 @@ public final class Host {
     private final Throttle routineScrubPace;
     private final Throttle urgentScrubPace;
     final long[] denials = new long[Reason.values().length];
-    public final ArchiveVisits archiveVisits;
+    final ArchiveVisits archiveVisits;
     public final ArchiveWatch archiveWatch;
     public final StageMarks stageMarks;
     public final Worker writeWorker;
@@ -180,8 +184,12 @@ public final class Host {
         long graceBytes = sources.values().stream()
                 .mapToLong(source -> source.store().retention.graceBytes())
                 .sum();
-        DiskUse use =
-                new DiskUse(diskBytes, graceBytes, nextSnapshotBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
+        long archivedBytes = sources.values().stream()
+                .map(source -> source.store().archiver)
+                .mapToLong(archiver -> archiver == null ? 0 : archiver.bytesOnFullDevice())
+                .sum();
+        DiskUse use = new DiskUse(
+                diskBytes, graceBytes, nextSnapshotBytes, archivedBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
         roomForRefusals = use.roomForRefusals();
         return use;
     }
@@ -291,6 +299,20 @@ public final class Host {
             archiveWorker = archiveWatch.newWorker("archive");
         }
         return archiveWorker;
+    }
+
+    /** Runs a task on the archive's worker. The result is empty if it gives null, or if the archive cannot be reached. */
+    <T> void tryArchive(Supplier<? extends @Nullable T> task, Consumer<Optional<T>> done) {
+        archiveWorker()
+                .submit(
+                        () -> {
+                            try {
+                                return Optional.<T>ofNullable(task.get());
+                            } catch (UncheckedIOException _) {
+                                return Optional.<T>empty();
+                            }
+                        },
+                        done);
     }
 
     /** Only the read worker uses it. */

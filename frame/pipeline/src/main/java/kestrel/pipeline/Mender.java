@@ -151,7 +151,7 @@ final class Mender {
             if (found || store.archiver == null || isNew) {
                 use.accept(found);
             } else {
-                store.archiver.readAt(at, log.options(), block, use);
+                store.archiver.readAt(at, log, block, use);
             }
         });
     }

@@ -45,7 +45,7 @@ final class Retention {
             askPeersAt = nowNanos + ASK_PEERS_NANOS;
         }
         lastPinned = pinned;
-        long unneeded = Math.min(recoverable, Math.min(pinned, owner.neededFrom()));
+        long unneeded = Math.min(recoverable, pinned);
         graceBytes = graceNanos == 0 || host.isHeld()
                 ? 0
                 : Math.max(0, segmentAt(log, unneeded) - Math.max(log.start(), log.heldFrom(unneeded)));
@@ -74,9 +74,7 @@ final class Retention {
     }
 
     long floor(Log log) {
-        // In this order, since an owner learns what it needs when it learns who its consumers are.
-        long pinned = Math.min(log.end(), pinned());
-        long floor = host.isHeld() ? 0 : Math.min(pinned, owner.neededFrom());
+        long floor = host.isHeld() ? 0 : Math.min(log.end(), pinned());
         return graceNanos == 0 || host.isShortOfDisk() ? floor : Math.min(floor, graceFrom);
     }
 

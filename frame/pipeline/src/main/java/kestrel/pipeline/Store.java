@@ -113,19 +113,9 @@ public final class Store<M extends StateMachine> {
             return Cursor.START;
         }
 
-        /** Checks what the owner itself has put in an archive, and describes the damage; an empty text means none. */
-        default void verifyShipped(Consumer<String> done) {
-            done.accept("");
-        }
-
-        /** Whether that is whole, for a log that is. */
-        default Wholeness shippedWholeness(Log log) {
-            return Wholeness.WHOLE;
-        }
-
-        /** The log is not trimmed past this, whatever its consumers say. */
-        default long neededFrom() {
-            return Long.MAX_VALUE;
+        /** Null while that is not known, and nothing is trimmed. */
+        default @Nullable ArchiveScope archiveScope() {
+            return ArchiveScope.ALL;
         }
 
         /** The other processes that hold this service. */
@@ -275,16 +265,12 @@ public final class Store<M extends StateMachine> {
         if (nowNanos >= tickAt) {
             tickAt = Upkeep.nextTick(nowNanos);
             taker.startIfDue(nowNanos, snapshots);
-            // A log that is still being filled in would look like a failure of the archive.
-            if (archiver != null && scrubber.isWhole()) {
-                archiver.step(nowNanos, log, scrubber::suspect);
-            }
             retention.tick(nowNanos, log, fallbackEnd());
             trim(log);
             snapshots.endLoans(nowNanos, host.snapshotWorker);
         }
         long due = Math.min(tickAt, scrubber.step(nowNanos));
-        return archiver == null ? due : Math.min(due, archiver.scrub(nowNanos, log));
+        return archiver == null ? due : Math.min(due, archiver.step(nowNanos, log));
     }
 
     /**
@@ -429,6 +415,27 @@ public final class Store<M extends StateMachine> {
         return owner.origin();
     }
 
+    @Nullable
+    ArchiveScope archiveScope() {
+        return owner.archiveScope();
+    }
+
+    int segmentBytes() {
+        return options.segmentBytes();
+    }
+
+    /** For a process that is stopping, once its log is synced. It blocks. */
+    public void finishArchiving() {
+        if (archiver != null && log != null) {
+            archiver.finish(log, Math.min(log.end(), owner.finalPosition()));
+        }
+    }
+
+    /** True once there is a backup, until {@link #finishArchiving} has archived all that follows it. */
+    public boolean owesArchive() {
+        return archiver != null && log != null && archiver.isUnfinished();
+    }
+
     /** Whether consumers are served from the archive. A lane that funds has left behind takes a snapshot instead. */
     public boolean isArchived() {
         return archiver != null && service.equals(ServiceNames.SETTLEMENT);
@@ -530,7 +537,7 @@ public final class Store<M extends StateMachine> {
     /** As {@link #verify}, for its archive. */
     void verifyArchive(Consumer<String> done) {
         if (archiver == null) {
-            owner.verifyShipped(done);
+            done.accept("");
         } else if (log == null) {
             done.accept("its log is not open");
         } else {
@@ -575,8 +582,7 @@ public final class Store<M extends StateMachine> {
         if (!scrubber.isWhole() || !schedule.hasFirst()) {
             return scrubber.hasHole() ? Wholeness.LOG_HOLE : Wholeness.LOG_UNCHECKED;
         }
-        Wholeness shipped = owner.shippedWholeness(log);
-        return archiver != null && shipped.isWhole() ? archiver.wholeness(log) : shipped;
+        return archiver == null ? Wholeness.WHOLE : archiver.wholeness(log);
     }
 
     /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */
@@ -646,7 +652,7 @@ public final class Store<M extends StateMachine> {
     private Found findFiles() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
         files.finishReplacing(replacedLog());
-        if (archiver == null) {
+        if (archiver == null || !archiver.keepsForGood()) {
             archivedMark.clear();
         }
         Segments segments = new Segments(logFolder);
@@ -781,7 +787,7 @@ public final class Store<M extends StateMachine> {
     /** Before this position nobody needs the log: no consumer, no restart, and no archive. */
     long unneededBefore(Log current) {
         long floor = Math.min(retention.floor(current), fallbackEnd());
-        return archiver == null ? floor : Math.min(floor, archiver.archived());
+        return archiver == null ? floor : Math.min(floor, archiver.unneededBefore());
     }
 
     private void trim(Log current) {

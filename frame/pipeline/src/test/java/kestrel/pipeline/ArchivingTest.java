@@ -298,19 +298,6 @@ class ArchivingTest {
         assertThat(twins.getLast().status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
     }
 
-    @Test
-    void aCopyThatBeginsToArchiveATrimmedLogIsWholeBeforeTheOtherDoes() {
-        twins = List.of(rig.tape("a", ServiceNames.SETTLEMENT), rig.tape("b", ServiceNames.SETTLEMENT));
-        record();
-        awaitTrimming();
-        rig.world.host("a").kill();
-        ofA.create("ledger/made").close();
-
-        Tape archiving = rig.twin("a", ofA);
-
-        rig.await(() -> archiving.status().wholeness() == Wholeness.ARCHIVE_LOSS);
-    }
-
     private void start(boolean shared) {
         ofB = shared ? ofA : ofB;
         twins = List.of(rig.twin("a", ofA), rig.twin("b", ofB));

@@ -2,6 +2,7 @@ package kestrel.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
@@ -11,6 +12,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DiskUseTest {
     private static final Tuning TUNING =
             Tuning.DEFAULT.with(Setting.DISK_BUDGET_BYTES, 16_000).with(Setting.DISK_RESERVE_BYTES, 4000);
+
+    @Test
+    void aDeviceThatTheArchiveHasFilledStopsOrdersBeforeTheLogsFillTheRest() {
+        assertThat(new DiskUse(1000, 0, 0, 16_000, 2500, 22_000, TUNING).isShort()).isTrue();
+    }
 
     @ParameterizedTest(name = "{5}")
     @CsvSource({
@@ -23,7 +29,7 @@ class DiskUseTest {
         "5000, 0, 2500, false, , unless something else has filled it"
     })
     void roomRunsOutBeforeTheDiskDoes(long held, long snapshot, long free, boolean isShort, Long room, String story) {
-        DiskUse use = new DiskUse(held, 0, snapshot, free, 22_000, TUNING);
+        DiskUse use = new DiskUse(held, 0, snapshot, 0, free, 22_000, TUNING);
         assertThat(use.isShort()).as(story).isEqualTo(isShort);
         assertThat(use.roomForRefusals()).isEqualTo(room == null ? DiskUse.AMPLE : room);
     }

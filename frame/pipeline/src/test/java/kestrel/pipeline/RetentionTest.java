@@ -69,22 +69,6 @@ class RetentionTest {
         assertThat(tape.status().start()).isPositive();
     }
 
-    @Test
-    void whatAnOwnerLearnsWithItsConsumersHoldsFromTheFirstTrim() {
-        Tape tape = rig.tape("a", "tape");
-        Upstream stream = follow("tape");
-        tape.knowsConsumers = false;
-        tape.record(rangeClosed(1, 200));
-        rig.runMillis(200);
-        stream.pin(Tape.CONSUMER, tape.visible());
-        rig.runMillis(1000);
-
-        tape.neededOnceKnown = 1000;
-        tape.knowsConsumers = true;
-        rig.runMillis(1000);
-        assertThat(tape.status().start()).isBetween(1L, 1000L);
-    }
-
     private Upstream follow(String service) {
         return rig.tool(() -> {}).open(StreamSpec.prompt(service), List.of("a"), Cursor.START);
     }

@@ -31,15 +31,20 @@ public final class Rig {
 
     public final World world;
 
-    private final ClusterSpec tuned;
+    private ClusterSpec tuned = spec();
 
     public Rig(long seed) {
         this(seed, TINY);
     }
 
     Rig(long seed, Tuning tuning) {
-        tuned = new ClusterSpec(spec().id(), spec().secret(), spec().processes(), tuning);
         world = new World(seed);
+        tune(tuning);
+    }
+
+    /** For the processes that start from now on. */
+    void tune(Tuning tuning) {
+        tuned = new ClusterSpec(spec().id(), spec().secret(), spec().processes(), tuning);
     }
 
     public static ClusterSpec spec(long id, String secret) {
@@ -61,6 +66,11 @@ public final class Rig {
     /** The same, for a ledger with an archive. */
     Tape twin(String process, Disk archive) {
         return tape(process, ServiceNames.SETTLEMENT, archive);
+    }
+
+    /** The same, for a funds log. */
+    Tape member(String process, Disk archive) {
+        return tape(process, Tape.FUNDS, archive);
     }
 
     private Tape tape(String process, String service, @Nullable Disk archive) {

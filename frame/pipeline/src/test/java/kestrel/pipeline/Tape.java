@@ -38,6 +38,9 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     /** A service of this name has a state that is worth a collection. */
     static final String HEAVY = "heavy";
 
+    /** A service of this name is archived as funds is. */
+    static final String FUNDS = "funds-0";
+
     private static final int HEAVY_RECORDS = 150_000;
     private static final int HEAVY_FIELDS = 8;
 
@@ -74,9 +77,8 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     boolean snapshots = true;
     int stateBytes;
 
-    boolean knowsConsumers = true;
-    long neededOnceKnown = Long.MAX_VALUE;
-    private long needed = Long.MAX_VALUE;
+    @Nullable
+    ArchiveScope scope = ArchiveScope.ALL;
 
     Tape(Mesh mesh, Disk disk, String service, @Nullable Disk archiveDisk) {
         this.mesh = mesh;
@@ -85,10 +87,10 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
         if (archiveDisk == null) {
             host = new Host(mesh, disk);
         } else {
-            Folder ledger = new Folder(archiveDisk, "ledger", mesh.spec().id());
-            host = new Host(mesh, new Folder(disk, "", mesh.spec().id()), ledger);
+            Folder archived = new Folder(archiveDisk, service.equals(FUNDS) ? FUNDS : "ledger", mesh.spec().id());
+            host = new Host(mesh, new Folder(disk, "", mesh.spec().id()), archived);
             host.visitArchive();
-            archive = new Archive(ledger, mesh.self());
+            archive = service.equals(FUNDS) ? Archive.ofTail(archived, mesh.self()) : new Archive(archived, mesh.self());
         }
         store = new Store<>(
                 host,
@@ -246,12 +248,11 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     @Override
     public @Nullable List<String> consumers() {
-        needed = knowsConsumers ? neededOnceKnown : needed;
-        return knowsConsumers ? List.of(CONSUMER) : null;
+        return List.of(CONSUMER);
     }
 
     @Override
-    public long neededFrom() {
-        return needed;
+    public @Nullable ArchiveScope archiveScope() {
+        return scope;
     }
 }

@@ -17,6 +17,9 @@ public final class ThisMachine {
     private static final int MAX_CROWDING = 10;
     private static final Map<String, Boolean> IS_HERE = new ConcurrentHashMap<>();
 
+    /** About 80 million requests. A long bench writes 3 GB a minute, and must not fill the disk. */
+    private static final long TEST_ARCHIVE_BYTES = 2L << 30;
+
     private ThisMachine() {}
 
     public static boolean hosts(ProcessSpec member) {
@@ -41,6 +44,9 @@ public final class ThisMachine {
         // A host's memory is divided for tables. A gateway has none, and would be left too little for its clients.
         if (process != null && process.role() != Role.GATEWAY && tuning.get(Setting.MEMORY_BYTES) == 0) {
             tuning = tuning.with(Setting.MEMORY_BYTES, MemoryShares.ofThisHost(process, file.members()));
+        }
+        if (file.test() && !tuning.overrides().containsKey(Setting.ARCHIVE_FUNDS_BYTES)) {
+            tuning = tuning.with(Setting.ARCHIVE_FUNDS_BYTES, TEST_ARCHIVE_BYTES);
         }
         // A process that waits for a core looks dead.
         for (Setting setting : List.of(Setting.FAILURE_TIMEOUT_MS, Setting.LINK_TIMEOUT_MS)) {

@@ -49,7 +49,7 @@ class PlacerTest {
                 .orElseThrow();
         long heldBytes = 360_000_000L * 30 * most / shards.size() + (3L << 29);
 
-        assertThat(new DiskUse(heldBytes, 0, 0, Long.MAX_VALUE, Long.MAX_VALUE, Tuning.DEFAULT).isShort())
+        assertThat(new DiskUse(heldBytes, 0, 0, 0, Long.MAX_VALUE, Long.MAX_VALUE, Tuning.DEFAULT).isShort())
                 .isFalse();
     }
 

@@ -8,9 +8,10 @@ import kestrel.pipeline.spec.Tuning;
  *
  * @param graceBytes the part of what it holds that gives way once it has used its share, and so stops no order
  * @param nextSnapshotBytes what it holds more while it writes its largest snapshot
+ * @param archivedBytes the size of its archive if that has run out of room, since it may be on the same device
  */
 public record DiskUse(
-        long heldBytes, long graceBytes, long nextSnapshotBytes, long freeBytes, long capacityBytes, Tuning tuning) {
+        long heldBytes, long graceBytes, long nextSnapshotBytes, long archivedBytes, long freeBytes, long capacityBytes, Tuning tuning) {
     public static final long AMPLE = Long.MAX_VALUE;
 
     /** Its share is three quarters of the budget, or less if its next snapshot needs more than the rest. */
@@ -39,7 +40,7 @@ public record DiskUse(
 
     /** A device is filled by whoever holds most of it. */
     private boolean fillsDevice() {
-        return isDeviceLow() && heldBytes > (capacityBytes - freeBytes) / 2;
+        return isDeviceLow() && heldBytes + archivedBytes > (capacityBytes - freeBytes) / 2;
     }
 
     private long sixteenths(int count) {

@@ -62,10 +62,17 @@ public enum Setting {
     SNAPSHOT_INTERVAL_MS(120_000, 1),
     /** How long shard logs are kept for clients that resume, while the disk has room. */
     RESUME_GRACE_MS(30_000, 0),
+    /** How long the archive keeps the funds log, which has every request. With 0 it keeps only what follows the last backups. */
+    ARCHIVE_FUNDS_DAYS(30, 0),
     /**
-     * 1 keeps the whole funds log in the archive, as the ledger is. Requests that never traded are then kept for good.
-     * It is off since that takes 25 bytes a request, or 650 GB a day at the peak rate, and a restore needs only what
-     * follows a backup. Turn it on where every request must stay on record (journal/histories.md).
+     * Unless it is 0, the archived funds log of a partition also expires beyond this size, or when its device is nearly full. That
+     * keeps a venue trading on small storage, but gives up requests early, so it is off but for test clusters. Turn it on where
+     * the record does not matter (journal/one-archiver.md).
+     */
+    ARCHIVE_FUNDS_BYTES(0, 0),
+    /**
+     * 1 keeps the funds log for good, as the ledger is. It is off since that takes 25 bytes a request, or 650 GB a day at the peak
+     * rate. Turn it on where no request may ever expire (journal/histories.md).
      */
     ARCHIVE_FUNDS_LOG(0, 0),
     /** The time between background checks of each log and its snapshots. */

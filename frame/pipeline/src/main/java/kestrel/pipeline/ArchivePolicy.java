@@ -1,0 +1,95 @@
+package kestrel.pipeline;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Entry;
+import kestrel.log.Segments;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.protocol.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an archive keeps, as of one moment. The ledger is kept for good. The funds log is kept from the latest backups on, for a
+ * restore, and for some days as the record of requests. Every copy comes to the same answer, so none takes what another has
+ * dropped for lost.
+ */
+record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long nowMicros) {
+    private static final long NOTHING = Long.MAX_VALUE;
+    private static final int PROBE_BYTES = 4096;
+
+    boolean hasBackup() {
+        return !scope.backups().isEmpty();
+    }
+
+    /** Entries from here on are sent to it. */
+    long sentFrom() {
+        return keepsRecord() ? scope.from() : olderBackup();
+    }
+
+    /** Entries from here on stay in the log until they are in it, however full the log's disk. */
+    long heldFrom() {
+        return keepsRecord() ? scope.from() : lastBackup();
+    }
+
+    /** What follows must be in it. The record before that may begin anywhere, as after an upgrade. */
+    long requiredFrom() {
+        return forGood ? scope.from() : lastBackup();
+    }
+
+    /** The start of the first file that is checked, if nothing before it is wanted, or else null. It blocks. */
+    @Nullable
+    Cursor checkedFrom(Segments files) {
+        return lastExpiry(files, lastBackup(), true);
+    }
+
+    /** The same for keeping. What follows the older backup is kept too, in case the newer is lost, unless space is short. */
+    @Nullable
+    Cursor keptFrom(Segments files, boolean roomy) {
+        return lastExpiry(files, roomy ? olderBackup() : lastBackup(), roomy);
+    }
+
+    private @Nullable Cursor lastExpiry(Segments files, long backup, boolean roomy) {
+        if (forGood) {
+            return null;
+        }
+        long mostBytes = tuning.get(Setting.ARCHIVE_FUNDS_BYTES);
+        long bySize = !keepsRecord() || (mostBytes > 0 && !roomy)
+                ? Long.MAX_VALUE
+                : mostBytes > 0 ? files.fileEnd(Long.MAX_VALUE) - mostBytes : -1;
+        long byAge = nowMicros - TimeUnit.DAYS.toMicros(tuning.get(Setting.ARCHIVE_FUNDS_DAYS));
+        List<Long> starts = List.copyOf(files.starts().headSet(backup, true));
+        Cursor found = null;
+        for (int low = 0, high = starts.size() - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            Cursor start = files.startCursor(starts.get(middle));
+            if (start != null && (start.position() <= bySize || beginsBefore(files, start, byAge))) {
+                found = start;
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return found;
+    }
+
+    private static boolean beginsBefore(Segments files, Cursor start, long micros) {
+        Block block = new Block(0);
+        return files.readAfter(start, Long.MAX_VALUE, PROBE_BYTES, block)
+                && Stamp.micros(new Entry().read(block, start.position()).stamp()) < micros;
+    }
+
+    private boolean keepsRecord() {
+        return forGood || tuning.get(Setting.ARCHIVE_FUNDS_DAYS) > 0;
+    }
+
+    private long olderBackup() {
+        return hasBackup() ? scope.backups().getFirst() : NOTHING;
+    }
+
+    long lastBackup() {
+        return hasBackup() ? scope.backups().getLast() : NOTHING;
+    }
+}

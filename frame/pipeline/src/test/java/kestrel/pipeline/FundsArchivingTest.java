@@ -1,0 +1,410 @@
+package kestrel.pipeline;
+
+import static java.util.stream.LongStream.rangeClosed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.pipeline.health.Damage;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.pipeline.stream.StreamSpec;
+import kestrel.pipeline.stream.Upstream;
+import kestrel.protocol.Stamp;
+import kestrel.simworld.SimDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two members with a funds log of 21 bytes an entry, in segments of 512, and an archive each or one between them. */
+class FundsArchivingTest {
+    private static final List<String> NAMES = List.of("a", "b");
+    private static final Tuning BACKUPS_ONLY = Rig.TINY.with(Setting.ARCHIVE_FUNDS_DAYS, 0);
+
+    private final Rig rig = new Rig(1);
+    private final SimDisk ofA = rig.world.host("a").disk("archive");
+    private SimDisk ofB = rig.world.host("b").disk("archive");
+    private List<Tape> members = List.of();
+    private List<Long> backups = List.of();
+    private long lastStamp;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withNoBackupItIsArchivedFromItsFirstEntryToItsLast(boolean shared) {
+        start(shared);
+        record(200);
+        trim();
+        record(3);
+
+        assertThat(a().status().start()).isPositive();
+        assertThat(readable(ofA, Cursor.START)).isEqualTo(a().visible());
+        awaitAll(Wholeness.WHOLE);
+        assertThat(verify()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatIsOverThirtyDaysOldExpiresAndIsNotMissed(boolean shared) {
+        start(shared);
+        recordOnDay(1);
+        long endOfFirst = a().visible();
+        recordOnDay(10);
+        recordOnDay(30);
+        assertThat(first(ofA)).isZero();
+
+        recordOnDay(32);
+        assertThat(first(ofA)).isBetween(endOfFirst - 512, endOfFirst + 512);
+        assertThat(files(ofA).starts().higher(first(ofA))).isGreaterThan(endOfFirst);
+        long kept = first(ofA);
+        start(shared);
+        awaitAll(Wholeness.WHOLE);
+        assertThat(verify()).isEmpty();
+        assertThat(first(ofA)).isEqualTo(kept);
+        assertThat(vital(Vital.ARCHIVE_DAMAGED)).isZero();
+    }
+
+    @Test
+    void whatFollowsTheLastTwoBackupsOutlivesItsDays() {
+        start(false);
+        recordOnDay(1);
+        backUp();
+        recordOnDay(2);
+        backUp();
+        recordOnDay(50);
+
+        assertThat(first(ofA)).isPositive().isLessThanOrEqualTo(backups.getFirst());
+    }
+
+    @Test
+    void itIsNeverDroppedEarlyForSpaceUnlessASizeIsSet() {
+        start(false);
+        record(200);
+        trim();
+        long archived = readable(ofA, Cursor.START);
+        ofA.leaveFree(0);
+        record(200);
+        trim();
+
+        assertThat(readable(ofA, Cursor.START)).isEqualTo(archived);
+        assertThat(a().status().start()).isLessThanOrEqualTo(archived);
+        assertThat(vital(Vital.ARCHIVE_FAILING)).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withASizeItStaysNearThat(boolean shared) {
+        rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_BYTES, 2048));
+        start(shared);
+        for (int round = 0; round < 5; round++) {
+            record(200);
+            trim();
+            assertThat(a().visible() - first(ofA)).isBetween(2048L, 2048L + 3 * 533);
+        }
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @Test
+    void anUpgradedVenueBeginsItsRecordWithWhatItsLogsStillHave() {
+        members = NAMES.stream().map(name -> rig.tape(name, Tape.FUNDS)).toList();
+        record(200);
+        trim();
+        long start = a().status().start();
+
+        start(false);
+        record(200);
+        trim();
+        awaitAll(Wholeness.WHOLE);
+        assertThat(first(ofA)).isPositive().isEqualTo(start);
+        assertThat(verify()).isEmpty();
+    }
+
+    @Test
+    void aMemberThatBeginsToKeepATrimmedLogForGoodIsWholeBeforeTheOtherDoes() {
+        rig.tune(BACKUPS_ONLY);
+        start(false);
+        record(200);
+        trim();
+        rig.world.host("a").kill();
+        rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_LOG, 1));
+
+        Tape archiving = rig.member("a", ofA);
+
+        rig.await(() -> archiving.status().wholeness() == Wholeness.ARCHIVE_LOSS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40})
+    void aNewHostIsNotWholeUntilItHasTheRecordFromBeforeItsTime(int day) {
+        start(false);
+        recordOnDay(1);
+        recordOnDay(day);
+        recordOnDay(day + 1);
+        rig.world.host("a").kill();
+        ofA.wipe();
+        SimDisk data = rig.world.host("a").disk();
+        data.files("marks/archive").forEach(data::delete);
+
+        members = List.of(rig.member("a", ofA), members.getLast());
+        rig.await(() -> a().status().whole());
+        assertThat(first(ofA)).isEqualTo(first(ofB));
+        assertThat(readable(ofA, Objects.requireNonNull(files(ofB).startCursor(first(ofB)))))
+                .isGreaterThanOrEqualTo(a().status().start());
+    }
+
+    @Test
+    void damageInTheRecordIsFoundByAnAuditAndMendedFromTheOther() {
+        start(false);
+        record(200);
+        trim();
+        ofA.flipBit(ofA.files(Tape.FUNDS).get(1), Segments.HEADER_BYTES + 100, 0);
+        ofA.delete(ofA.files(Tape.FUNDS).get(3));
+
+        assertThat(verify()).contains("cannot be read");
+        rig.await(() -> readable(ofA, Cursor.START) == a().visible());
+        assertThat(ofA.files(Tape.FUNDS)).isEqualTo(ofB.files(Tape.FUNDS));
+    }
+
+    @Test
+    void withNoDaysOnlyWhatFollowsTheLastTwoBackupsIsKept() {
+        rig.tune(BACKUPS_ONLY);
+        start(true);
+        record(200);
+        trim();
+        assertThat(a().status().start()).isPositive();
+        assertThat(ofA.files(Tape.FUNDS)).isEmpty();
+
+        for (int round = 0; round < 3; round++) {
+            backUp();
+            record(200);
+            trim();
+        }
+        assertThat(first(ofA)).isBetween(backups.getFirst() - 512, backups.getFirst());
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @Test
+    void nothingIsTrimmedUntilTheMemberKnowsWhatItsArchiveNeeds() {
+        rig.tune(BACKUPS_ONLY);
+        ofA.leaveFree(0);
+        start(false);
+        a().scope = null;
+        record(200);
+        trim();
+        assertThat(a().status().start()).isZero();
+
+        a().scope = new ArchiveScope(0, List.of(1000L));
+        trim();
+        assertThat(a().status().start()).isBetween(1L, 1000L);
+    }
+
+    /** As on a new disk, whose log has a hole before its snapshot. */
+    @Test
+    void aLogThatCannotBeReadIsNoFailureOfTheArchiveWhileItIsBeingFilledIn() {
+        members = List.of(rig.tape("a", Tape.FUNDS));
+        record(200);
+        rig.world.host("a").kill();
+        rig.world.host("a").disk().flipBit(Store.logPath(Tape.FUNDS) + "/" + "0".repeat(20) + ".segment", 100, 0);
+
+        members = List.of(rig.member("a", ofA));
+        rig.runMillis(3000);
+        assertThat(a().store().hasWholeLog()).isFalse();
+        assertThat(vital(Vital.ARCHIVE_FAILING)).isZero();
+    }
+
+    @Test
+    void aLogThatWasWholeAndCannotBeReadIsAFailure() {
+        members = List.of(rig.member("a", ofA));
+        a().scope = null;
+        record(10);
+        damageLog();
+        a().scope = ArchiveScope.ALL;
+
+        rig.await(() -> vital(Vital.ARCHIVE_FAILING) > 0);
+    }
+
+    @Test
+    void anAuditIsAnsweredByANewTryAndNotByTheLast() {
+        ofA.leaveFree(0);
+        start(false);
+        record(10);
+        assertThat(verify()).isEqualTo("it cannot be written to");
+
+        ofA.leaveFree(Long.MAX_VALUE);
+        assertThat(verify()).isEmpty();
+    }
+
+    @Test
+    void anArchiveThatHangsIsFailing() {
+        ofA.syncTakesUpTo(Duration.ofHours(1));
+        start(false);
+        record(10);
+        rig.runMillis(40_000);
+
+        assertThat(vital(Vital.ARCHIVE_FAILING)).isPositive();
+        assertThat(a().status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
+    }
+
+    @Test
+    void aMemberThatKnowsOfAGapWhichNoneCanFillHasNotFinished() {
+        start(true);
+        backUp();
+        record(200);
+        trim();
+        assertThat(isUnfinished()).isFalse();
+
+        ofA.flipBit(ofA.files(Tape.FUNDS).getFirst(), Segments.HEADER_BYTES + 5, 0);
+        assertThat(verify()).isEqualTo(Damage.gapAt(0));
+        rig.runMillis(5000);
+        assertThat(vital(Vital.ARCHIVE_DAMAGED)).isPositive();
+        assertThat(isUnfinished()).isTrue();
+    }
+
+    @Test
+    void anArchiveThatHasLostWhatFollowsTheBackupSaysSoUntilTheNext() {
+        start(true);
+        backUp();
+        record(200);
+        trim();
+        ofA.delete(ofA.files(Tape.FUNDS).getFirst());
+
+        start(true);
+        awaitAll(Wholeness.ARCHIVE_LOSS);
+        assertThat(verify()).isEqualTo(Damage.gapAt(0));
+        backUp();
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aStopMendsOrTellsOfAGapThatTheRoutineCheckHasNotReached(boolean fileIsGone, boolean logHasIt) {
+        start(false);
+        backUp();
+        record(1);
+        String file = ofA.files(Tape.FUNDS).getFirst();
+        if (fileIsGone) {
+            ofA.delete(file);
+        } else {
+            ofA.flipBit(file, Segments.HEADER_BYTES + 5, 0);
+        }
+        if (!logHasIt) {
+            damageLog();
+        }
+
+        List<Long> readable = new ArrayList<>();
+        assertThat(isUnfinished(() -> readable.add(readable(ofA, Cursor.START)))).isEqualTo(!logHasIt);
+        assertThat(readable.getFirst() > 0).isEqualTo(logHasIt);
+    }
+
+    @Test
+    void aMemberThatHasMissedBackupsFindsNoGapWhereTheOthersHaveDroppedFiles() {
+        start(false);
+        backUp();
+        record(1);
+        String first = ofA.files(Tape.FUNDS).getFirst();
+        ofA.rename(first, first.replace("0000.segment", "1000.segment"));
+        damageLog();
+
+        assertThat(isUnfinished()).isFalse();
+    }
+
+    private void start(boolean shared) {
+        NAMES.forEach(name -> rig.world.host(name).kill());
+        ofB = shared ? ofA : ofB;
+        members = List.of(rig.member("a", ofA), rig.member("b", ofB));
+        members.forEach(member -> member.scope = new ArchiveScope(0, backups));
+        rig.runMillis(6000);
+    }
+
+    private Tape a() {
+        return members.getFirst();
+    }
+
+    private Log log() {
+        return Objects.requireNonNull(a().store().log());
+    }
+
+    private void damageLog() {
+        rig.world.host("a").disk().flipBit(log().segments().path(0), Segments.HEADER_BYTES + 5, 0);
+    }
+
+    private void backUp() {
+        backups = backups.isEmpty() ? List.of(a().visible()) : List.of(backups.getLast(), a().visible());
+        members.forEach(member -> member.scope = new ArchiveScope(0, backups));
+    }
+
+    private void record(int entries) {
+        members.forEach(member -> member.record(rangeClosed(lastStamp + 1, lastStamp + entries)));
+        lastStamp += entries;
+        rig.runMillis(3000);
+    }
+
+    private void recordOnDay(int day) {
+        lastStamp = Stamp.at(TimeUnit.DAYS.toMicros(day));
+        record(200);
+        trim();
+    }
+
+    private void trim() {
+        rig.world.host("tool").kill();
+        Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt(Tape.FUNDS), NAMES, Cursor.START);
+        rig.runMillis(500);
+        stream.pin(Tape.CONSUMER, a().visible());
+        rig.runMillis(5000);
+    }
+
+    private void awaitAll(Wholeness wanted) {
+        rig.await(() -> members.stream().allMatch(member -> member.status().wholeness() == wanted));
+    }
+
+    private long vital(Vital vital) {
+        Vitals vitals = new Vitals();
+        Objects.requireNonNull(a().store().archiver).report(log(), vitals);
+        return vitals.sum(vital);
+    }
+
+    private String verify() {
+        List<String> answers = new ArrayList<>();
+        rig.world.host("a").post(() -> a().store().verifyArchive(answers::add));
+        rig.await(() -> !answers.isEmpty());
+        return answers.getFirst();
+    }
+
+    private boolean isUnfinished() {
+        return isUnfinished(() -> {});
+    }
+
+    private boolean isUnfinished(Runnable atTheStop) {
+        List<Boolean> owes = new ArrayList<>();
+        rig.world.host("a").post(() -> {
+            a().store().finishArchiving();
+            owes.add(a().store().owesArchive());
+            atTheStop.run();
+        });
+        rig.await(() -> !owes.isEmpty());
+        return owes.getFirst();
+    }
+
+    private static Segments files(SimDisk archive) {
+        return new Segments(new Folder(archive, Tape.FUNDS, 1));
+    }
+
+    private static long first(SimDisk archive) {
+        return files(archive).starts().first();
+    }
+
+    private static long readable(SimDisk archive, Cursor from) {
+        return files(archive).scan(from, Long.MAX_VALUE, new Block(512)).position();
+    }
+}

@@ -1,12 +1,17 @@
 package kestrel.bucket;
 
-import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
+import java.net.SocketException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ThreadLocalRandom;
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;
@@ -40,33 +45,49 @@ import org.jspecify.annotations.Nullable;
 
 /** The four S3 requests that an archive needs. One thread at a time may call it; failures are {@link UncheckedIOException}. */
 final class Bucket {
-    private static final int TIMEOUT_SECONDS = 30;
     /** A socket's writes have no timeout, so an upload slower than this is cut off. */
     private static final long LEAST_BYTES_PER_SECOND = 256 * 1024;
 
-    /** S3 expects its clients to repeat a request after these. */
-    private static final Set<Integer> ASKS_FOR_RETRY =
-            Set.of(HTTP_CONFLICT, HttpURLConnection.HTTP_INTERNAL_ERROR, HttpURLConnection.HTTP_UNAVAILABLE);
+    /** S3 expects its clients to repeat a request after these. Of two uploads that overlap, one gets the first. */
+    private static final Set<Integer> ASKS_FOR_RETRY = Set.of(409, 429, 500, 502, 503, 504);
 
-    private static final int UPLOAD_ATTEMPTS = 3;
-    private static final long FIRST_RETRY_NANOS = 100_000_000;
+    /** The pauses between them double, and come to three seconds at most. */
+    private static final int ATTEMPTS = 6;
+
+    private static final long FIRST_PAUSE_NANOS = 100_000_000;
     private static final int MAX_ERROR_BYTES = 4096;
     private static final int MAX_LISTING_BYTES = 16 << 20;
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,80})</Code>");
 
+    /** An answer after which the same request may succeed. */
+    private static final class Passing extends IOException {
+        Passing(String message) {
+            super(message);
+        }
+    }
+
+    private interface Call<T> {
+        T make() throws IOException;
+    }
+
     private final BucketSpec spec;
+    private final Duration timeout;
     private final Client client;
-    private final byte[] piece = new byte[32 * 1024];
 
     Bucket(BucketSpec spec) {
+        this(spec, Duration.ofSeconds(30));
+    }
+
+    Bucket(BucketSpec spec, Duration timeout) {
         this.spec = spec;
+        this.timeout = timeout;
         client = Client.s3()
                 .region(spec.region())
                 .accessKey(spec.accessKey())
                 .secretKey(spec.secretKey())
                 .baseUrlFactory((_, _) -> spec.endpoint() + "/")
                 .httpClient((url, method, headers, _, _, _) -> answerOf(connect(url, method, headers)))
-                // The archiver retries, and tells the operator the cause.
+                // Uploads bypass the library, so all requests are repeated here.
                 .retryCondition(_ -> false)
                 .retryException(_ -> false)
                 .build();
@@ -74,29 +95,29 @@ final class Bucket {
 
     /** Empty if there is no such object. */
     OptionalLong size(String path) {
-        try (ResponseInputStream answer = object(path).method(HttpMethod.HEAD).responseInputStream()) {
-            if (answer.statusCode() == HTTP_NOT_FOUND) {
-                return OptionalLong.empty();
+        return repeat("find", path, () -> {
+            try (ResponseInputStream answer = object(path).method(HttpMethod.HEAD).responseInputStream()) {
+                if (answer.statusCode() == HTTP_NOT_FOUND) {
+                    return OptionalLong.empty();
+                }
+                expect(HTTP_OK, answer);
+                return OptionalLong.of(Long.parseLong(answer.header("Content-Length").orElse("no length")));
             }
-            expect(HTTP_OK, answer);
-            return OptionalLong.of(
-                    Long.parseLong(answer.header("Content-Length").orElse("no length")));
-        } catch (IOException | UncheckedIOException | NumberFormatException e) {
-            throw failed("find", path, e);
-        }
+        });
     }
 
     /** The range must lie within the object. */
     void read(String path, long position, byte[] into, int length) {
-        Request request = object(path).header("Range", "bytes=" + position + "-" + (position + length - 1));
-        try (ResponseInputStream answer = request.responseInputStream()) {
-            expect(position == 0 && answer.statusCode() == HTTP_OK ? HTTP_OK : HTTP_PARTIAL, answer);
-            if (answer.readNBytes(into, 0, length) < length) {
-                throw new IOException("the answer ended early");
+        var _ = repeat("read", path, () -> {
+            Request request = object(path).header("Range", "bytes=" + position + "-" + (position + length - 1));
+            try (ResponseInputStream answer = request.responseInputStream()) {
+                expect(position == 0 && answer.statusCode() == HTTP_OK ? HTTP_OK : HTTP_PARTIAL, answer);
+                if (answer.readNBytes(into, 0, length) < length) {
+                    throw new Passing("the answer ended early");
+                }
+                return length;
             }
-        } catch (IOException | UncheckedIOException e) {
-            throw failed("read", path, e);
-        }
+        });
     }
 
     /** The names of the objects under a folder that sort after {@code after}, which may be empty. */
@@ -106,36 +127,43 @@ final class Bucket {
         // A page may be empty without being the last, so only the server's token can say where the next one starts.
         Set<String> tokens = new HashSet<>();
         String token = "";
-        for (boolean more = true; more; ) {
-            Request request = client.path(spec.bucket()).query("list-type", "2").query("prefix", start);
-            if (!token.isEmpty()) {
-                request.query("continuation-token", token);
-            } else if (!after.isEmpty()) {
-                request.query("start-after", start + after);
-            }
-            try (ResponseInputStream answer = request.responseInputStream()) {
-                expect(HTTP_OK, answer);
-                XmlElement page = XmlElement.parse(new String(answer.readNBytes(MAX_LISTING_BYTES), UTF_8));
+        do {
+            String last = token;
+            token = repeat("list", folder, () -> {
+                XmlElement page = listPage(start, after, last);
                 page.childrenWithName("Contents")
                         .forEach(object -> names.add(object.content("Key").substring(start.length())));
-                more = page.content("IsTruncated").equals("true");
-                token = more ? page.content("NextContinuationToken") : "";
-                if (more && (token.isEmpty() || !tokens.add(token))) {
+                boolean more = page.content("IsTruncated").equals("true");
+                String next = more ? page.content("NextContinuationToken") : "";
+                if (more && (next.isEmpty() || !tokens.add(next))) {
                     throw new IOException("the server's pages do not advance");
                 }
-            } catch (IOException | RuntimeException e) {
-                throw failed("list", folder, e);
-            }
-        }
+                return next;
+            });
+        } while (!token.isEmpty());
         return names;
     }
 
+    private XmlElement listPage(String start, String after, String token) throws IOException {
+        Request request = client.path(spec.bucket()).query("list-type", "2").query("prefix", start);
+        if (!token.isEmpty()) {
+            request.query("continuation-token", token);
+        } else if (!after.isEmpty()) {
+            request.query("start-after", start + after);
+        }
+        try (ResponseInputStream answer = request.responseInputStream()) {
+            expect(HTTP_OK, answer);
+            return XmlElement.parse(new String(answer.readNBytes(MAX_LISTING_BYTES), UTF_8));
+        }
+    }
+
     /**
-     * Returns false if {@code onlyIfAbsent} and the object exists. The library signs the request, but it sends only
-     * whole arrays, and one of a segment's size would stay in the process's old generation. So the file is streamed.
+     * Returns false if {@code onlyIfAbsent} and the object exists, which may be the work of an attempt that seemed to fail. The
+     * library signs the request, but it sends only whole arrays, and one of a segment's size would stay in the process's old
+     * generation. So the file is streamed.
      */
     boolean put(String path, DiskFile file, boolean onlyIfAbsent) {
-        try {
+        return repeat("store", path, () -> {
             Map<String, String> headers = new HashMap<>();
             headers.put("Content-MD5", md5(file));
             if (onlyIfAbsent) {
@@ -150,41 +178,62 @@ final class Bucket {
             // The library leaves the semicolons between signed headers unescaped, and servers written in Go drop those.
             URL url = URI.create(request.presignedUrl(15, TimeUnit.MINUTES).replace(";", "%3B"))
                     .toURL();
-            // Of two uploads that overlap, one is told to try again, and learns only then whether the other was stored.
-            for (int attempt = 1; ; attempt++) {
-                try (ResponseInputStream answer = upload(connect(url, "PUT", headers), file)) {
-                    if (answer.statusCode() == HTTP_PRECON_FAILED) {
-                        return false;
-                    }
-                    if (!ASKS_FOR_RETRY.contains(answer.statusCode()) || attempt == UPLOAD_ATTEMPTS) {
-                        expect(HTTP_OK, answer);
-                        return true;
-                    }
-                }
-                LockSupport.parkNanos(FIRST_RETRY_NANOS << attempt);
-            }
-        } catch (IOException e) {
-            throw failed("store", path, e);
-        }
+            HttpURLConnection connection = connect(url, "PUT", headers);
+            return within(timeout.plusSeconds(file.size() / LEAST_BYTES_PER_SECOND), () -> upload(connection, file));
+        });
     }
 
-    private ResponseInputStream upload(HttpURLConnection connection, DiskFile file) throws IOException {
+    private static boolean upload(HttpURLConnection connection, DiskFile file) throws IOException {
         connection.setDoOutput(true);
         connection.setFixedLengthStreamingMode(file.size());
-        CompletableFuture<Boolean> tooSlow = new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, TIMEOUT_SECONDS + file.size() / LEAST_BYTES_PER_SECOND, TimeUnit.SECONDS);
-        var _ = tooSlow.thenRun(connection::disconnect);
-        try {
-            try (OutputStream body = connection.getOutputStream()) {
-                copy(file, body);
+        try (OutputStream body = connection.getOutputStream()) {
+            copy(file, body);
+        }
+        try (ResponseInputStream answer = answerOf(connection)) {
+            if (answer.statusCode() == HTTP_PRECON_FAILED) {
+                return false;
             }
-            return answerOf(connection);
-        } finally {
-            tooSlow.cancel(false);
+            expect(HTTP_OK, answer);
+            return true;
         }
     }
 
-    private String md5(DiskFile file) throws IOException {
+    /** Closing a TLS socket waits for the write that is stuck. Interrupting a virtual thread closes the socket beneath. */
+    private static <T> T within(Duration limit, Call<T> call) throws IOException {
+        FutureTask<T> task = new FutureTask<>(call::make);
+        Thread.ofVirtual().start(task);
+        try {
+            return task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } catch (TimeoutException _) {
+            throw new IOException("it took over " + limit.toSeconds() + " s");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException(e);
+        } finally {
+            task.cancel(true);
+        }
+    }
+
+    /** A timeout is not repeated, since it has cost enough. */
+    private <T> T repeat(String verb, String path, Call<T> call) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return call.make();
+            } catch (IOException | RuntimeException e) {
+                Throwable cause = e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e;
+                if (attempt == ATTEMPTS || !(cause instanceof Passing || cause instanceof SocketException)) {
+                    throw new UncheckedIOException(
+                            "cannot " + verb + " " + spec + "/" + path + ": " + describe(cause), new IOException(cause));
+                }
+            }
+            long pauseNanos = FIRST_PAUSE_NANOS << (attempt - 1);
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos));
+        }
+    }
+
+    private static String md5(DiskFile file) throws IOException {
         try {
             MessageDigest digest = MessageDigest.getInstance("MD5");
             copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
@@ -194,7 +243,8 @@ final class Bucket {
         }
     }
 
-    private void copy(DiskFile file, OutputStream to) throws IOException {
+    private static void copy(DiskFile file, OutputStream to) throws IOException {
+        byte[] piece = new byte[32 * 1024];
         for (long at = 0, size = file.size(); at < size; at += piece.length) {
             to.write(piece, 0, file.read(at, piece, 0, piece.length));
         }
@@ -209,12 +259,12 @@ final class Bucket {
     }
 
     /** Requests go to the configured endpoint and nowhere else, so a redirect is an error. */
-    private static HttpURLConnection connect(URL url, String method, Map<String, String> headers) throws IOException {
+    private HttpURLConnection connect(URL url, String method, Map<String, String> headers) throws IOException {
         HttpURLConnection connection = (HttpURLConnection) url.openConnection();
         connection.setRequestMethod(method);
         connection.setInstanceFollowRedirects(false);
-        connection.setConnectTimeout(TIMEOUT_SECONDS * 1000);
-        connection.setReadTimeout(TIMEOUT_SECONDS * 1000);
+        connection.setConnectTimeout((int) timeout.toMillis());
+        connection.setReadTimeout((int) timeout.toMillis());
         headers.forEach(connection::setRequestProperty);
         return connection;
     }
@@ -229,18 +279,12 @@ final class Bucket {
     private static void expect(int status, ResponseInputStream answer) throws IOException {
         if (answer.statusCode() != status) {
             Matcher code = ERROR_CODE.matcher(new String(answer.readNBytes(MAX_ERROR_BYTES), UTF_8));
-            throw new IOException(
-                    "the server answered " + answer.statusCode() + (code.find() ? " " + code.group(1) : ""));
+            String message = "the server answered " + answer.statusCode() + (code.find() ? " " + code.group(1) : "");
+            throw ASKS_FOR_RETRY.contains(answer.statusCode()) ? new Passing(message) : new IOException(message);
         }
     }
 
-    private UncheckedIOException failed(String verb, String path, Exception e) {
-        Throwable cause = e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e;
-        return new UncheckedIOException(
-                "cannot " + verb + " " + spec + "/" + path + ": " + describe(cause), new IOException(cause));
-    }
-
     private static @Nullable String describe(Throwable cause) {
-        return cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
+        return cause.getClass() == IOException.class || cause instanceof Passing ? cause.getMessage() : cause.toString();
     }
 }

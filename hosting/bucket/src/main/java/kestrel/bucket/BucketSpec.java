@@ -17,6 +17,8 @@ public record BucketSpec(
 
     public BucketSpec {
         endpoint = endpoint.replaceAll("/+$", "");
+        // The scheme's own port is left out of the Host header, which is signed.
+        endpoint = endpoint.replaceFirst("^(http://.*):0*80$|^(https://.*):0*443$", "$1$2");
         require(
                 endpoint.matches("https?://[A-Za-z0-9.:\\[\\]-]+") && hostOf(endpoint) != null,
                 "the endpoint must be http://HOST[:PORT] or https://HOST[:PORT]");

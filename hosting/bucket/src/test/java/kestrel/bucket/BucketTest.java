@@ -69,11 +69,29 @@ class BucketTest {
 
     @Test
     void anUploadThatOverlapsTheTwinsIsTriedAgain() {
-        List.of(409, 412, 409, 200, 409, 409, 409).forEach(status -> answers.add(new Answer(status, "")));
+        List.of(409, 412, 409, 200, 409, 409, 409, 409, 409, 409).forEach(status -> answers.add(new Answer(status, "")));
 
         assertThat(bucket.put("f/a", new Zeros(), true)).isFalse();
         assertThat(bucket.put("f/b", new Zeros(), true)).isTrue();
         assertThatThrownBy(() -> bucket.put("f/c", new Zeros(), true)).hasMessageContaining("409");
+    }
+
+    @Test
+    void everyRequestIsRepeatedAfterAPassingFailureAndNoneAfterARefusal() {
+        answers.add(new Answer(503, "<Code>SlowDown</Code>"));
+        page("<Contents><Key>p/f/b</Key></Contents>", "");
+        assertThat(bucket.list("f", "")).containsExactly("b");
+
+        answers.addAll(List.of(new Answer(500, ""), new Answer(206, "a"), new Answer(206, "ab")));
+        byte[] read = new byte[2];
+        bucket.read("f/b", 5, read, 2);
+        assertThat(read).asString(UTF_8).isEqualTo("ab");
+
+        answers.addAll(List.of(new Answer(429, ""), new Answer(404, "")));
+        assertThat(bucket.size("f/c")).isEmpty();
+
+        answers.addAll(List.of(new Answer(403, ""), new Answer(404, "")));
+        assertThatThrownBy(() -> bucket.size("f/c")).hasMessageContaining("403");
     }
 
     private void page(String contents, String nextToken) {

@@ -192,6 +192,7 @@ class RunbookTest {
                 folder("old"),
                 "--set=funds_segment_bytes=16384",
                 "--set=segment_bytes=8192",
+                "--set=archive_funds_days=0",
                 "--set=resume_grace_ms=3000",
                 "--set=disk_budget_bytes=1000000")) {
             Path obstacle = Files.createDirectories(cluster.folder.archiveDir()).resolve("funds-0");

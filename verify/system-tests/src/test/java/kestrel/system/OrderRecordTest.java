@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code history} knows of an order that never traded, once every log has been trimmed past it. */
-@Tag("slow")
 @Timeout(600)
 class OrderRecordTest {
     private static final List<String> MEMBERS = List.of("funds-0", "funds-1", "funds-2");

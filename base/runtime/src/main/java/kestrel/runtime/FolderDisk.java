@@ -218,22 +218,17 @@ public final class FolderDisk implements Disk {
         }
     }
 
-    /** The fifth field of Linux's table is the mount point. A bind mount can have its parent's device. */
+    /** By the table, since a bind mount can have its parent's device. */
     @Override
     public boolean isMounted() {
         try {
-            List<String> table = new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), StandardCharsets.UTF_8)
-                    .lines()
-                    .map(line -> line.split(" ", -1)[4].replace("\\040", " "))
-                    .toList();
+            MountTable table = MountTable.parse(
+                    new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), StandardCharsets.UTF_8));
             // Storage that hangs or fails cannot be asked for its real path, so its name is tried first.
             Path named = mountPoint.toAbsolutePath().normalize();
             Path parent = named.getParent();
-            return (parent != null
-                            && table.contains(parent.toRealPath()
-                                    .resolve(named.getFileName())
-                                    .toString()))
-                    || table.contains(named.toRealPath().toString());
+            return (parent != null && table.hasStorageAt(parent.toRealPath().resolve(named.getFileName())))
+                    || table.hasStorageAt(named.toRealPath());
         } catch (IOException _) {
             return false;
         }

@@ -16,7 +16,6 @@ import kestrel.bucket.BucketDisk;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
 import kestrel.log.Archive;
-import kestrel.log.ArchiveTail;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -109,14 +108,14 @@ class BucketArchiveTest {
             later.write(0, new byte[1], 0, 1);
         }
         members.disk().rename("funds-0/partial", new Segments(members).path(1 << 20));
-        ArchiveTail tail = new ArchiveTail(members, "member");
-        assertThat(tail.read(0, Long.MAX_VALUE, 1024, new Block(0))).isFalse();
+        Archive tail = Archive.ofTail(members, "member");
+        assertThat(tail.relisted().readAfter(Cursor.START, Long.MAX_VALUE, 1024, new Block(0))).isFalse();
 
         Segments log = new Segments(local);
         long end = log.scan(Cursor.START, Long.MAX_VALUE, new Block(1024)).position();
         new Archive(new Folder(disk("older", "upload"), "funds-0", 1), "upload").store(log, 0, end, new Block(1024));
 
-        assertThat(tail.read(0, Long.MAX_VALUE, 1024, new Block(0))).isTrue();
+        assertThat(tail.relisted().readAfter(Cursor.START, Long.MAX_VALUE, 1024, new Block(0))).isTrue();
     }
 
     @Test

@@ -1,0 +1,37 @@
+package kestrel.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import kestrel.log.Archive;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.Log;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.platform.Disk;
+import kestrel.protocol.Encoder;
+import kestrel.simworld.SimDisk;
+import org.junit.jupiter.api.Test;
+
+class ArchiveReaderTest {
+    /** A bucket's quick listing lacks what another process has stored among the older objects. */
+    @Test
+    void nothingIsAGapUntilAFullListingLacksIt() {
+        SimDisk disk = new SimDisk(new SplittableRandom(1));
+        Log.create(new Folder(disk, Tape.FUNDS, 1), 1, new Encoder().u8(1));
+        AtomicBoolean isStale = new AtomicBoolean(true);
+        Disk bucket = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    isStale.compareAndSet(method.getName().equals("forgetListing"), false);
+                    return isStale.get() && method.getName().equals("list") ? List.of() : method.invoke(disk, arguments);
+                });
+        ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, Tape.FUNDS, 1), "a"));
+        ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, 0);
+
+        assertThat(reader.check(policy, Cursor.START, Long.MAX_VALUE).first().position())
+                .isPositive();
+    }
+}

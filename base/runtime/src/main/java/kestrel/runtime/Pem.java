@@ -1,5 +1,9 @@
 package kestrel.runtime;
 
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.interfaces.RSAKey;
+import java.security.interfaces.ECKey;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -46,6 +50,32 @@ public final class Pem {
                             new PKCS8EncodedKeySpec(blocks(text, "PRIVATE KEY").getFirst()));
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException("the private key is damaged, or is not of the certificate's kind", e);
+        }
+    }
+
+    /** A key that is not the certificate's would show only at each handshake. */
+    public static void requireOwnKey(String text) {
+        PrivateKey key = key(text);
+        PublicKey certified = certificates(text)[0].getPublicKey();
+        boolean isOwn = key instanceof RSAKey secret && certified instanceof RSAKey open
+                ? secret.getModulus().equals(open.getModulus())
+                : signsFor(key, certified);
+        if (!isOwn) {
+            throw new IllegalArgumentException(
+                    "the private key is not that of the first certificate; put the host's own first, and its key with it");
+        }
+    }
+
+    private static boolean signsFor(PrivateKey key, PublicKey certified) {
+        try {
+            Signature signature = Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : "EdDSA");
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certified);
+            return signature.verify(signed);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException(
+                    "the key must be RSA, EdDSA, P-256, P-384 or P-521, and of the certificate's kind", e);
         }
     }
 

@@ -26,6 +26,12 @@ class BucketSpecTest {
                 .hasMessageContaining(named);
     }
 
+    @ParameterizedTest
+    @CsvSource({"http://s3.test:80/, http://s3.test", "https://s3.test:443, https://s3.test", "https://s3.test:80, https://s3.test:80"})
+    void theSchemesOwnPortIsLeftOutOfWhatIsSigned(String given, String used) {
+        assertThat(new BucketSpec(given, "r", "b", "p", "id", "secret").endpoint()).isEqualTo(used);
+    }
+
     @Test
     void printsNoKey() {
         assertThat(new BucketSpec("https://[::1]:9000/", "r", "b", "p/q", "id", "s3cret"))

@@ -83,8 +83,11 @@ final class Authority {
 
     /** A new key, with a certificate that is good for these names of one host. */
     String certify(List<String> names) {
+        return certify(names, newKeys());
+    }
+
+    String certify(List<String> names, KeyPair keys) {
         try {
-            KeyPair keys = newKeys();
             GeneralName[] subjects = names.stream()
                     .map(name -> new GeneralName(
                             IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName, name))
@@ -108,10 +111,14 @@ final class Authority {
         }
     }
 
-    private static KeyPair newKeys() throws GeneralSecurityException {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"));
-        return generator.generateKeyPair();
+    private static KeyPair newKeys() {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has P-256", e);
+        }
     }
 
     /** Valid from 1970, so that a machine whose clock a power loss has reset can still connect. */

@@ -1,5 +1,7 @@
 package kestrel.cluster;
 
+import java.security.PublicKey;
+import java.security.interfaces.ECKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,13 +33,25 @@ final class Certificates {
     }
 
     String identity(String host) {
-        return readIdentity(hostFile(host));
+        return read(hostFile(host), pem -> {
+            Pem.requireOwnKey(pem);
+            requireFitForLinks(Pem.certificates(pem)[0].getPublicKey());
+        });
+    }
+
+    /** BoringSSL, which carries the links between processes and to Java clients, takes no others. */
+    private static void requireFitForLinks(PublicKey key) {
+        int curveBits = key instanceof ECKey curve ? curve.getParams().getOrder().bitLength() : 0;
+        if (!key.getAlgorithm().equals("RSA") && curveBits != 256 && curveBits != 384) {
+            throw new IllegalArgumentException("a host's key must be RSA, P-256 or P-384, and this one is "
+                    + (curveBits > 0 ? "P-" + curveBits : key.getAlgorithm()));
+        }
     }
 
     /** Firms' tools trust public authorities, so an operator may give the doors a certificate of their own. */
     String doorIdentity(String host) {
         Path own = doorFile(host);
-        return readIdentity(Files.exists(own) ? own : hostFile(host));
+        return Files.exists(own) ? read(own, Pem::requireOwnKey) : identity(host);
     }
 
     /** When the first certificate ends that a host depends on. Others among the trusted ones may well have ended. */
@@ -94,12 +108,6 @@ final class Certificates {
         for (String host : hosts) {
             DurableFiles.replace(hostFile(host), authority.certify(names.apply(host)), DurableFiles.PRIVATE);
         }
-    }
-
-    private static String readIdentity(Path file) {
-        return read(file, pem -> {
-            var _ = Pem.key(pem);
-        });
     }
 
     private static String read(Path file, Consumer<String> check) {

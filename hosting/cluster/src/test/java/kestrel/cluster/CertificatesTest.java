@@ -3,6 +3,10 @@ package kestrel.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +49,37 @@ class CertificatesTest {
         Files.writeString(folder.resolve("authority.pem"), other.publicPem() + certificates.authority());
 
         assertThat(certificates.canIssue()).isTrue();
+    }
+
+    @Test
+    void aCertificateWithAnothersKeyIsRefusedByName() throws IOException {
+        Certificates certificates = new Certificates(folder);
+        String own = certificates.identity(HOST);
+        String mixed = other.publicPem() + own.substring(own.indexOf("-----BEGIN PRIVATE"));
+        Files.writeString(folder.resolve("doors-" + HOST + ".pem"), mixed);
+        Files.writeString(certificates.hostFile(HOST), mixed);
+
+        assertThatThrownBy(() -> certificates.doorIdentity(HOST)).hasMessageContainingAll("doors-a.test.pem", "is not that of");
+        assertThatThrownBy(() -> certificates.identity(HOST)).hasMessageContainingAll("host-a.test.pem", "is not that of");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RSA, 2048, true", "EC, 384, true", "EC, 521, false", "Ed25519, 255, false", "RSASSA-PSS, 2048, false"})
+    void aKindOfKeyThatLinksCannotUseIsRefusedForAHostAndNotForItsApis(String algorithm, int bits, boolean fitsLinks)
+            throws IOException, GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(bits);
+        String pem = other.certify(List.of(HOST), generator.generateKeyPair());
+        Certificates certificates = new Certificates(folder);
+        Files.writeString(folder.resolve("doors-" + HOST + ".pem"), pem);
+        Files.writeString(certificates.hostFile(HOST), pem);
+
+        assertThat(certificates.doorIdentity(HOST)).isEqualTo(pem);
+        if (fitsLinks) {
+            assertThat(certificates.identity(HOST)).isEqualTo(pem);
+        } else {
+            assertThatThrownBy(() -> certificates.identity(HOST)).hasMessageContainingAll("host-a.test.pem", "must be RSA, P-256");
+        }
     }
 
     /** An authority's certificate outlasts a host's by years, so it stands for a long-lived one here. */

@@ -1,0 +1,60 @@
+# One archiver, and the record of requests
+
+**The problem.** Up to 0.5.0 nothing archived the funds log until a backup had been taken, so an order that never traded
+[left no record](bugs/history-denies-a-cancelled-order.md). And there were two archivers. `Archiver` and `ArchiveScrubber` kept the ledger, by sealed
+segments and from its origin. `LogShipper`, `ShippedScrubber` and `PartingCheck` kept the funds log, by its tail and from the last backup. With
+`archive_funds_log=1` both ran on the same files. A record of 30 days is neither: it follows the tail, and starts anywhere.
+
+## What differs between the two logs
+
+| | The ledger | The funds log |
+|---|---|---|
+| Is sent | By sealed segments, which appear whole | Each second, into files that grow |
+| Starts | At its origin | Where the earliest member's archive does |
+| Expires | Never | By `ArchivePolicy` |
+
+All else is one code: holding the log, the guard against unmounted storage, the routine check, mending from other copies, the audit and the notes.
+The message `READ_SHIPPED` is gone, and so are four methods of `Store.Owner`, for one: `archiveScope`. A standby needs only to give that.
+
+Letting the ledger's files grow too would have saved no code, since a bucket needs whole files anyway. It would have cost the rule that a short ledger file is damage.
+
+## Expiry keeps no state
+
+Members that share a folder drop each other's files, and members with their own copy from each other. A mark of how far each had dropped was the first
+idea. But a member cannot see another's mark, so it would take the other's expiry for damage, or fetch back what it had just dropped.
+So the rule is a function of the files: all before a file may go if that file *begins* over 30 days ago, and no later than the older backup. The first file that is kept then proves by itself that
+nothing earlier is wanted. Where it does not, the member asks the others where theirs start. That one question serves a new host and an upgraded venue.
+Its cost: the loss of the oldest files of a shared folder is not told from a late start. `history` then says from when it knows.
+
+Age goes by the lesser of the wall clock and the log's own time, so that one wrong clock expires nothing.
+
+## A full device
+
+| Option | For | Against |
+|---|---|---|
+| Drop the oldest days | Trading goes on | The record is lost in silence, by default |
+| Hold the log, and in the end refuse orders | Nothing is lost, as for the ledger | Small storage stops a busy venue |
+
+Real venues get the second. A test cluster writes 3 GB a minute under `bench` at 2 million a second, so it gets the first, and a size of 2 GiB: `archive_funds_bytes`.
+
+Where the archive is on the data's device, it pauses with 2 GiB free, and the held logs then had 12 GiB of budget to fill that with. No process held half of the device, so each called itself
+sick and none refused orders. An archive that is out of room now counts as its member's.
+
+## What a start waits for
+
+`ready-to-stop` waits until the other members have checked their archives. Reading takes two hours a terabyte, and 30 days at the peak rate are 20 TB. So the first pass
+after a start reads what a restore needs, and judges older files by their sizes. Routine passes and audits read everything. A pass used to follow the growing end, which for funds
+is faster than the routine pace, and so would never have begun again.
+
+## The S3 client
+
+Four faults were in our use of a small signing library: [a stalled upload, and three in retries and signing](bugs/bucket-requests-hang-or-are-not-repeated.md). AWS's SDK has its own answers to those.
+Each was timed from building the client to the end of one listing of a stand-in on loopback, in a new JVM, five times in turn on a busy host.
+
+| | Jars | First request | Classes loaded | Resident memory |
+|---|---|---|---|---|
+| aws-lightweight-client-java 0.1.24 | 1, of 88 KB | 142 to 198 ms | 1,595 | 68 MB |
+| AWS SDK 2.59.7, with Apache's client and without Netty's | 35, of 11.3 MB | 811 to 1,095 ms | 3,929 | 140 MB |
+
+All of Kestrel's jars are 38 MB. The SDK would add 0.8 s and 70 MB to each process and command that touches the archive, and brings a search for credentials that must be kept switched off.
+The fixes took about 40 lines, so the small library stays. Think again if a venue needs rotating credentials, or multipart uploads.

@@ -26,6 +26,9 @@ So the rule is a function of the files: all before a file may go if that file *b
 nothing earlier is wanted. Where it does not, the member asks the others where theirs start. That one question serves a new host and an upgraded venue.
 Its cost: the loss of the oldest files of a shared folder is not told from a late start. `history` then says from when it knows.
 
+A wrong guess: that an upgraded venue's record is one stretch. Three of the nine folders of earlier releases had a log with a hole, after entries that the others had trimmed.
+Those were archived, and the audit then failed for the hole, as it would have for 30 days. So a member notes when it began to keep a record, and answers only for what is later.
+
 Age goes by the lesser of the wall clock and the log's own time, so that one wrong clock expires nothing.
 
 ## A full device

@@ -1,7 +1,6 @@
 package kestrel.pipeline;
 
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
@@ -15,10 +14,18 @@ import org.jspecify.annotations.Nullable;
  * What an archive keeps, as of one moment. The ledger is kept for good. The funds log is kept from the latest backups on, for a
  * restore, and for some days as the record of requests. Every copy comes to the same answer, so none takes what another has
  * dropped for lost.
+ *
+ * @param expiredMicros the record before this time may go
+ * @param sinceMicros when this copy began to keep a record. What it has from before may have holes, as after an upgrade
  */
-record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long nowMicros) {
+record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long expiredMicros, long sinceMicros) {
     private static final long NOTHING = Long.MAX_VALUE;
     private static final int PROBE_BYTES = 4096;
+
+    /** The policy that keeps only what this copy answers for. */
+    ArchivePolicy owed() {
+        return new ArchivePolicy(forGood, tuning, scope, Math.max(expiredMicros, sinceMicros), sinceMicros);
+    }
 
     boolean hasBackup() {
         return !scope.backups().isEmpty();
@@ -59,13 +66,12 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long no
         long bySize = !keepsRecord() || (mostBytes > 0 && !roomy)
                 ? Long.MAX_VALUE
                 : mostBytes > 0 ? files.fileEnd(Long.MAX_VALUE) - mostBytes : -1;
-        long byAge = nowMicros - TimeUnit.DAYS.toMicros(tuning.get(Setting.ARCHIVE_FUNDS_DAYS));
         List<Long> starts = List.copyOf(files.starts().headSet(backup, true));
         Cursor found = null;
         for (int low = 0, high = starts.size() - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
             Cursor start = files.startCursor(starts.get(middle));
-            if (start != null && (start.position() <= bySize || beginsBefore(files, start, byAge))) {
+            if (start != null && (start.position() <= bySize || beginsBefore(files, start, expiredMicros))) {
                 found = start;
                 low = middle + 1;
             } else {

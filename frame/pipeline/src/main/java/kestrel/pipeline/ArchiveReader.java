@@ -21,8 +21,9 @@ final class ArchiveReader {
      *
      * @param end where the next file starts
      * @param fileEnd where the damaged file ends. A patch hides the rest of that file, so it must cover it
+     * @param isOwed false if it is from before this copy began to keep a record
      */
-    record Gap(Cursor first, long end, long fileEnd) {}
+    record Gap(Cursor first, long end, long fileEnd, boolean isOwed) {}
 
     /** @param isFinal whether no earlier entries are wanted, should another copy have them */
     record Start(Cursor cursor, boolean isFinal) {}
@@ -65,7 +66,9 @@ final class ArchiveReader {
             }
             Long next = listed.starts().higher(from.position());
             long fileEnd = listed.fileEnd(from.position());
-            return new Gap(from, Math.min(next == null ? Long.MAX_VALUE : next, Math.max(end, fileEnd)), fileEnd);
+            long gapEnd = Math.min(next == null ? Long.MAX_VALUE : next, Math.max(end, fileEnd));
+            Cursor owed = policy.owed().checkedFrom(listed);
+            return new Gap(from, gapEnd, fileEnd, owed == null || owed.position() <= from.position());
         }
         return none(block.endCursor());
     }
@@ -125,6 +128,6 @@ final class ArchiveReader {
     }
 
     private static Gap none(Cursor upTo) {
-        return new Gap(upTo, upTo.position(), upTo.position());
+        return new Gap(upTo, upTo.position(), upTo.position(), false);
     }
 }

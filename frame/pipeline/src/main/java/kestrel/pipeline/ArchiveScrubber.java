@@ -2,7 +2,7 @@ package kestrel.pipeline;
 
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,7 +33,7 @@ final class ArchiveScrubber {
     /** An archive only grows, so passes are spaced to take at most a tenth of the time. */
     private static final int REST_PER_WORK = 9;
 
-    private record Loss(Cursor first, Outcome.Lost lost) {}
+    private record Loss(Cursor first, Outcome.Lost lost, boolean isOwed) {}
 
     private final Host host;
     private final Store<?> store;
@@ -174,7 +174,7 @@ final class ArchiveScrubber {
         start = first.position();
         startsAtOrigin = isOrigin;
         verified = Math.max(verified, start);
-        losses.headMap(start).clear();
+        losses.values().removeIf(loss -> loss.first().position() < start || !loss.isOwed());
         passEnd = end;
         passStartedAt = host.platform().nanos();
         if (!lacked && lacksStart(policies.get())) {
@@ -215,11 +215,11 @@ final class ArchiveScrubber {
                         urgent || suspected || mending ? Long.MAX_VALUE : isAwaited ? end - start : 0));
             } else {
                 verified = Math.min(verified, from.position());
-                noteGap(from.position());
+                noteGap(gap);
                 mender.mend(gap, Set.of(), outcome -> {
                     if (outcome instanceof Outcome.Lost lost) {
-                        losses.put(from.position(), new Loss(from, lost));
-                        gapNoted = true;
+                        losses.put(from.position(), new Loss(from, lost, gap.isOwed()));
+                        gapNoted |= gap.isOwed();
                     }
                     resume(outcome instanceof Outcome.Failed ? host.platform().nanos() + RETRY_NANOS : 0);
                 });
@@ -231,7 +231,7 @@ final class ArchiveScrubber {
         unreachable = false;
         mending = false;
         hasPassed = true;
-        if (gapNoted && losses.isEmpty()) {
+        if (gapNoted && losses.values().stream().noneMatch(Loss::isOwed)) {
             gapNoted = false;
             host.platform().note("the archive is whole again");
         }
@@ -243,27 +243,29 @@ final class ArchiveScrubber {
 
     /** A file may have been put back, here or with another copy, and a new copy has yet to be asked. */
     private void retryLoss(ArchivePolicy policy, long end) {
-        if (losses.isEmpty()) {
+        Loss loss = Stream.concat(losses.tailMap(lastRetried, false).values().stream(), losses.values().stream())
+                .filter(Loss::isOwed)
+                .findFirst()
+                .orElse(null);
+        if (loss == null) {
             return;
         }
-        Loss loss = Objects.requireNonNullElse(losses.higherEntry(lastRetried), losses.firstEntry())
-                .getValue();
         lastRetried = loss.first().position();
         busy = true;
         onWorker(() -> check(policy, loss.first(), end, 0), gap -> {
             if (gap.first().equals(loss.first())) {
-                mender.mend(gap, loss.lost().witnesses(), outcome -> onRetried(loss, outcome));
+                mender.mend(gap, loss.lost().witnesses(), outcome -> onRetried(loss, gap, outcome));
             } else {
-                onRetried(loss, new Outcome.Mended());
+                onRetried(loss, gap, new Outcome.Mended());
             }
         });
     }
 
-    private void onRetried(Loss loss, Outcome outcome) {
+    private void onRetried(Loss loss, Gap gap, Outcome outcome) {
         long position = loss.first().position();
         if (outcome instanceof Outcome.Lost lost
                 && lost.next().equals(loss.lost().next())) {
-            losses.put(position, new Loss(loss.first(), lost));
+            losses.put(position, new Loss(loss.first(), lost, gap.isOwed()));
         } else if (!(outcome instanceof Outcome.Failed)) {
             losses.remove(position);
             cursor = cursor != null && cursor.position() > position ? loss.first() : cursor;
@@ -281,13 +283,12 @@ final class ArchiveScrubber {
         return gap;
     }
 
-    private void noteGap(long position) {
-        if (mending) {
-            return;
-        }
+    private void noteGap(Gap gap) {
+        long position = gap.first().position();
+        boolean isDamage = gap.isOwed() && position >= ownStart;
+        boolean isNoted = mending && gapNoted;
         mending = true;
-        if (position < ownStart) {
-            host.platform().note("copying the earlier part of the archive from " + store.peers());
+        if (isNoted || !isDamage) {
             return;
         }
         gapNoted = true;
@@ -307,13 +308,14 @@ final class ArchiveScrubber {
             done.accept("its start is not known yet");
             return;
         }
-        host.tryArchive(() -> reader.start(policy, origin, log.segments()).cursor(), first -> {
+        ArchivePolicy owed = policy.owed();
+        host.tryArchive(() -> reader.start(owed, origin, log.segments()).cursor(), first -> {
             if (first.isEmpty()) {
                 done.accept(Damage.UNREACHABLE);
             } else if (first.get().position() > Math.max(origin.position(), policy.requiredFrom())) {
                 failVerifying(Damage.gapAt(policy.requiredFrom()), done);
             } else {
-                verifyFrom(policy, first.get(), end, done);
+                verifyFrom(owed, first.get(), end, done);
             }
         });
     }

@@ -2,6 +2,8 @@ package kestrel.pipeline;
 
 import static kestrel.pipeline.ArchiveVisits.AWAY;
 
+import java.util.concurrent.TimeUnit;
+import kestrel.log.Folder;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +71,8 @@ final class Archiver {
     private final Archive archive;
     private final boolean isLedger;
     private final boolean forGood;
+    private final Mark stored;
+    private final Mark since;
     private final Block scratch;
     /** Those who wait for the next try. */
     private final List<Runnable> auditors = new ArrayList<>();
@@ -79,25 +83,45 @@ final class Archiver {
     private @Nullable Cursor archived;
 
     private @Nullable Result failure;
+    private volatile long sinceMicros;
     private int doubts;
     private long dueAt;
     private long visitAt;
     private boolean busy;
     private boolean finished;
 
-    Archiver(Host host, Store<?> store, Archive archive, Mark mark) {
+    Archiver(Host host, Store<?> store, Archive archive, Folder marks) {
         this.host = host;
         this.store = store;
         this.archive = archive;
+        sinceMicros = Math.max(0, host.platform().wallMicros());
         isLedger = store.service().equals(ServiceNames.SETTLEMENT);
         forGood = isLedger || host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) != 0;
         scratch = new Block(isLedger ? PIECE_BYTES : ArchiveReader.READ_BYTES);
-        guard = new ArchiveGuard(archive, host.archiveVisits, forGood ? mark : null, isLedger);
+        stored = new Mark(marks, ArchiveVisits.MARK);
+        since = new Mark(marks, ".recording");
+        guard = new ArchiveGuard(archive, host.archiveVisits, forGood ? stored : null, isLedger);
         scrubber = new ArchiveScrubber(host, store, archive, guard, this::policy, this::doubt);
     }
 
-    boolean keepsForGood() {
-        return forGood;
+    /** Before the log is opened. It blocks. */
+    void readMarks() {
+        if (forGood) {
+            return;
+        }
+        stored.clear();
+        if (host.tuning().get(Setting.ARCHIVE_FUNDS_DAYS) == 0) {
+            since.clear();
+        } else if (since.get().isEmpty()) {
+            since.set(sinceMicros);
+        }
+        sinceMicros = since.get().orElse(sinceMicros);
+    }
+
+    /** It blocks. */
+    void deleteMarks() {
+        stored.clear();
+        since.clear();
     }
 
     /** Null while the service does not know its scope. */
@@ -106,7 +130,8 @@ final class Archiver {
         Source source = host.source(store.service());
         // One clock that is wrong must not expire anything.
         long nowMicros = Math.min(host.platform().wallMicros(), source == null ? 0 : Stamp.micros(source.watermark()));
-        return scope == null ? null : new ArchivePolicy(forGood, host.tuning(), scope, nowMicros);
+        long expiredMicros = nowMicros - TimeUnit.DAYS.toMicros(host.tuning().get(Setting.ARCHIVE_FUNDS_DAYS));
+        return scope == null ? null : new ArchivePolicy(forGood, host.tuning(), scope, expiredMicros, sinceMicros);
     }
 
     /** What was read back before may be gone, so the log keeps what it has until that has been read back again. */

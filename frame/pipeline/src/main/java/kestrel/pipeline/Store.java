@@ -138,7 +138,6 @@ public final class Store<M extends StateMachine> {
     final SnapshotSchedule schedule;
     private final SnapshotTaker<M> taker;
     private final Mark startMark;
-    private final Mark archivedMark;
     private final Mark doubtMark;
     final TailCopy tail;
     final Retention retention;
@@ -172,7 +171,6 @@ public final class Store<M extends StateMachine> {
         schedule = new SnapshotSchedule(host);
         Folder marks = host.folder(marksPath(service));
         startMark = new Mark(marks, ".start");
-        archivedMark = new Mark(marks, ArchiveVisits.MARK);
         doubtMark = doubtMark(marks);
         inDoubt = doubtMark.get().isPresent();
         // A twin that has moved away leaves empty folders, and a later one begins here with nothing to doubt.
@@ -182,7 +180,7 @@ public final class Store<M extends StateMachine> {
         tail = new TailCopy(marks, options);
         taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, tail, this::tellNotes);
         retention = new Retention(host, service, owner, graceNanos);
-        archiver = archive == null ? null : new Archiver(host, this, archive, archivedMark);
+        archiver = archive == null ? null : new Archiver(host, this, archive, marks);
         loader = host.loader();
         recover();
     }
@@ -369,7 +367,9 @@ public final class Store<M extends StateMachine> {
                     logFolder.deleteAll();
                     tail.delete();
                     startMark.clear();
-                    archivedMark.clear();
+                    if (archiver != null) {
+                        archiver.deleteMarks();
+                    }
                     doubtMark.clear();
                 },
                 () -> {});
@@ -652,8 +652,8 @@ public final class Store<M extends StateMachine> {
     private Found findFiles() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
         files.finishReplacing(replacedLog());
-        if (archiver == null || !archiver.keepsForGood()) {
-            archivedMark.clear();
+        if (archiver != null) {
+            archiver.readMarks();
         }
         Segments segments = new Segments(logFolder);
         segments.forgetCached();

@@ -29,7 +29,7 @@ class ArchiveReaderTest {
                     return isStale.get() && method.getName().equals("list") ? List.of() : method.invoke(disk, arguments);
                 });
         ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, Tape.FUNDS, 1), "a"));
-        ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, 0);
+        ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, 0, 0);
 
         assertThat(reader.check(policy, Cursor.START, Long.MAX_VALUE).first().position())
                 .isPositive();

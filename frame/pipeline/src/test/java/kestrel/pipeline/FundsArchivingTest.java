@@ -3,11 +3,11 @@ package kestrel.pipeline;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -39,6 +39,7 @@ class FundsArchivingTest {
     private List<Tape> members = List.of();
     private List<Long> backups = List.of();
     private long lastStamp;
+    private int today;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -127,6 +128,23 @@ class FundsArchivingTest {
         trim();
         awaitAll(Wholeness.WHOLE);
         assertThat(first(ofA)).isPositive().isEqualTo(start);
+        assertThat(verify()).isEmpty();
+    }
+
+    @Test
+    void aHoleFromBeforeTheRecordBeganIsNoLoss() {
+        start(true);
+        record(200);
+        rig.tune(BACKUPS_ONLY);
+        start(true);
+        record(200);
+        trim();
+
+        rig.tune(Rig.TINY);
+        start(true);
+        record(200);
+        awaitAll(Wholeness.WHOLE);
+        assertThat(readable(ofA, Cursor.START)).isBetween(1L, a().status().start() - 1);
         assertThat(verify()).isEmpty();
     }
 
@@ -345,13 +363,15 @@ class FundsArchivingTest {
     }
 
     private void record(int entries) {
+        lastStamp = Math.max(lastStamp, Stamp.at(rig.world.trueWallMicros() + TimeUnit.DAYS.toMicros(today)));
         members.forEach(member -> member.record(rangeClosed(lastStamp + 1, lastStamp + entries)));
         lastStamp += entries;
         rig.runMillis(3000);
     }
 
     private void recordOnDay(int day) {
-        lastStamp = Stamp.at(TimeUnit.DAYS.toMicros(day));
+        NAMES.forEach(name -> rig.world.host(name).jumpWallClock(Duration.ofDays(day - today)));
+        today = day;
         record(200);
         trim();
     }

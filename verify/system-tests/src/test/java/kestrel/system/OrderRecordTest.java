@@ -19,8 +19,8 @@ class OrderRecordTest {
     private static final List<String> MEMBERS = List.of("funds-0", "funds-1", "funds-2");
     private static final String ORDERS = """
             time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id
-            0,1,new,900007,GOLD-EUR,buy,limit,gtc,1,1,
-            0,1,cancel,900008,GOLD-EUR,,,,,,900007
+            0,1,new,900007,BTC-USD,buy,limit,gtc,1,1,
+            0,1,cancel,900008,BTC-USD,,,,,,900007
             """;
 
     @Test
@@ -29,10 +29,11 @@ class OrderRecordTest {
                 dir.resolve("k"),
                 "--set=funds_segment_bytes=4096",
                 "--set=segment_bytes=4096",
-                "--set=resume_grace_ms=0",
+                "--set=resume_grace_ms=3000",
                 "--set=snapshot_interval_ms=300")) {
             cluster.upAndFund();
             cluster.succeed("send", "--file=" + Files.writeString(dir.resolve("order.csv"), ORDERS));
+            assertThat(history(cluster, 900007).output()).contains(",new,");
             long logged = cluster.logOf("funds-0", "funds-0").end();
             while (MEMBERS.stream()
                             .anyMatch(member -> cluster.logOf(member, "funds-0").start() < logged + 8192)
@@ -41,7 +42,7 @@ class OrderRecordTest {
             }
 
             assertThat(history(cluster, 900007).output())
-                    .contains(",new,,GOLD-EUR,,900007,buy,gtc,1,1,", ",cancel,,GOLD-EUR,,900008,");
+                    .contains(",new,,BTC-USD,,900007,buy,gtc,1,1,", ",cancel,,BTC-USD,,900008,");
             assertThat(history(cluster, 900007, "--from=2100-01-01").err()).contains("no order 900007 in that period");
             assertThat(history(cluster, 900009).err()).contains("has no order 900009");
 

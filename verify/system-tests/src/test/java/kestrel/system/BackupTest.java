@@ -25,6 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupTest {
     private static final String[] SMALL = {"--set=segment_bytes=8192", "--set=snapshot_interval_ms=300"};
 
+    /** Otherwise the archive would have what is lost with the disks. */
+    private static final String NO_RECORD = "--set=archive_funds_days=0";
+
     @TempDir
     Path files = Path.of("");
 
@@ -123,7 +126,7 @@ class BackupTest {
     void aForcedRecoveryListsWhatOnlyTheLedgerHoldsAndSavesNoneOfIt() throws IOException {
         String kept;
         List<String> all;
-        try (TestCluster cluster = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=300")) {
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), NO_RECORD, "--set=snapshot_interval_ms=300")) {
             cluster.upAndFund();
             cluster.trade(200);
             kept = cluster.succeed("trades");
@@ -163,7 +166,7 @@ class BackupTest {
                 time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id
                 0,1,new,1,GOLD-USD,sell,limit,gtc,2400,1.5,
                 """);
-        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), NO_RECORD)) {
             cluster.upAndFund();
             cluster.succeed("ready-to-stop", "funds-2");
             cluster.handle.processes().stop(List.of("funds-2"));
@@ -207,7 +210,7 @@ class BackupTest {
 
     @Test
     void aForcedRecoveryKeepsNoSnapshotOfSettlementThatHasPassedALostOrder() throws IOException {
-        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), NO_RECORD)) {
             cluster.upAndFund();
             cluster.trade(200);
             cluster.succeed("ready-to-stop", "funds-2");

@@ -116,7 +116,7 @@ class RunbookTest {
     @Test
     void aForcedRecoveryListsExactlyWhatItUndoesAndNeedsConsentToThat() throws IOException {
         Path old = folder("old");
-        succeed("up --dir " + old + SHAPE);
+        succeed("up --set archive_funds_days=0 --dir " + old + SHAPE);
         deposit(old, "first", "1,BTC,100\n2,USD,1000000");
         trade(old, 0, 5);
         String kept = succeed("trades --dir " + old);

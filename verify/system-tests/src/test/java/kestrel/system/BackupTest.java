@@ -66,7 +66,7 @@ class BackupTest {
         Files.copy(ledgerSnapshot("late"), ledgerSnapshot("early"), StandardCopyOption.REPLACE_EXISTING);
         assertThat(check("early").err()).contains("settlement snapshot does not fit its log");
         Files.delete(files.resolve("late/credentials/operator.toml"));
-        assertThat(check("late").err()).contains("operator.toml: no such file");
+        assertThat(check("late").err()).contains("operator.toml is missing");
     }
 
     @Test

@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.log.Archive;
-import kestrel.log.ArchiveTail;
+import kestrel.pipeline.ArchiveScope;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
@@ -69,7 +69,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final VenueClock clock;
     private final Announcer announcer;
     private final LaneReaders laneReaders;
-    private final LogShipper shipper;
     private final Triage triage;
     private final DeathWatch deathWatch;
     private final SplitSteps splitSteps;
@@ -78,6 +77,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** Null once the member takes part in its group. */
     private @Nullable Newcomer newcomer;
+    private @Nullable ArchiveScope archiveScope;
 
     private @Nullable ReplicatedLog log;
     /** Null while it is being loaded. */
@@ -107,8 +107,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             Fence fence,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
-            @Nullable Archive archive,
-            ArchiveTail archiveTail) {
+            Archive archive) {
         this.leaders = leaders;
         this.fence = fence;
         this.machines = machines;
@@ -121,7 +120,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
         announcer = new Announcer(host.mesh(), leaders);
         laneReaders = new LaneReaders(host.mesh());
-        shipper = new LogShipper(host, archiveTail, peers());
         Tuning tuning = host.tuning();
         int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
         // Spares count against the budget, and trimming does not free them.
@@ -151,13 +149,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 .onCall(
                         MessageType.HAND_OVER,
                         (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
-        host.mesh().onCall(MessageType.READ_SHIPPED, (question, answer) -> {
-            if (log == null) {
-                answer.accept(new Encoder());
-            } else {
-                shipper.serve(log.log, store.settled(), question.varint(), answer);
-            }
-        });
         host.mesh().onCall(MessageType.QUORUM_VIEW, (_, answer) -> {
             Encoder out = new Encoder();
             boolean allCount = log != null && Membership.of(log.tail().epoch()).phase() == Membership.Phase.ALL;
@@ -209,22 +200,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         }
         // Its vote may be the one that its successor needs.
         return !consensus.awaitsSuccessor(group.host.platform().nanos());
-    }
-
-    /** For a process that is stopping, once its log is synced. It blocks. */
-    public void finishArchiving() {
-        if (log != null) {
-            shipper.finish(log.log, log.commit(), store.hasWholeLog());
-        }
-    }
-
-    /** True once there is a backup, until {@link #finishArchiving} has archived all. */
-    public boolean owesArchive() {
-        return log != null && shipper.isUnfinished();
-    }
-
-    public void reportArchive(Vitals out) {
-        shipper.report(store.service(), out);
     }
 
     /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
@@ -315,9 +290,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             if (sequencer != null) {
                 reconfigure(sequencer, nowNanos);
             }
-        }
-        if (log != null) {
-            deadline = Math.min(deadline, shipper.step(nowNanos, log.log, store.settled(), store.hasWholeLog()));
         }
         deadline = Math.min(deadline, Math.min(store.step(nowNanos), deathWatch.step(nowNanos, end)));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
@@ -471,21 +443,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
-    public void verifyShipped(Consumer<String> done) {
-        shipper.verify(done);
-    }
-
-    @Override
-    public Wholeness shippedWholeness(Log opened) {
+    public @Nullable ArchiveScope archiveScope() {
         if (newcomer != null) {
-            return Wholeness.WHOLE;
+            return ArchiveScope.NOTHING;
         }
-        return consumers() == null ? Wholeness.ARCHIVE_UNCHECKED : shipper.wholeness(opened, store.settled());
-    }
-
-    @Override
-    public long neededFrom() {
-        return shipper.needed();
+        return consumers() == null ? null : archiveScope;
     }
 
     @Override
@@ -501,7 +463,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         Venue venue = leaders.venue();
         if (venue != null && (consumersOf == null || consumersOf.version() != venue.version())) {
             consumersOf = venue;
-            shipper.onBackups(splitSteps.backupEnds(venue.placement()));
+            archiveScope = splitSteps.archiveScope(venue.placement());
             consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers(group.partition);
         }
         return consumers;

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.pipeline.ArchiveScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,13 +67,15 @@ final class SplitSteps {
         return start != null;
     }
 
-    /** As {@link Placement#backupEnds}, and also while only this partition knows where its fork is. */
-    List<Long> backupEnds(Placement placement) {
+    /** By the placement, and also while only this partition knows where its fork is. */
+    ArchiveScope archiveScope(Placement placement) {
         Split split = placement.split(group.partition);
-        if (split == null || split.stage() != Split.Stage.FORKING || start == null) {
-            return placement.backupEnds(group.partition);
+        if (split != null && split.stage() != Split.Stage.DONE) {
+            return split.stage() == Split.Stage.FORKING && start != null
+                    ? archiveScope(placement.with(split.done(start)))
+                    : ArchiveScope.NOTHING;
         }
-        return placement.with(split.done(start)).backupEnds(group.partition);
+        return new ArchiveScope(split == null ? 0 : split.start().position(), placement.backupEnds(group.partition));
     }
 
     /**

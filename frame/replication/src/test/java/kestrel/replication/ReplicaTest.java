@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import kestrel.log.ArchiveTail;
+import kestrel.log.Archive;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.mesh.Leaders;
@@ -107,16 +107,10 @@ class ReplicaTest {
             Leaders leaders = new Leaders(mesh);
             leaders.onVenue(
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
-            ArchiveTail tail = new ArchiveTail(host.folder("archive"), "a");
-            Replica replica = new Replica(
-                    host,
-                    leaders,
-                    new Condition(mesh, leaders),
-                    new Fence(host, disk, History.UNKNOWN),
-                    0,
-                    _ -> new Counter(),
-                    null,
-                    tail);
+            Archive archive = Archive.ofTail(host.folder("archive"), "a");
+            Fence fence = new Fence(host, disk, History.UNKNOWN);
+            Replica replica =
+                    new Replica(host, leaders, new Condition(mesh, leaders), fence, 0, _ -> new Counter(), archive);
             started.add(replica);
             return nowNanos -> Math.min(replica.replicate(nowNanos), replica.work(nowNanos));
         });

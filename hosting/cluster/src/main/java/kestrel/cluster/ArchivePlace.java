@@ -181,14 +181,8 @@ public final class ArchivePlace {
                     + ", so keep the folder; mend or remove that file, and run this again");
         }
         long had = to.segments().scan(first, end, scratch).position();
-        // An object that a process has stored meanwhile hides the rest of one that began before it.
-        for (long reached = had; reached < end && !to.store(from, start, end, scratch); ) {
-            long before = reached;
-            reached = to.segments().scan(first, end, scratch).position();
-            if (reached <= before) {
-                throw new CommandException(
-                        "the bucket does not give back " + from.path(start) + ", so keep the folder");
-            }
+        if (had < end && !to.store(from, start, end, scratch)) {
+            throw new CommandException("the bucket does not give back " + from.path(start) + ", so keep the folder");
         }
         return had < end;
     }
@@ -201,7 +195,9 @@ public final class ArchivePlace {
         byte[] text = "Kestrel checked this bucket. This object may be deleted.\n".getBytes(UTF_8);
         try (DiskFile probe = bucket.create(local)) {
             probe.write(0, text, 0, text.length);
-            if (!bucket.putIfAbsent(stored, probe) || bucket.putIfAbsent(stored, probe)) {
+            // The first may be repeated after an error, and then meets its own object.
+            var _ = bucket.putIfAbsent(stored, probe);
+            if (bucket.putIfAbsent(stored, probe)) {
                 throw new CommandException("the server ignores If-None-Match, so twins could overwrite each other");
             }
         } finally {

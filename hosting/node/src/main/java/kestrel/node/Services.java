@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import kestrel.history.BatchFinder;
 import kestrel.log.Archive;
-import kestrel.log.ArchiveTail;
+import kestrel.history.Historian;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.pipeline.DerivedService;
@@ -50,6 +50,9 @@ final class Services implements Agent {
     private final Condition condition;
     private final @Nullable Replica replica;
     private final @Nullable Twins twins;
+    /** Of a funds member. Twins have their own. */
+    private final @Nullable Historian historian;
+
     private final BatchErrands errands;
     private final Map<Link, Integer> healthSentOn = new HashMap<>();
     private Health health = new Health(false, List.of(), List.of(), false, null);
@@ -74,9 +77,10 @@ final class Services implements Agent {
         host.visitArchive();
         condition.watchDisk(host);
         errands = new BatchErrands(new BatchFinder(mesh, leaders));
+        Folder index = new Folder(archiveDisk, "ledger-index", mesh.spec().id());
         if (funds) {
-            Archive archive =
-                    host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) == 0 ? null : new Archive(archived, mesh.self());
+            Archive archive = Archive.ofTail(archived, mesh.self());
+            historian = new Historian(host, archive, index);
             replica = new Replica(
                     host,
                     leaders,
@@ -84,16 +88,16 @@ final class Services implements Agent {
                     new Fence(host, archiveDisk, data.filedHistory),
                     partition,
                     memory -> Machines.funds(memory, partition, host.platform().heapBytes(), host.tuning(), errands),
-                    archive,
-                    new ArchiveTail(archived, mesh.self()));
+                    archive);
             twins = null;
         } else {
             replica = null;
+            historian = null;
             twins = new Twins(
                     host,
                     leaders,
                     new Archive(archived, mesh.self()),
-                    new Folder(archiveDisk, "ledger-index", mesh.spec().id()),
+                    index,
                     quirks);
         }
     }
@@ -118,12 +122,12 @@ final class Services implements Agent {
     void sync() {
         host.sources().forEach(source -> source.store().sync());
         if (replica != null) {
-            replica.finishArchiving();
+            replica.store().finishArchiving();
         }
     }
 
     boolean owesArchive() {
-        return replica != null && replica.owesArchive();
+        return replica != null && replica.store().owesArchive();
     }
 
     ProcessStatus status() {
@@ -150,7 +154,6 @@ final class Services implements Agent {
         if (replica != null) {
             out.add(Vital.FUNDS_LEADER, replica.store().service(), replica.leads());
             HostVitals.reportDenials(host, out);
-            replica.reportArchive(out);
         }
         for (Source source : host.sources()) {
             if (source instanceof DerivedService twin) {
@@ -177,6 +180,9 @@ final class Services implements Agent {
                         : Objects.requireNonNull(twins).work(nowNanos));
         if (replica != null) {
             errands.step(replica.partner());
+        }
+        if (historian != null) {
+            deadline = Math.min(deadline, historian.step(nowNanos));
         }
         deadline = Math.min(deadline, host.upstreams().step(nowNanos));
         if (nowNanos >= healthAt

@@ -56,8 +56,6 @@ public enum MessageType {
     OFFER_COPY,
     /** Asks a settlement twin for entries of the ledger, from its archive or its log. */
     READ_ARCHIVED,
-    /** Asks a funds member for entries that follow the last backup, from its log or its archive. */
-    READ_SHIPPED,
     /** Asks a funds leader to pass the lead on. The answer says why it cannot, and is empty if it has begun. */
     HAND_OVER,
     /** From a leader that has stepped down, to a member that holds its whole log: stand for election now. */

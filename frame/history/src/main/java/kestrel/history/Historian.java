@@ -183,7 +183,8 @@ public final class Historian implements Agent {
             Page page = asked.service.equals(ServiceNames.SETTLEMENT)
                     ? searchLedger(asked.search, searched.open(segments, archive::segments, asked.end))
                     : ServiceNames.isFunds(asked.service)
-                            ? new RequestSearch(asked.search, searched.open(segments, archive::segments, asked.end)).run()
+                            ? new RequestSearch(asked.search, searched.open(segments, archive::segments, asked.end))
+                                    .run()
                             : ResultSearch.run(asked.search, searched.open(segments, () -> null, asked.end), start);
             page.write(out.code(Answer.FOUND));
         } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {

@@ -2,10 +2,10 @@ package kestrel.history;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;

@@ -48,7 +48,9 @@ public final class ArchiveWriter {
     static ArchiveWriter ofNewFile(Segments stored, String path, Cursor first, boolean grows) {
         long start = first.position();
         long limit = stored.starts().contains(start)
-                ? Math.min(stored.fileEnd(start), Objects.requireNonNullElse(stored.starts().higher(start), NO_LIMIT))
+                ? Math.min(
+                        stored.fileEnd(start),
+                        Objects.requireNonNullElse(stored.starts().higher(start), NO_LIMIT))
                 : NO_LIMIT;
         // A file left under this name may also be linked into the archive, so it must not be emptied.
         stored.folder().disk().delete(path);
@@ -70,7 +72,8 @@ public final class ArchiveWriter {
             if (from == fileStart) {
                 stored.writeHeader(file, first);
             }
-            file.write(Segments.HEADER_BYTES + from - fileStart, entries.array(), Block.CHAIN_BYTES, (int) (end - from));
+            file.write(
+                    Segments.HEADER_BYTES + from - fileStart, entries.array(), Block.CHAIN_BYTES, (int) (end - from));
             if (end - synced >= syncBytes) {
                 file.sync();
                 synced = end;

@@ -1,9 +1,9 @@
 package kestrel.pipeline;
 
-import org.jspecify.annotations.Nullable;
 import kestrel.log.Archive;
 import kestrel.log.Mark;
 import kestrel.log.Segments;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a copy from writing to what only looks like its archive, and from adding to one that has lost its end. Only the archive's
@@ -27,13 +27,14 @@ final class ArchiveGuard {
 
     /** Whether entries from a position on may be written. An archive of the funds log may start anywhere. */
     boolean mayWrite(long position) {
-        return visits.isThere() && (mark == null || archive.exists() || (mark.get().isEmpty() && (position == 0 || !isLedger)));
+        return visits.isThere()
+                && (mark == null || archive.exists() || (mark.get().isEmpty() && (position == 0 || !isLedger)));
     }
 
     /** Whether a segment may leave the log for it: it must have what it had, or all that comes before the segment. */
     boolean mayAdd(long start) {
         if (mark == null) {
-            return mayWrite(start);
+            return visits.isThere();
         }
         Segments stored = archive.segments();
         return mayWrite(start)
@@ -58,8 +59,8 @@ final class ArchiveGuard {
             return false;
         }
         if (mark != null) {
- mark.set(Math.max(end, mark.get().orElse(0)));
-}
+            mark.set(Math.max(end, mark.get().orElse(0)));
+        }
         marked = true;
         return true;
     }

@@ -2,25 +2,23 @@ package kestrel.pipeline;
 
 import static java.util.Comparator.comparingLong;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import kestrel.log.ArchiveWriter;
-import kestrel.pipeline.ArchiveReader.Gap;
-import kestrel.pipeline.ArchiveReader.Start;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.log.Archive;
+import kestrel.log.ArchiveWriter;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.Segments;
+import kestrel.pipeline.ArchiveReader.Gap;
+import kestrel.pipeline.ArchiveReader.Start;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -68,7 +66,10 @@ final class ArchiveMender {
         for (String peer : peers) {
             ask(peer, origin, Long.MAX_VALUE, answer -> {
                 if (answer != null && answer.hasRemaining()) {
-                    starts.add(answer.u8() == CopyServer.BLOCK ? origin : Remains.read(answer).next());
+                    starts.add(
+                            answer.u8() == CopyServer.BLOCK
+                                    ? origin
+                                    : Remains.read(answer).next());
                 } else {
                     isUnsure[0] |= answer != null;
                 }

@@ -1,7 +1,7 @@
 package kestrel.pipeline;
 
-import java.util.function.BooleanSupplier;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -48,7 +48,8 @@ final class ArchiveReader {
         if (first == null) {
             long inLog = Objects.requireNonNullElse(
                     log.starts().floor(policy.sentFrom()), log.starts().first());
-            long position = files.starts().floor(inLog) == null ? inLog : files.starts().first();
+            long position =
+                    files.starts().floor(inLog) == null ? inLog : files.starts().first();
             Cursor header = files.startCursor(position);
             header = header != null ? header : log.startCursor(position);
             first = header != null ? header : new Cursor(position, 0);
@@ -76,10 +77,8 @@ final class ArchiveReader {
     /** As {@link #check}, but a file that ends by {@code until} is judged by its size alone. */
     Gap skim(ArchivePolicy policy, Cursor from, long end, long until) {
         Long next = files == null ? null : files.starts().higher(from.position());
-        boolean isLongEnough = files != null
-                && next != null
-                && next <= Math.min(end, until)
-                && files.fileEnd(from.position()) >= next;
+        boolean isLongEnough =
+                files != null && next != null && next <= Math.min(end, until) && files.fileEnd(from.position()) >= next;
         Cursor after = isLongEnough ? Objects.requireNonNull(files).startCursor(Objects.requireNonNull(next)) : null;
         return after != null ? none(after) : check(policy, from, end);
     }

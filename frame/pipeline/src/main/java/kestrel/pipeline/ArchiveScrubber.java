@@ -1,25 +1,20 @@
 package kestrel.pipeline;
 
-import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import kestrel.log.Archive;
-import kestrel.log.Block;
 import kestrel.log.Cursor;
-import kestrel.log.Segments;
+import kestrel.log.Log;
+import kestrel.pipeline.ArchiveMender.Outcome;
 import kestrel.pipeline.ArchiveReader.Gap;
 import kestrel.pipeline.ArchiveReader.Start;
 import kestrel.pipeline.health.Damage;
-import kestrel.log.Log;
-import kestrel.pipeline.ArchiveMender.Outcome;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
-import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +113,8 @@ final class ArchiveScrubber {
     /** The same, unless the place is known to be lost or expired. */
     void suspect(long position) {
         Map.Entry<Long, Loss> loss = losses.floorEntry(position);
-        suspected |= position >= start && (loss == null || position >= loss.getValue().lost().next().position());
+        suspected |= position >= start
+                && (loss == null || position >= loss.getValue().lost().next().position());
     }
 
     /** The archive should hold all that lies before {@code end}. */

@@ -2,17 +2,17 @@ package kestrel.pipeline;
 
 import static kestrel.pipeline.ArchiveVisits.AWAY;
 
-import java.util.concurrent.TimeUnit;
-import kestrel.log.Folder;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Mark;
 import kestrel.log.Segments;
@@ -278,7 +278,9 @@ final class Archiver {
     }
 
     private static long size(Segments files) {
-        return files.starts().isEmpty() ? 0 : files.fileEnd(Long.MAX_VALUE) - files.starts().first();
+        return files.starts().isEmpty()
+                ? 0
+                : files.fileEnd(Long.MAX_VALUE) - files.starts().first();
     }
 
     private void take(Result result, boolean isCurrent) {
@@ -304,7 +306,8 @@ final class Archiver {
                 }
                 problem = AWAY + ArchiveVisits.REMEDY;
             }
-            case Result.Full _ -> problem = "its device is nearly full; add space, or lower archive_funds_days and take a backup";
+            case Result.Full _ ->
+                problem = "its device is nearly full; add space, or lower archive_funds_days and take a backup";
             case Result.Failed(String cause) -> problem = cause;
         }
         if (problem.isEmpty() == (failure != null)) {
@@ -380,7 +383,8 @@ final class Archiver {
     /** Returns null if all has been copied, and otherwise why not. */
     private @Nullable Result copyAll(Log log, long committed, long deadlineNanos) {
         for (Supplier<Result> task = plan(log, committed); task != null; task = plan(log, committed)) {
-            Result result = host.platform().nanos() < deadlineNanos ? task.get() : new Result.Failed("it is far behind");
+            Result result =
+                    host.platform().nanos() < deadlineNanos ? task.get() : new Result.Failed("it is far behind");
             take(result, true);
             if (!(result instanceof Result.Stored)) {
                 return result;

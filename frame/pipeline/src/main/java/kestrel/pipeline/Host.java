@@ -1,18 +1,18 @@
 package kestrel.pipeline;
 
 import java.io.UncheckedIOException;
-import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.log.Block;
 import kestrel.log.Folder;
 import kestrel.log.SnapshotWriter;
@@ -189,7 +189,13 @@ public final class Host {
                 .mapToLong(archiver -> archiver == null ? 0 : archiver.bytesOnFullDevice())
                 .sum();
         DiskUse use = new DiskUse(
-                diskBytes, graceBytes, nextSnapshotBytes, archivedBytes, disk.freeBytes(), disk.capacityBytes(), tuning());
+                diskBytes,
+                graceBytes,
+                nextSnapshotBytes,
+                archivedBytes,
+                disk.freeBytes(),
+                disk.capacityBytes(),
+                tuning());
         roomForRefusals = use.roomForRefusals();
         return use;
     }

@@ -26,7 +26,9 @@ class ArchiveReaderTest {
         Disk bucket = (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
                     isStale.compareAndSet(method.getName().equals("forgetListing"), false);
-                    return isStale.get() && method.getName().equals("list") ? List.of() : method.invoke(disk, arguments);
+                    return isStale.get() && method.getName().equals("list")
+                            ? List.of()
+                            : method.invoke(disk, arguments);
                 });
         ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, Tape.FUNDS, 1), "a"));
         ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, 0, 0);

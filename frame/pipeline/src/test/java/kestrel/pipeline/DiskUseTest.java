@@ -2,10 +2,10 @@ package kestrel.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,7 +15,8 @@ class DiskUseTest {
 
     @Test
     void aDeviceThatTheArchiveHasFilledStopsOrdersBeforeTheLogsFillTheRest() {
-        assertThat(new DiskUse(1000, 0, 0, 16_000, 2500, 22_000, TUNING).isShort()).isTrue();
+        assertThat(new DiskUse(1000, 0, 0, 16_000, 2500, 22_000, TUNING).isShort())
+                .isTrue();
     }
 
     @ParameterizedTest(name = "{5}")

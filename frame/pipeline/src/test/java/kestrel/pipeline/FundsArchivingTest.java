@@ -3,11 +3,11 @@ package kestrel.pipeline;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -321,7 +321,8 @@ class FundsArchivingTest {
         }
 
         List<Long> readable = new ArrayList<>();
-        assertThat(isUnfinished(() -> readable.add(readable(ofA, Cursor.START)))).isEqualTo(!logHasIt);
+        assertThat(isUnfinished(() -> readable.add(readable(ofA, Cursor.START))))
+                .isEqualTo(!logHasIt);
         assertThat(readable.getFirst() > 0).isEqualTo(logHasIt);
     }
 

@@ -87,10 +87,14 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
         if (archiveDisk == null) {
             host = new Host(mesh, disk);
         } else {
-            Folder archived = new Folder(archiveDisk, service.equals(FUNDS) ? FUNDS : "ledger", mesh.spec().id());
+            Folder archived = new Folder(
+                    archiveDisk,
+                    service.equals(FUNDS) ? FUNDS : "ledger",
+                    mesh.spec().id());
             host = new Host(mesh, new Folder(disk, "", mesh.spec().id()), archived);
             host.visitArchive();
-            archive = service.equals(FUNDS) ? Archive.ofTail(archived, mesh.self()) : new Archive(archived, mesh.self());
+            archive =
+                    service.equals(FUNDS) ? Archive.ofTail(archived, mesh.self()) : new Archive(archived, mesh.self());
         }
         store = new Store<>(
                 host,

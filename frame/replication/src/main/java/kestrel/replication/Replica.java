@@ -2,21 +2,18 @@ package kestrel.replication;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.log.Archive;
-import kestrel.pipeline.ArchiveScope;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
+import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Health;
-import kestrel.pipeline.health.Vitals;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
@@ -77,6 +74,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** Null once the member takes part in its group. */
     private @Nullable Newcomer newcomer;
+
     private @Nullable ArchiveScope archiveScope;
 
     private @Nullable ReplicatedLog log;

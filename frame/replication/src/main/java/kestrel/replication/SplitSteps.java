@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.pipeline.ArchiveScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import kestrel.log.RecordFile;
+import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;

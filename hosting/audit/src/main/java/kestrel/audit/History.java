@@ -1,8 +1,5 @@
 package kestrel.audit;
 
-import kestrel.protocol.Split;
-import kestrel.pipeline.spec.ServiceNames;
-import kestrel.pipeline.stream.Upstreams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,9 +14,12 @@ import kestrel.history.Search;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.Upstreams;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;

@@ -1,12 +1,5 @@
 package kestrel.audit;
 
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import kestrel.history.RequestSearch;
-import kestrel.protocol.Action;
-import kestrel.protocol.Request;
-import kestrel.protocol.SliceReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,11 +9,18 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import kestrel.history.Page;
+import kestrel.history.RequestSearch;
 import kestrel.history.Search;
+import kestrel.protocol.Action;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.SliceReader;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -29,7 +29,7 @@ import kestrel.protocol.operate.ReverseTrade;
 import kestrel.runtime.Futures;
 import org.jspecify.annotations.Nullable;
 
-/** 
+/**
  * What the ledger, the shards' logs and the funds logs hold about one order. A shard's log has its requests and their results, but
  * only for a while. The archived funds log has the requests alone.
  */
@@ -194,7 +194,9 @@ public final class OrderHistory {
     private static List<Piece> results(History.Moment now, int shard, Search search) {
         List<Piece> found = new ArrayList<>();
         now.readShard(
-                shard, search, page -> page.entries().forEach(entry -> found.add(new Piece(entry, shard, Source.SHARD))));
+                shard,
+                search,
+                page -> page.entries().forEach(entry -> found.add(new Piece(entry, shard, Source.SHARD))));
         return found;
     }
 

@@ -6,12 +6,6 @@ import static java.net.HttpURLConnection.HTTP_PARTIAL;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
-import java.net.SocketException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ThreadLocalRandom;
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;
@@ -22,11 +16,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URL;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -35,8 +31,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -96,12 +95,14 @@ final class Bucket {
     /** Empty if there is no such object. */
     OptionalLong size(String path) {
         return repeat("find", path, () -> {
-            try (ResponseInputStream answer = object(path).method(HttpMethod.HEAD).responseInputStream()) {
+            try (ResponseInputStream answer =
+                    object(path).method(HttpMethod.HEAD).responseInputStream()) {
                 if (answer.statusCode() == HTTP_NOT_FOUND) {
                     return OptionalLong.empty();
                 }
                 expect(HTTP_OK, answer);
-                return OptionalLong.of(Long.parseLong(answer.header("Content-Length").orElse("no length")));
+                return OptionalLong.of(
+                        Long.parseLong(answer.header("Content-Length").orElse("no length")));
             }
         });
     }
@@ -225,7 +226,8 @@ final class Bucket {
                 Throwable cause = e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e;
                 if (attempt == ATTEMPTS || !(cause instanceof Passing || cause instanceof SocketException)) {
                     throw new UncheckedIOException(
-                            "cannot " + verb + " " + spec + "/" + path + ": " + describe(cause), new IOException(cause));
+                            "cannot " + verb + " " + spec + "/" + path + ": " + describe(cause),
+                            new IOException(cause));
                 }
             }
             long pauseNanos = FIRST_PAUSE_NANOS << (attempt - 1);
@@ -285,6 +287,8 @@ final class Bucket {
     }
 
     private static @Nullable String describe(Throwable cause) {
-        return cause.getClass() == IOException.class || cause instanceof Passing ? cause.getMessage() : cause.toString();
+        return cause.getClass() == IOException.class || cause instanceof Passing
+                ? cause.getMessage()
+                : cause.toString();
     }
 }

@@ -27,9 +27,14 @@ class BucketSpecTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"http://s3.test:80/, http://s3.test", "https://s3.test:443, https://s3.test", "https://s3.test:80, https://s3.test:80"})
+    @CsvSource({
+        "http://s3.test:80/, http://s3.test",
+        "https://s3.test:443, https://s3.test",
+        "https://s3.test:80, https://s3.test:80"
+    })
     void theSchemesOwnPortIsLeftOutOfWhatIsSigned(String given, String used) {
-        assertThat(new BucketSpec(given, "r", "b", "p", "id", "secret").endpoint()).isEqualTo(used);
+        assertThat(new BucketSpec(given, "r", "b", "p", "id", "secret").endpoint())
+                .isEqualTo(used);
     }
 
     @Test

@@ -69,7 +69,8 @@ class BucketTest {
 
     @Test
     void anUploadThatOverlapsTheTwinsIsTriedAgain() {
-        List.of(409, 412, 409, 200, 409, 409, 409, 409, 409, 409).forEach(status -> answers.add(new Answer(status, "")));
+        List.of(409, 412, 409, 200, 409, 409, 409, 409, 409, 409)
+                .forEach(status -> answers.add(new Answer(status, "")));
 
         assertThat(bucket.put("f/a", new Zeros(), true)).isFalse();
         assertThat(bucket.put("f/b", new Zeros(), true)).isTrue();

@@ -1,11 +1,11 @@
 package kestrel.cluster;
 
-import java.security.PublicKey;
-import java.security.interfaces.ECKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -41,7 +41,8 @@ final class Certificates {
 
     /** BoringSSL, which carries the links between processes and to Java clients, takes no others. */
     private static void requireFitForLinks(PublicKey key) {
-        int curveBits = key instanceof ECKey curve ? curve.getParams().getOrder().bitLength() : 0;
+        int curveBits =
+                key instanceof ECKey curve ? curve.getParams().getOrder().bitLength() : 0;
         if (!key.getAlgorithm().equals("RSA") && curveBits != 256 && curveBits != 384) {
             throw new IllegalArgumentException("a host's key must be RSA, P-256 or P-384, and this one is "
                     + (curveBits > 0 ? "P-" + curveBits : key.getAlgorithm()));

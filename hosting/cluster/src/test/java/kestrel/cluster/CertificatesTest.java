@@ -3,19 +3,19 @@ package kestrel.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.security.GeneralSecurityException;
-import java.security.KeyPairGenerator;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
 import java.time.Instant;
 import java.util.List;
 import kestrel.runtime.Pem;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CertificatesTest {
     private static final String HOST = "a.test";
@@ -59,8 +59,10 @@ class CertificatesTest {
         Files.writeString(folder.resolve("doors-" + HOST + ".pem"), mixed);
         Files.writeString(certificates.hostFile(HOST), mixed);
 
-        assertThatThrownBy(() -> certificates.doorIdentity(HOST)).hasMessageContainingAll("doors-a.test.pem", "is not that of");
-        assertThatThrownBy(() -> certificates.identity(HOST)).hasMessageContainingAll("host-a.test.pem", "is not that of");
+        assertThatThrownBy(() -> certificates.doorIdentity(HOST))
+                .hasMessageContainingAll("doors-a.test.pem", "is not that of");
+        assertThatThrownBy(() -> certificates.identity(HOST))
+                .hasMessageContainingAll("host-a.test.pem", "is not that of");
     }
 
     @ParameterizedTest
@@ -78,7 +80,8 @@ class CertificatesTest {
         if (fitsLinks) {
             assertThat(certificates.identity(HOST)).isEqualTo(pem);
         } else {
-            assertThatThrownBy(() -> certificates.identity(HOST)).hasMessageContainingAll("host-a.test.pem", "must be RSA, P-256");
+            assertThatThrownBy(() -> certificates.identity(HOST))
+                    .hasMessageContainingAll("host-a.test.pem", "must be RSA, P-256");
         }
     }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import kestrel.history.BatchFinder;
-import kestrel.log.Archive;
 import kestrel.history.Historian;
+import kestrel.log.Archive;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.pipeline.DerivedService;
@@ -30,7 +30,6 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
-import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
@@ -93,12 +92,7 @@ final class Services implements Agent {
         } else {
             replica = null;
             historian = null;
-            twins = new Twins(
-                    host,
-                    leaders,
-                    new Archive(archived, mesh.self()),
-                    index,
-                    quirks);
+            twins = new Twins(host, leaders, new Archive(archived, mesh.self()), index, quirks);
         }
     }
 

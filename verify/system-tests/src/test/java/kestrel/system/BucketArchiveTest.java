@@ -109,13 +109,15 @@ class BucketArchiveTest {
         }
         members.disk().rename("funds-0/partial", new Segments(members).path(1 << 20));
         Archive tail = Archive.ofTail(members, "member");
-        assertThat(tail.relisted().readAfter(Cursor.START, Long.MAX_VALUE, 1024, new Block(0))).isFalse();
+        assertThat(tail.relisted().readAfter(Cursor.START, Long.MAX_VALUE, 1024, new Block(0)))
+                .isFalse();
 
         Segments log = new Segments(local);
         long end = log.scan(Cursor.START, Long.MAX_VALUE, new Block(1024)).position();
         new Archive(new Folder(disk("older", "upload"), "funds-0", 1), "upload").store(log, 0, end, new Block(1024));
 
-        assertThat(tail.relisted().readAfter(Cursor.START, Long.MAX_VALUE, 1024, new Block(0))).isTrue();
+        assertThat(tail.relisted().readAfter(Cursor.START, Long.MAX_VALUE, 1024, new Block(0)))
+                .isTrue();
     }
 
     @Test

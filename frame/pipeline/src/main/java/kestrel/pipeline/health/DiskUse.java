@@ -11,7 +11,13 @@ import kestrel.pipeline.spec.Tuning;
  * @param archivedBytes the size of its archive if that has run out of room, since it may be on the same device
  */
 public record DiskUse(
-        long heldBytes, long graceBytes, long nextSnapshotBytes, long archivedBytes, long freeBytes, long capacityBytes, Tuning tuning) {
+        long heldBytes,
+        long graceBytes,
+        long nextSnapshotBytes,
+        long archivedBytes,
+        long freeBytes,
+        long capacityBytes,
+        Tuning tuning) {
     public static final long AMPLE = Long.MAX_VALUE;
 
     /** Its share is three quarters of the budget, or less if its next snapshot needs more than the rest. */

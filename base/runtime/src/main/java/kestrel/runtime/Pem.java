@@ -57,7 +57,7 @@ public final class Pem {
     public static void requireOwnKey(String text) {
         PrivateKey key = key(text);
         PublicKey certified = certificates(text)[0].getPublicKey();
-        boolean isOwn = key instanceof RSAKey secret && certified instanceof RSAKey open
+        boolean isOwn = (key instanceof RSAKey secret && certified instanceof RSAKey open)
                 ? secret.getModulus().equals(open.getModulus())
                 : signsFor(key, certified);
         if (!isOwn) {

@@ -184,7 +184,7 @@ class ArchiveTailTest {
     private Disk bucket(Runnable beforeEachCall) {
         InvocationHandler handler = (_, method, arguments) -> {
             beforeEachCall.run();
-            return method.getName().equals("canChangeFiles") ? Boolean.FALSE : method.invoke(disk, arguments);
+            return method.getName().equals("canChangeFiles") ? false : method.invoke(disk, arguments);
         };
         return (Disk) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, handler);
     }

@@ -86,7 +86,7 @@ final class ArchiveMender {
     private void ask(String peer, Cursor from, long end, Consumer<@Nullable Decoder> answer) {
         Encoder question = new Encoder().text(store.service()).varint(end);
         from.write(question);
-        host.mesh().link(peer).call(MessageType.READ_ARCHIVED, question, answer::accept);
+        host.mesh().link(peer).call(MessageType.READ_ARCHIVED, question, answer);
     }
 
     private final class Attempt {

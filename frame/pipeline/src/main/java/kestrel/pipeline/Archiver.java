@@ -234,7 +234,7 @@ final class Archiver {
         Long segment = segments.starts().floor(position);
         Long sealedAt = segments.starts().higher(position);
         boolean isSealed = sealedAt != null && sealedAt <= settled;
-        long end = sealedAt != null && isSealed ? sealedAt : isLedger ? position : settled;
+        long end = isSealed ? Objects.requireNonNull(sealedAt) : isLedger ? position : settled;
         if (policy == null || segment == null || end <= position) {
             return null;
         }

@@ -42,6 +42,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Changing a cluster](changing-a-cluster.md) | How does a running cluster grow, or get rescued? |
 | [A partition without a stop](live-split.md), [a hot pair](hot-pair.md) | How is room made while trading goes on? |
 | [Histories](histories.md) | What does a restore mean for clients? |
+| [One archiver](one-archiver.md) | How long are requests kept, and why not a larger S3 client? |
 | [Hosts](hosts.md), [the runtime](runtime.md) | What is asked of the machine and the JVM? |
 | [Monitoring](monitoring.md), [commands](commands.md) | How are metrics, the console and the commands built? |
 

@@ -36,7 +36,6 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| A bucket | Members that replace the funds log's last object at once, because its first entry is damaged, can leave the shorter. Its writer stores the rest next, so a gap needs that member to die then too |
 | FIX | A Logon can displace the session's holder and then be refused, if another client takes the key's last connection or slice, or the holder's own modulus, [in the moment that it is free](bugs/fix-logon-loses-its-room-after-the-takeover.md) |
 
 ## Testers' leads that nobody has followed

@@ -16,6 +16,8 @@ its last segments for good was never written again, with no way out. `ArchiveGua
 
 **Cost.** A host's own archive that is lost whole, under a data folder that is not, is filled again only once the operator has made its folder.
 
-**Not covered.** A mount point that holds an older `ledger/` of its own is filled from a twin whose storage is still mounted.
+**A mount point with an older `ledger/`** was left open here, and [the count of visits](mount-point-passed-for-the-archive.md) has closed it. It was staged for 0.6.0 on real processes, with a bind mount and one shared folder.
+Nothing was written under the mount point, and with the storage back all 14,000 trades were there. With the counts deleted, as at the first start after 0.4.0, the ledger was still left alone. Funds then took the mount point
+for its archive, and said so once the storage was back, as the manual says of a first start.
 
 **Tests.** The drill `ARCHIVE_AWAY`, and `WholeCopiesTest`. The drill now unmounts in turn.

@@ -31,10 +31,22 @@ These were judged by reading, and only the last was built. It needs no reader fo
   Funds rejects a client's request with one as `unsupported`, and keeps the connection: during an upgrade a gateway can be ahead of its leader.
 - **Codes.** A reason goes out as twice its code, plus one if it may be retried. An outcome, removal or state that a client lacks reads as `OTHER`, which is each enum's last constant and so takes no code.
   Mapping it to the nearest known state was rejected: the client would be told something false.
-- **`RecordCodec`** derives an operation's bytes from its record's components. A generator would be quicker at run time, but adds a step to the build, and operations are rare.
-  The danger is that reordering components changes a stored format silently, so `StoredOperationsTest` holds bytes that 0.5.0 wrote. Calls and replies are still coded by hand: several end in optional fields.
 
 All this changed the client's wire once, to version 3. That also shuts out [the client of 0.4.0](bugs/earlier-client-is-told-forbidden-of-a-moved-batch.md).
+
+## Declaring cold messages once: built, and taken out
+
+Commit `6af4ae0b` derived each plain operation's bytes from its record's components, by reflection, and so deleted the reader and the writer of 24 of them.
+The guess was that operations are too rare for speed to matter. But rare means cold, and they run on the funds leader's thread, where every order waits for them.
+This is the thread's CPU time for the first write and read of each kind, in that order, in a fresh JVM with no start-up cache. Three runs, on a crowded host:
+
+| ms | `MoveTwin`, which also loads all kinds | `SetFees` | `RoomStep` | `RetireBatch` |
+|---|---|---|---|---|
+| By hand (0.5.0) | 33 to 38 | 0.1 | 0.1 | 5 to 6 |
+| By reflection | 62 to 63 | 4 to 6 | 35 to 39 | 19 to 25 |
+
+Funds issues three of those four by itself, one of them after a failure. Warming them up at each start would move the cost to the restart. So the codecs are by hand again, and
+`StoredOperationsTest` stays, with bytes that 0.5.0 wrote. Generating them in the build would have neither cost, and was not tried.
 
 ## What was not done
 

@@ -80,7 +80,7 @@ public final class Decoder {
     }
 
     /** An enum constant; {@code values} is the enum's {@code values()}. */
-    public <E extends Enum<?>> E code(E[] values) {
+    public <E extends Enum<E>> E code(E[] values) {
         int code = u8();
         if (code >= values.length) {
             throw new MalformedException(
@@ -90,12 +90,12 @@ public final class Decoder {
     }
 
     /** As {@link #code}, for an enum that later releases extend, and whose last constant stands for what they add. */
-    public <E extends Enum<?>> E openCode(E[] values) {
+    public <E extends Enum<E>> E openCode(E[] values) {
         return openCode(values, u8());
     }
 
     /** The same, for a code that the caller has taken. */
-    public <E extends Enum<?>> E openCode(E[] values, int code) {
+    public <E extends Enum<E>> E openCode(E[] values, int code) {
         int other = values.length - 1;
         if (code >= other && !lenient) {
             throw UnknownFormatException.ofCode(

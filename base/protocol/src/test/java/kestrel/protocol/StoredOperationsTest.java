@@ -33,9 +33,9 @@ import kestrel.protocol.operate.SetReference;
 import kestrel.protocol.operate.SplitPartition;
 import net.jqwik.api.Example;
 
-/** The ledger keeps operations for good, and a record's components are its format. */
+/** The ledger keeps operations for good. */
 class StoredOperationsTest {
-    /** The bytes are those that release 0.5.0 wrote, with a codec made by hand. */
+    /** The bytes are those that release 0.5.0 wrote. */
     @Example
     void earlierReleasesBytesStay() {
         stored("00016b01680101ac02000000", new IssueKey(new Key("k", "h", Key.Access.TRADE, 1, 300)));

@@ -371,6 +371,15 @@ class ResentTest extends Story {
     }
 
     @Test
+    void anUpgradeFromAReleaseThatKeptTheOrderOfCopiesHoldsNoneBack() {
+        long before = group.micros - 1;
+        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
+        group.goBackTo(Rulebook.V0_5);
+        failOver();
+        assertThat(answers(order(2, before), order(3, UNDATED))).containsExactly("locked 1", "locked 1");
+    }
+
+    @Test
     void aCopyThatAReleaseWithoutForgottenIdsMayHaveDroppedIsTooOld() {
         long firstSent = group.micros;
         skipSeconds(70);

@@ -1,6 +1,8 @@
 package kestrel.protocol.operate;
 
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Split;
@@ -17,9 +19,18 @@ public record AddPartition(int from, int added, List<Enrolment> members) impleme
     /** A stream names the partitions that it wants in one word. */
     private static final int MAX_PARTITIONS = Long.SIZE;
 
+    static AddPartition read(Decoder in) {
+        return new AddPartition(in.count(), in.count(), in.list(Enrolment::read));
+    }
+
     @Override
     public Kind kind() {
         return Kind.ADD_PARTITION;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(from).varint(added).list(members, Enrolment::write);
     }
 
     @Override

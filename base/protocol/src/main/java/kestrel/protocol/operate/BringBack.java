@@ -1,6 +1,8 @@
 package kestrel.protocol.operate;
 
 import kestrel.protocol.Aside;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
@@ -8,9 +10,18 @@ import kestrel.protocol.Venue;
 /** Has a shard that was set aside match all that it has kept. The shard gets this among its input. */
 public record BringBack(int shard) implements Operation {
 
+    static BringBack read(Decoder in) {
+        return new BringBack(in.count());
+    }
+
     @Override
     public Kind kind() {
         return Kind.BRING_BACK;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(shard);
     }
 
     @Override

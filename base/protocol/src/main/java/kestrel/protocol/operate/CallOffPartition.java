@@ -1,14 +1,25 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 
 /** Undoes an {@link AddPartition} whose members are still copying. */
 public record CallOffPartition(int added) implements Operation {
+    static CallOffPartition read(Decoder in) {
+        return new CallOffPartition(in.count());
+    }
+
     @Override
     public Kind kind() {
         return Kind.CALL_OFF_PARTITION;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(added);
     }
 
     @Override

@@ -2,6 +2,8 @@ package kestrel.protocol.operate;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
@@ -10,9 +12,18 @@ import kestrel.protocol.Venue;
 /** Forgets a process that holds nothing. */
 public record Dismiss(String process) implements Operation {
 
+    static Dismiss read(Decoder in) {
+        return new Dismiss(in.text());
+    }
+
     @Override
     public Kind kind() {
         return Kind.DISMISS;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.text(process);
     }
 
     @Override

@@ -2,6 +2,8 @@ package kestrel.protocol.operate;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
@@ -10,9 +12,18 @@ import kestrel.protocol.Venue;
 /** Tells every process of a new one, or of a new address for one that it knows. */
 public record Enrol(Enrolment process) implements Operation {
 
+    static Enrol read(Decoder in) {
+        return new Enrol(Enrolment.read(in));
+    }
+
     @Override
     public Kind kind() {
         return Kind.ENROL;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        process.write(out);
     }
 
     @Override

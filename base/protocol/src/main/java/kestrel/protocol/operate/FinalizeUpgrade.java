@@ -1,5 +1,7 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Release;
 import kestrel.protocol.Rulebook;
@@ -11,9 +13,18 @@ import kestrel.protocol.Venue;
  * @param rules a {@link Rulebook#version}, as a number so that a leader that lacks it can say so
  */
 public record FinalizeUpgrade(int rules) implements Operation {
+    static FinalizeUpgrade read(Decoder in) {
+        return new FinalizeUpgrade(in.count());
+    }
+
     @Override
     public Kind kind() {
         return Kind.FINALIZE_UPGRADE;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(rules);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package kestrel.protocol.operate;
 
 import java.util.stream.Stream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
@@ -8,9 +10,18 @@ import kestrel.protocol.Words;
 
 /** Adds a key. An id is never used twice, so it names one holder in every log. */
 public record IssueKey(Key key) implements Operation {
+    static IssueKey read(Decoder in) {
+        return new IssueKey(Key.read(in));
+    }
+
     @Override
     public Kind kind() {
         return Kind.ISSUE_KEY;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        key.write(out);
     }
 
     @Override

@@ -3,6 +3,8 @@ package kestrel.protocol.operate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -13,6 +15,10 @@ import kestrel.protocol.Words;
 
 /** Adds a pair, on the shard that has the fewest, isolated ones last. The id and shard of {@code terms} are not used. */
 public record ListPair(Pair terms) implements Operation {
+    static ListPair read(Decoder in) {
+        return new ListPair(Pair.read(in));
+    }
+
     @Override
     public Kind kind() {
         return Kind.LIST_PAIR;
@@ -24,6 +30,11 @@ public record ListPair(Pair terms) implements Operation {
                         || terms.protection().breaker().isOn()
                 ? Rulebook.V0_6
                 : Operation.super.since();
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        terms.write(out);
     }
 
     @Override

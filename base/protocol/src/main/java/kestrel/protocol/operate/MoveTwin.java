@@ -2,6 +2,8 @@ package kestrel.protocol.operate;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
@@ -12,9 +14,18 @@ import kestrel.protocol.Venue;
  * @param service its index in the placement */
 public record MoveTwin(int service, String from, String to) implements Operation {
 
+    static MoveTwin read(Decoder in) {
+        return new MoveTwin(in.count(), in.text(), in.text());
+    }
+
     @Override
     public Kind kind() {
         return Kind.MOVE_TWIN;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(service).text(from).text(to);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package kestrel.protocol.operate;
 
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
@@ -10,9 +12,18 @@ import kestrel.protocol.Venue;
  * @param ends where it leaves each partition's log
  */
 public record NoteBackup(List<Long> ends) implements Operation {
+    static NoteBackup read(Decoder in) {
+        return new NoteBackup(in.list(Decoder::varint));
+    }
+
     @Override
     public Kind kind() {
         return Kind.NOTE_BACKUP;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.list(ends, (end, to) -> to.varint(end));
     }
 
     @Override

@@ -5,7 +5,6 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
-import kestrel.protocol.RecordCodec;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.ledger.PostingSink;
@@ -17,45 +16,39 @@ import kestrel.protocol.ledger.PostingSink;
 public interface Operation {
     /** Ordinals are stored codes, so new kinds go last. */
     enum Kind {
-        ISSUE_KEY(IssueKey.class),
-        REVOKE_KEY(RevokeKey.class),
-        LIST_ASSET(ListAsset.class),
-        LIST_PAIR(ListPair.class),
-        SET_FEES(SetFees.class),
-        SET_PAIR_STATE(SetPairState.class),
-        SET_FROZEN(SetFrozen.class),
+        ISSUE_KEY(IssueKey::read),
+        REVOKE_KEY(RevokeKey::read),
+        LIST_ASSET(ListAsset::read),
+        LIST_PAIR(ListPair::read),
+        SET_FEES(SetFees::read),
+        SET_PAIR_STATE(SetPairState::read),
+        SET_FROZEN(SetFrozen::read),
         REVERSE_TRADE(ReverseTrade::read),
-        ENROL(Enrol.class),
-        DISMISS(Dismiss.class),
-        MOVE_TWIN(MoveTwin.class),
-        REMARK(Remark.class),
-        SET_ASIDE(SetAside.class),
-        BRING_BACK(BringBack.class),
-        SET_PAUSED(SetPaused.class),
-        SPLIT_PARTITION(SplitPartition.class),
-        SET_HALTED(SetHalted.class),
-        NOTE_BACKUP(NoteBackup.class),
+        ENROL(Enrol::read),
+        DISMISS(Dismiss::read),
+        MOVE_TWIN(MoveTwin::read),
+        REMARK(Remark::read),
+        SET_ASIDE(SetAside::read),
+        BRING_BACK(BringBack::read),
+        SET_PAUSED(SetPaused::read),
+        SPLIT_PARTITION(SplitPartition::read),
+        SET_HALTED(SetHalted::read),
+        NOTE_BACKUP(NoteBackup::read),
         SET_PROTECTION(SetProtection::read),
-        RETIRE_BATCH(RetireBatch.class),
+        RETIRE_BATCH(RetireBatch::read),
         REVERSAL_VOTE(ReversalVote::read),
-        ADD_PARTITION(AddPartition.class),
-        CALL_OFF_PARTITION(CallOffPartition.class),
-        SET_ISOLATED(SetIsolated.class),
-        ROOM_STEP(RoomStep.class),
+        ADD_PARTITION(AddPartition::read),
+        CALL_OFF_PARTITION(CallOffPartition::read),
+        SET_ISOLATED(SetIsolated::read),
+        ROOM_STEP(RoomStep::read),
         CHANGE_GUARDS(ChangeGuards::read),
-        FINALIZE_UPGRADE(FinalizeUpgrade.class),
-        SET_REFERENCE(SetReference.class),
+        FINALIZE_UPGRADE(FinalizeUpgrade::read),
+        SET_REFERENCE(SetReference::read),
         WITH_REFERENCE(WithReference::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;
 
-        /** For an action that is stored as its components. */
-        Kind(Class<? extends Operation> record) {
-            this(in -> RecordCodec.read(record, in));
-        }
-
-        /** For one that has had several layouts, or holds another. It has its own {@link #writeFields}. */
         Kind(Function<Decoder, Operation> reader) {
             this.reader = reader;
         }
@@ -63,9 +56,7 @@ public interface Operation {
 
     Kind kind();
 
-    default void writeFields(Encoder out) {
-        RecordCodec.write(this, out);
-    }
+    void writeFields(Encoder out);
 
     /**
      * The venue after the action, still with its old version, which funds raises.

@@ -1,14 +1,25 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
 /** Records an action that changes no configuration, such as a restart, under the key of whoever took it. */
 public record Remark(String text) implements Operation {
 
+    static Remark read(Decoder in) {
+        return new Remark(in.text());
+    }
+
     @Override
     public Kind kind() {
         return Kind.REMARK;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.text(text);
     }
 
     @Override

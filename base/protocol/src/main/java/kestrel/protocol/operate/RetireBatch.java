@@ -1,9 +1,10 @@
 package kestrel.protocol.operate;
 
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
-import kestrel.protocol.RecordCodec.Fixed;
 import kestrel.protocol.Venue;
 
 /**
@@ -17,11 +18,26 @@ public record RetireBatch(
         boolean recalled, Digest id, Digest contents, int partition, int partitions, long nextRow, List<Long> failures)
         implements Operation {
     /** Text of any length as 128 bits of its SHA-256. */
-    public record Digest(@Fixed long high, @Fixed long low) {
+    public record Digest(long high, long low) {
         public static Digest of(String text) {
             String hex = Key.hash(text);
             return new Digest(Long.parseUnsignedLong(hex, 0, 16, 16), Long.parseUnsignedLong(hex, 16, 32, 16));
         }
+
+        private static Digest read(Decoder in) {
+            return new Digest(in.i64(), in.i64());
+        }
+    }
+
+    static RetireBatch read(Decoder in) {
+        return new RetireBatch(
+                in.flag(),
+                Digest.read(in),
+                Digest.read(in),
+                in.count(),
+                in.count(),
+                in.varint(),
+                in.list(Decoder::varint));
     }
 
     public RetireBatch recall() {
@@ -36,6 +52,12 @@ public record RetireBatch(
     @Override
     public Kind kind() {
         return Kind.RETIRE_BATCH;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.flag(recalled).i64(id.high).i64(id.low).i64(contents.high).i64(contents.low);
+        out.varint(partition).varint(partitions).varint(nextRow).list(failures, (word, to) -> to.varint(word));
     }
 
     @Override

@@ -1,14 +1,25 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
 /** Ends a key and its connections. Its orders stay. */
 public record RevokeKey(String keyId) implements Operation {
+    static RevokeKey read(Decoder in) {
+        return new RevokeKey(in.text());
+    }
+
     @Override
     public Kind kind() {
         return Kind.REVOKE_KEY;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.text(keyId);
     }
 
     @Override

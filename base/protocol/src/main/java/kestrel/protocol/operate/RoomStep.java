@@ -1,8 +1,9 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
-import kestrel.protocol.RecordCodec.Signed;
 import kestrel.protocol.Venue;
 
 /**
@@ -13,15 +14,14 @@ import kestrel.protocol.Venue;
  * @param units in a question, how much the asker lacks. In an answer, how much is handed over
  * @param left in an answer, the room that its sender keeps
  */
-public record RoomStep(
-        boolean isAnswer,
-        int asset,
-        int asker,
-        long round,
-        @Signed int donor,
-        long units,
-        long left) implements Operation {
+public record RoomStep(boolean isAnswer, int asset, int asker, long round, int donor, long units, long left)
+        implements Operation {
     public static final int NOBODY = -1;
+
+    static RoomStep read(Decoder in) {
+        return new RoomStep(
+                in.flag(), in.count(), in.count(), in.varint(), (int) in.signed(), in.varint(), in.varint());
+    }
 
     public RoomStep answer(long given, long kept) {
         return new RoomStep(true, asset, asker, round, donor, given, kept);
@@ -30,6 +30,12 @@ public record RoomStep(
     @Override
     public Kind kind() {
         return Kind.ROOM_STEP;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.flag(isAnswer).varint(asset).varint(asker).varint(round).signed(donor);
+        out.varint(units).varint(left);
     }
 
     @Override

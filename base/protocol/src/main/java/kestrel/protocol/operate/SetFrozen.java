@@ -2,15 +2,26 @@ package kestrel.protocol.operate;
 
 import java.util.List;
 import java.util.TreeSet;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
 /** Stops, or allows again, the orders, replaces and withdrawals of an account. Freezing also cancels its open orders. */
 public record SetFrozen(long account, boolean frozen) implements Operation {
+    static SetFrozen read(Decoder in) {
+        return new SetFrozen(in.varint(), in.flag());
+    }
+
     @Override
     public Kind kind() {
         return Kind.SET_FROZEN;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(account).flag(frozen);
     }
 
     @Override

@@ -2,6 +2,8 @@ package kestrel.protocol.operate;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -10,9 +12,18 @@ import kestrel.protocol.Venue;
 
 /** Halts every pair and all withdrawals, or opens the venue with each pair in the state that it had. Resting orders stay. */
 public record SetHalted(boolean halted) implements Operation {
+    static SetHalted read(Decoder in) {
+        return new SetHalted(in.flag());
+    }
+
     @Override
     public Kind kind() {
         return Kind.SET_HALTED;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.flag(halted);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -9,6 +11,10 @@ import kestrel.protocol.Words;
 
 /** Changes what a pair takes. Its resting orders stay. */
 public record SetPairState(int pair, PairState state) implements Operation {
+    static SetPairState read(Decoder in) {
+        return new SetPairState(in.count(), in.openCode(PairState.values()));
+    }
+
     @Override
     public Kind kind() {
         return Kind.SET_PAIR_STATE;
@@ -17,6 +23,11 @@ public record SetPairState(int pair, PairState state) implements Operation {
     @Override
     public Rulebook since() {
         return state == PairState.AUCTION ? Rulebook.V0_6 : Operation.super.since();
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(pair).code(state);
     }
 
     @Override

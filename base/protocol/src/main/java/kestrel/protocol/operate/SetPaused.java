@@ -1,14 +1,25 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
 /** In older ledgers: began or ended the pause in which releases up to 0.3.0 added a funds partition. */
 public record SetPaused(boolean paused) implements Operation {
 
+    static SetPaused read(Decoder in) {
+        return new SetPaused(in.flag());
+    }
+
     @Override
     public Kind kind() {
         return Kind.SET_PAUSED;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.flag(paused);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package kestrel.protocol.operate;
 
 import java.math.BigDecimal;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Rulebook;
@@ -8,6 +10,10 @@ import kestrel.protocol.Venue;
 
 /** Gives a pair the price that its auctions and its breaker go by until its next trade. Only its shard keeps that. */
 public record SetReference(int pair, long ticks) implements Operation {
+    static SetReference read(Decoder in) {
+        return new SetReference(in.count(), in.varint());
+    }
+
     @Override
     public Kind kind() {
         return Kind.SET_REFERENCE;
@@ -16,6 +22,11 @@ public record SetReference(int pair, long ticks) implements Operation {
     @Override
     public Rulebook since() {
         return Rulebook.V0_6;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(pair).varint(ticks);
     }
 
     @Override

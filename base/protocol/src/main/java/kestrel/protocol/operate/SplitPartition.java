@@ -1,14 +1,25 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
 /** In older ledgers: how releases up to 0.3.0 gave every other account of a funds partition to a new one. */
 public record SplitPartition(int from, int added) implements Operation {
 
+    static SplitPartition read(Decoder in) {
+        return new SplitPartition(in.count(), in.count());
+    }
+
     @Override
     public Kind kind() {
         return Kind.SPLIT_PARTITION;
+    }
+
+    @Override
+    public void writeFields(Encoder out) {
+        out.varint(from).varint(added);
     }
 
     @Override

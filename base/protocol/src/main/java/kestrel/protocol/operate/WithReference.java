@@ -6,7 +6,6 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
-import kestrel.protocol.RecordCodec;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 
@@ -14,8 +13,8 @@ import kestrel.protocol.Venue;
 public record WithReference(Operation change, long ticks) implements Operation {
     static WithReference read(Decoder in) {
         Operation change = switch (in.code(Kind.values())) {
-            case LIST_PAIR -> RecordCodec.read(ListPair.class, in);
-            case SET_PAIR_STATE -> RecordCodec.read(SetPairState.class, in);
+            case LIST_PAIR -> ListPair.read(in);
+            case SET_PAIR_STATE -> SetPairState.read(in);
             case CHANGE_GUARDS -> ChangeGuards.read(in);
             default -> throw new MalformedException("a reference price goes with an action on a pair");
         };

@@ -40,7 +40,7 @@ final class Confirmations {
     Confirmations(MessageStore store, long limitBytes) {
         this.store = store;
         // Funds says that it is short of room only as it takes a block, so the first must fit without that warning.
-        this.limitBytes = Math.min(limitBytes, Math.max(TIGHT_LIMIT_BYTES, store.tape.roomBytes() / 2));
+        this.limitBytes = Math.min(limitBytes, Math.max(TIGHT_LIMIT_BYTES, store.tape.roomBytes()));
         restart();
     }
 

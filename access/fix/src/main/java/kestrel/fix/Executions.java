@@ -155,13 +155,13 @@ final class Executions {
         lastReport = send(event);
     }
 
-    /** Null for a plain order that ended before a drop copy began. */
+    /** Null for a plain order that has not traded, which is none of a trading session's. */
     private @Nullable OrderState stateAfter(Report event, @Nullable Request cause, int row) {
         if (event.order != null) {
             return valued(event.order, row, event);
         }
         boolean inGap = store.tableState().isGap();
-        if (!dropCopy || (row == NONE && !inGap)) {
+        if (!dropCopy) {
             return null;
         }
         // An event without a state is of a plain order that has not traded, whose terms only its requests give. In a

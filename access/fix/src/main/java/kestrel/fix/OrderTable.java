@@ -31,7 +31,7 @@ import kestrel.state.RecordTable;
  * What a session knows by account and id. Each change goes to its tape. A row is one of:
  *
  * <ul>
- *   <li>an open order of a trading session, or one that a drop copy must follow: because its events carry no terms until it trades, or
+ *   <li>an open order of a trading session, or one that a drop copy follows if it has room: because its events carry no terms until it trades, or
  *       because it has fills, which may be reversed;
  *   <li>an <em>alias</em>: the id of the label that a replace gave a trading session's order, for as long as the order has it;
  *   <li>a <em>guard</em>: an account that has a timer running, to cancel its orders on disconnect.
@@ -76,6 +76,17 @@ final class OrderTable {
     /** Odd and large, so that the twin keys of different pairs lie far apart. */
     private static final long TWIN_STEP = 0x9E3779B97F4A7C15L;
 
+    /** What a row usually takes on the tape, at most, and what a label adds. */
+    private static final int ROW_BYTES = 40;
+
+    private static final int LABEL_BYTES = 1 + RequestOptions.MAX_LABEL_CHARS;
+
+    /** A tape shrinks only once the table has been written again, after the last restatement and as many other records. */
+    private static final int TAPE_TIMES = 3;
+
+    /** A session may always have this much, which is a few hundred orders. */
+    private static final int LEAST_ROOM_BYTES = 64 << 10;
+
     record Id(long account, long order) {}
 
     private final Tape tape;
@@ -105,6 +116,12 @@ final class OrderTable {
 
     int orders() {
         return orders;
+    }
+
+    /** Whether the tape could still shrink, and so take the reports of their ends, if the table had another order. */
+    boolean hasRoom() {
+        long bytes = (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
+        return TAPE_TIMES * bytes < Math.max(LEAST_ROOM_BYTES, tape.roomBytes());
     }
 
     /** The row of an order, or {@code NONE}. */
@@ -279,6 +296,10 @@ final class OrderTable {
             boolean placedToTake,
             long firstTrade) {
         int old = find(account, id, pair);
+        // A drop copy cannot refuse an order, but can do without its row.
+        if (old == NONE && !hasAliases && (orders >= MAX_ORDERS || !hasRoom())) {
+            return;
+        }
         String oldLabel = old == NONE || !hasAliases ? "" : label(old);
         boolean renamed = old != NONE && hasAliases && !oldLabel.equals(state.label());
         boolean mayTake = placedToTake || (old != NONE && mayTake(old));

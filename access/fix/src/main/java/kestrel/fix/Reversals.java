@@ -79,7 +79,7 @@ final class Reversals {
             int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
             if (row != NONE && store.orders.hasHadTrade(row, reversal.tradeSeq)) {
                 follow(inquiry, row);
-            } else if (row == NONE && (dropCopy || order.hasFill())) {
+            } else if (row == NONE && !dropCopy && order.hasFill()) {
                 order.end();
             }
         }

@@ -123,9 +123,9 @@ final class Tape {
         return remote.mayHavePredecessor();
     }
 
-    /** How long funds could let it be, when it was taken over. */
+    /** How long it can safely count on becoming. */
     long roomBytes() {
-        return remote.roomBytes();
+        return latest == null ? remote.roomBytes() : latest.roomBytes();
     }
 
     long start() {

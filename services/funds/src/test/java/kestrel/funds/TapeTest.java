@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class TapeTest extends Story {
     private static final long NAME = 7;
-    private static final Reply APPENDED = new TapeReply.Appended(1, false, 0);
+    private static final Reply APPENDED = new TapeReply.Appended(1, false, 0, 0);
     private static final Reply STALE = new Reply.Failed(1, Reason.STALE);
     private static final Limits SMALL = Limits.DEFAULT.fitting(16 << 20);
 
@@ -96,7 +96,7 @@ class TapeTest extends Story {
         open(11);
         assertThat(append(11, 0, share, true, 0)).isEqualTo(APPENDED);
         assertThat(append(11, share, share + 8, true, 0)).isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
-        assertThat(append(11, share, share + 8, true, 8)).isEqualTo(new TapeReply.Appended(1, true, 0));
+        assertThat(append(11, share, share + 8, true, 8)).isEqualTo(new TapeReply.Appended(1, true, 0, 0));
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
         assertThat(other.ask(new TapeCall.Read(1, NAME, 11, 8))).isEqualTo(STALE);
@@ -231,7 +231,7 @@ class TapeTest extends Story {
 
     private static Reply withoutWindow(Reply reply) {
         return reply instanceof TapeReply.Appended told
-                ? new TapeReply.Appended(told.callId(), told.tight(), 0)
+                ? new TapeReply.Appended(told.callId(), told.tight(), 0, 0)
                 : reply;
     }
 

@@ -1,5 +1,7 @@
 package kestrel.simulator;
 
+import java.util.stream.Stream;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -76,6 +78,40 @@ class FixBudgetTest extends FixScene {
             assertThat(world.trueWallMicros() - sentMicros).isLessThan(3_000_000);
         }
         assertThat(leader().vital(Vital.DISK_USED_BYTES)).isLessThan(BUDGET_BYTES);
+    }
+
+    @Test
+    void aSessionTakesNoMoreOrdersThanItCanReportTheEndsOf() {
+        int placed = 0;
+        for (int batch = 0; batch < BATCHES; batch++) {
+            for (int i = 0; i < BATCH; i++) {
+                ann.send(buy("%048d".formatted(nextId++).replace('0', 'x'), 1, 1, 1));
+            }
+            List<Map<Integer, String>> answers = ann.sync();
+            assertThat(answers)
+                    .hasSize(BATCH)
+                    .allMatch(each -> ScriptedFirm.has(each, "150=0") || ScriptedFirm.has(each, "58=too_many_orders"));
+            placed += (int) answers.stream().filter(each -> ScriptedFirm.has(each, "150=0")).count();
+        }
+        ann.hangUp();
+        fromDesk(new Request().massCancel(1, nextId++, Request.ALL_PAIRS));
+
+        assertThat(ann.logOn(1, "").sync()).hasSize(placed).hasSizeGreaterThan(BATCH);
+        ann.send(buy("again", 1, 1, 1)).expectOnly("150=0");
+    }
+
+    @Test
+    void aDropCopyReportsMoreOrdersThanItHasRoomToFollow() {
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=3");
+        List<Request[]> batches = Stream.generate(() -> orders(3, 0, TimeInForce.GTC, BATCH)).limit(2 * BATCHES).toList();
+        for (Request[] batch : batches) {
+            fromDesk(batch);
+            assertThat(copy.sync()).hasSize(BATCH);
+        }
+        for (Request[] batch : batches) {
+            fromDesk(Stream.of(batch).map(order -> new Request().cancel(3, nextId++, 0, order.clientOrderId)).toArray(Request[]::new));
+            assertThat(copy.sync()).hasSize(BATCH).allMatch(each -> ScriptedFirm.has(each, "150=4|14=0|151=0"));
+        }
     }
 
     private Request[] orders(long account, int pair, TimeInForce tif, int count) {

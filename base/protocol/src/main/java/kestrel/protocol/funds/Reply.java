@@ -65,7 +65,7 @@ public sealed interface Reply
                         in.varint(),
                         in.flag());
             case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
-            case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag(), in.varint());
+            case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag(), in.varint(), in.varint());
             default -> throw new MalformedException("unknown reply " + type);
         };
     }

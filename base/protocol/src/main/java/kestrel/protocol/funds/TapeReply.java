@@ -10,7 +10,7 @@ public sealed interface TapeReply extends Reply {
     /**
      * A generation of zero says that there is no such tape, or to a writer that there is no room for it.
      *
-     * @param roomBytes how long the tape could be, beside the others
+     * @param roomBytes as in {@link Appended}
      * @param windowBytes as in {@link Appended}
      * @param nowMicros the venue's time
      * @param mayHavePredecessor for an empty tape: whether another key for its accounts has one of this name, or may have had
@@ -58,13 +58,14 @@ public sealed interface TapeReply extends Reply {
      *
      * @param tight whether half of the key's room, or of all the room, is taken
      * @param windowBytes how much of the tape the disk budget lets its session leave unconfirmed
+     * @param roomBytes how long the tape can count on becoming, beside the others
      */
-    record Appended(long callId, boolean tight, long windowBytes) implements TapeReply {
+    record Appended(long callId, boolean tight, long windowBytes, long roomBytes) implements TapeReply {
         static final int TYPE = 50;
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).flag(tight).varint(windowBytes);
+            out.u8(TYPE).varint(callId).flag(tight).varint(windowBytes).varint(roomBytes);
         }
     }
 }

@@ -35,8 +35,13 @@ final class TapeBudget {
         return Math.max(LEAST_WINDOW_BYTES, Math.min(shareBytes - keyBytes, roomBytes - allBytes) / 4);
     }
 
+    /** How much more {@link #allows} lets the key have. */
+    long freeBytes(long keyBytes, long allBytes) {
+        return Math.max(ceilingBytes - allBytes, shareBytes - keyBytes);
+    }
+
     /** Stalling does not bound the number of sessions, nor what their Logons add. */
     boolean allows(long keyBytes, long allBytes) {
-        return allBytes <= ceilingBytes || keyBytes <= shareBytes;
+        return freeBytes(keyBytes, allBytes) >= 0;
     }
 }

@@ -42,6 +42,7 @@ public final class TapeCalls {
     private static final long ABANDONED_MICROS = 24 * 3600 * 1_000_000L;
 
     private static final long USE_STEP_MICROS = 60_000_000;
+    private static final long COUNT_STEP_MICROS = 1_000_000;
 
     private final FundsState state;
     private final Tapes tapes;
@@ -52,6 +53,11 @@ public final class TapeCalls {
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap bytesByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap reserveByKey = new Long2LongHashMap(0);
+    /** Of the tapes that are out of use, as last counted. */
+    private final Long2LongHashMap spareByKey = new Long2LongHashMap(0);
+
+    private long spareBytes;
+    private long countedMicros;
     private long reserveUsedBytes;
     private long venueVersion = -1;
     private long pass;
@@ -117,18 +123,43 @@ public final class TapeCalls {
 
     private Reply opened(TapeCall.Open call, Caller caller, int tape) {
         long keyTag = caller.keyTag();
-        long room = capacity.limits().tapeBytes();
-        long free = Math.min(room / KEY_PART - bytesByKey.get(keyTag), room - tapes.bytes());
         return new TapeReply.Opened(
                 call.callId(),
                 tapes.generation(tape),
                 tapes.start(tape),
                 tapes.sealed(tape),
                 tapes.hasLostTapes(keyTag),
-                Math.max(0, free) + tapes.length(tape),
+                roomOf(keyTag, tape),
                 budget.windowBytes(bytesByKey.get(keyTag), tapes.bytes()),
                 context.micros(),
                 tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()));
+    }
+
+    /** Its length, and half of what the key could add, which its other tapes may need too. */
+    private long roomOf(long keyTag, int tape) {
+        if (context.micros() - countedMicros >= COUNT_STEP_MICROS) {
+            countSpare();
+        }
+        long room = capacity.limits().tapeBytes();
+        long keyBytes = bytesByKey.get(keyTag) - spareByKey.get(keyTag);
+        long free = Math.min(
+                Math.min(room / KEY_PART - keyBytes, room - tapes.bytes() + spareBytes),
+                budget.freeBytes(keyBytes, tapes.bytes() - spareByKey.get(keyTag)));
+        return tapes.length(tape) + Math.max(0, free) / 2;
+    }
+
+    private void countSpare() {
+        countedMicros = context.micros();
+        spareByKey.clear();
+        spareBytes = 0;
+        tapes.slots().filter(this::isOutOfUse).forEach(tape -> {
+            add(spareByKey, tapes.keyTag(tape), tapes.length(tape));
+            spareBytes += tapes.length(tape);
+        });
+    }
+
+    private boolean isOutOfUse(int tape) {
+        return tapes.isIdle(tape) || tapes.usedMicros(tape) < context.micros() - ABANDONED_MICROS;
     }
 
     /** A revoked key's tapes have gone, so it may have had any. */
@@ -189,10 +220,9 @@ public final class TapeCalls {
 
     /** The key that holds the most pays: with a session that has nothing open if it can, and with the longest unused. */
     private int victim(Long2LongHashMap weights, IntPredicate eligible) {
-        long abandonedBefore = context.micros() - ABANDONED_MICROS;
         return tapes.slots()
                 .filter(eligible)
-                .filter(tape -> tapes.isIdle(tape) || tapes.usedMicros(tape) < abandonedBefore)
+                .filter(this::isOutOfUse)
                 .boxed()
                 .min(Comparator.<Integer>comparingLong(tape -> -weights.get(tapes.keyTag(tape)))
                         .thenComparing(tape -> !tapes.isIdle(tape))
@@ -234,7 +264,7 @@ public final class TapeCalls {
         boolean tight =
                 Math.max(tapes.bytes(), keyBytes * KEY_PART) > capacity.limits().tapeBytes() / 2
                         || budget.isTight(keyBytes, tapes.bytes());
-        return new TapeReply.Appended(call.callId(), tight, budget.windowBytes(keyBytes, tapes.bytes()));
+        return new TapeReply.Appended(call.callId(), tight, budget.windowBytes(keyBytes, tapes.bytes()), roomOf(tapes.keyTag(tape), tape));
     }
 
     private @Nullable Reason obstacle(int tape, TapeCall.Append call) {

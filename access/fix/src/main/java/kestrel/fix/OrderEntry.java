@@ -275,7 +275,8 @@ final class OrderEntry {
     }
 
     private void place(Ticket ticket) {
-        if (!ticket.possDup && (store.orders.orders() >= OrderTable.MAX_ORDERS - MAX_UNFINISHED * 2 || !store.orders.hasRoom())) {
+        if (!ticket.possDup
+                && (store.orders.orders() >= OrderTable.MAX_ORDERS - MAX_UNFINISHED * 2 || !store.orders.hasRoom())) {
             throw new Denied(Reason.TOO_MANY_ORDERS);
         }
         if (!ticket.possDup && !store.orders.isInUse(ticket.account, ticket.id)) {

@@ -9,13 +9,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import kestrel.protocol.Allowance;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
@@ -91,6 +94,32 @@ class ReadTest extends Story {
             listed.addAll(page.rows());
         }
         assertThat(listed).hasSize(5 * rows + 6).isEqualTo(venue.balances());
+    }
+
+    /** A key pays a call for each page. */
+    @Test
+    void aKeysPagesDoNotGrowWithOtherKeysOrdersAndBalances() {
+        int rows = Call.Transfers.MAX_ROWS;
+        for (long first = 0; first < 5L * rows; first += rows) {
+            List<Row> chunk = LongStream.range(first, first + rows)
+                    .mapToObj(row -> new Row(10 + row, USD, 1))
+                    .toList();
+            client.ask(new Call.Transfers(1, "many", "h", first, chunk));
+            answers(buy(first + 1, BTC_USD, 1, 1));
+            chunk.forEach(row ->
+                    client.send(new Request().limit(row.account(), 1, BTC_USD, Side.BUY, TimeInForce.GTC, 1, 1)));
+            venue.run();
+        }
+        assertThat(group.machine().state().orders.size()).isEqualTo(5 * rows + 5);
+        Key key = new Key("few", "", Key.Access.READ, ANN, ANN, Allowance.UNLIMITED, false);
+        FakeClient reader = new FakeClient(venue, 0, key, 1);
+
+        Reply.Orders orders = (Reply.Orders) reader.ask(new Call.ListOrders(1, 0));
+        assertThat(orders.rows()).hasSize(5);
+        assertThat(orders.nextCursor()).isZero();
+        Reply.Balances balances = (Reply.Balances) reader.ask(new Call.ListBalances(2, 0));
+        assertThat(balances.rows()).isNotEmpty().allMatch(row -> row.account() == ANN);
+        assertThat(balances.nextCursor()).isZero();
     }
 
     @Test

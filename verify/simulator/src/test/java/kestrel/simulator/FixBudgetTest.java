@@ -1,14 +1,14 @@
 package kestrel.simulator;
 
-import java.util.stream.Stream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
@@ -91,7 +91,9 @@ class FixBudgetTest extends FixScene {
             assertThat(answers)
                     .hasSize(BATCH)
                     .allMatch(each -> ScriptedFirm.has(each, "150=0") || ScriptedFirm.has(each, "58=too_many_orders"));
-            placed += (int) answers.stream().filter(each -> ScriptedFirm.has(each, "150=0")).count();
+            placed += (int) answers.stream()
+                    .filter(each -> ScriptedFirm.has(each, "150=0"))
+                    .count();
         }
         ann.hangUp();
         fromDesk(new Request().massCancel(1, nextId++, Request.ALL_PAIRS));
@@ -103,13 +105,17 @@ class FixBudgetTest extends FixScene {
     @Test
     void aDropCopyReportsMoreOrdersThanItHasRoomToFollow() {
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=3");
-        List<Request[]> batches = Stream.generate(() -> orders(3, 0, TimeInForce.GTC, BATCH)).limit(2 * BATCHES).toList();
+        List<Request[]> batches = Stream.generate(() -> orders(3, 0, TimeInForce.GTC, BATCH))
+                .limit(2 * BATCHES)
+                .toList();
         for (Request[] batch : batches) {
             fromDesk(batch);
             assertThat(copy.sync()).hasSize(BATCH);
         }
         for (Request[] batch : batches) {
-            fromDesk(Stream.of(batch).map(order -> new Request().cancel(3, nextId++, 0, order.clientOrderId)).toArray(Request[]::new));
+            fromDesk(Stream.of(batch)
+                    .map(order -> new Request().cancel(3, nextId++, 0, order.clientOrderId))
+                    .toArray(Request[]::new));
             assertThat(copy.sync()).hasSize(BATCH).allMatch(each -> ScriptedFirm.has(each, "150=4|14=0|151=0"));
         }
     }

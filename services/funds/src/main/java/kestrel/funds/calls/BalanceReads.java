@@ -4,7 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import kestrel.funds.Barriers;
 import kestrel.funds.Caller;
@@ -16,11 +16,12 @@ import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls that change nothing, after the barrier. A listing's cursor is a table slot. */
 public final class BalanceReads {
-    /** Rows in a page, and slots looked at for one. A longer list would start in the old generation, and keep its rows for good. */
+    /** Rows in a page. A longer list would start in the old generation, and keep its rows for good. */
     private static final int PAGE = 8192;
 
     /** A row with a label can take 125 bytes, and a page must fit in a message. */
@@ -51,11 +52,25 @@ public final class BalanceReads {
     }
 
     public void listBalances(Caller caller, Call.ListBalances call) {
-        startPage(caller, call.callId(), call.cursor(), () -> balancePage(caller, call));
+        IntPredicate isWanted =
+                slot -> caller.covers(state.balances.accountAt(slot)) && state.owns(state.balances.accountAt(slot));
+        TablePage.Rows rows = (slots, next) -> balancePage(caller, call, slots, isWanted, next);
+        startPage(
+                caller,
+                call.callId(),
+                call.cursor(),
+                new TablePage(waiters, call.cursor(), state.balances::accountSlotLimit, isWanted, PAGE, rows));
     }
 
     public void listOrders(Caller caller, Call.ListOrders call) {
-        startPage(caller, call.callId(), call.cursor(), () -> orderPage(caller, call));
+        // One that is in flight may be resting by the time that the page is read.
+        IntPredicate isWanted = slot -> state.orders.inUse(slot) && caller.covers(state.orders.account(slot));
+        TablePage.Rows rows = (slots, next) -> orderPage(caller, call, slots, isWanted, next);
+        startPage(
+                caller,
+                call.callId(),
+                call.cursor(),
+                new TablePage(waiters, call.cursor(), state.orders::slotLimit, isWanted, ORDERS_PER_PAGE, rows));
     }
 
     public void readProgress(Caller caller, Call.ReadProgress call, long stampFloor) {
@@ -64,7 +79,7 @@ public final class BalanceReads {
     }
 
     /** A client that has not heard of a new partition would miss its accounts. */
-    private void startPage(Caller caller, long callId, int cursor, Supplier<Reply> page) {
+    private void startPage(Caller caller, long callId, int cursor, TablePage page) {
         queues.startLong(
                 caller,
                 callId,
@@ -90,38 +105,38 @@ public final class BalanceReads {
         return new Reply.Balances(call.callId(), 0, rows);
     }
 
-    private Reply balancePage(Caller caller, Call.ListBalances call) {
+    private Reply balancePage(
+            Caller caller, Call.ListBalances call, IntArrayList slots, IntPredicate isWanted, int next) {
         if (state.awaitsReversal(caller.firstAccount(), caller.lastAccount())) {
             return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
         }
         List<Balance> rows = new ArrayList<>();
-        int limit = state.balances.accountSlotLimit();
-        int slot = Math.max(1, call.cursor());
-        for (int seen = 0; slot < limit && seen < PAGE && rows.size() < PAGE; slot++, seen++) {
-            if (caller.covers(state.balances.accountAt(slot)) && state.owns(state.balances.accountAt(slot))) {
+        for (int slot : slots.toIntArray()) {
+            if (rows.size() >= PAGE) {
+                return new Reply.Balances(call.callId(), slot, rows);
+            }
+            if (isWanted.test(slot)) {
                 if (!state.balances.fits(slot)) {
                     return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
                 }
                 state.balances.forEachOf(slot, rows::add);
             }
         }
-        return new Reply.Balances(call.callId(), slot < limit ? slot : 0, rows);
+        return new Reply.Balances(call.callId(), next, rows);
     }
 
-    private Reply orderPage(Caller caller, Call.ListOrders call) {
+    private Reply orderPage(Caller caller, Call.ListOrders call, IntArrayList slots, IntPredicate isWanted, int next) {
         // The cursor would lie among the events of an order that is in no list.
         if (call.cursor() == Call.ListOrders.AT_ONCE && barriers.isMidRequestOf(caller)) {
             return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
         }
         List<OpenOrder> rows = new ArrayList<>();
-        int limit = state.orders.slotLimit();
-        int slot = Math.max(1, call.cursor());
-        for (int seen = 0; slot < limit && seen < PAGE && rows.size() < ORDERS_PER_PAGE; slot++, seen++) {
-            if (state.isResting(slot) && caller.covers(state.orders.account(slot))) {
+        for (int slot : slots.toIntArray()) {
+            if (isWanted.test(slot) && state.isResting(slot)) {
                 rows.add(state.describe(slot));
             }
         }
-        return new Reply.Orders(call.callId(), slot < limit ? slot : 0, rows, queues.resultsCursor());
+        return new Reply.Orders(call.callId(), next, rows, queues.resultsCursor());
     }
 
     /** Notes the lanes' counts when first asked, so that it ends even while trading goes on. */

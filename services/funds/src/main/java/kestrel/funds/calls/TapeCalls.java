@@ -264,7 +264,8 @@ public final class TapeCalls {
         boolean tight =
                 Math.max(tapes.bytes(), keyBytes * KEY_PART) > capacity.limits().tapeBytes() / 2
                         || budget.isTight(keyBytes, tapes.bytes());
-        return new TapeReply.Appended(call.callId(), tight, budget.windowBytes(keyBytes, tapes.bytes()), roomOf(tapes.keyTag(tape), tape));
+        return new TapeReply.Appended(
+                call.callId(), tight, budget.windowBytes(keyBytes, tapes.bytes()), roomOf(tapes.keyTag(tape), tape));
     }
 
     private @Nullable Reason obstacle(int tape, TapeCall.Append call) {

@@ -64,6 +64,12 @@ function marketTables(depth, trades) {
   ];
 }
 
+function describeAuction({ends_at_us, price, volume, imbalance, imbalance_side}) {
+  const pause = ends_at_us ? ` Its breaker has paused it until ${clock(ends_at_us / 1000)}.` : '';
+  const left = imbalance_side ? `, and leave ${imbalance} to ${imbalance_side}` : '';
+  return pause + (price ? ` An uncross would trade ${volume} at ${price}${left}.` : ' Nothing crosses.');
+}
+
 /** Why the book cannot be asked for, if the state says. */
 function obstacle(listed) {
   if (!listed) return `No pair named “${pair}” is listed.`;
@@ -79,9 +85,9 @@ async function showMarket() {
   if (!pair) return showIfWanted(hint('Choose a pair.'));
   if (obstacle(listed)) return showIfWanted(problem(obstacle(listed)));
   const stale = setTimeout(() => showIfWanted(hint(`Waiting for the book of ${pair}.`)), STALE_MILLIS);
-  const caption = hint(`${pair} is ${PAIR_WORDS[listed.state]}.`);
+  const caption = ({auction}) => hint(`${pair} is ${PAIR_WORDS[listed.state]}.${auction ? describeAuction(auction) : ''}`);
   const content = await Promise.all([get('/v1/depth', {pair, limit: LEVELS}), get('/v1/trades', {pair})])
-    .then(([depth, {trades}]) => [caption, ...marketTables(depth, trades.slice(-TRADES).toReversed())], error => problem(sentence(error)));
+    .then(([depth, {trades}]) => [caption(depth), ...marketTables(depth, trades.slice(-TRADES).toReversed())], error => problem(sentence(error)));
   clearTimeout(stale);
   showIfWanted(content);
 }

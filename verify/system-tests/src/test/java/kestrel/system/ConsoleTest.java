@@ -160,6 +160,10 @@ class ConsoleTest {
         browser.enter("#account", "3");
         browser.await("#holdings", "Account 3 is frozen");
         browser.photograph("halted");
+        Invocation.of("pair", "state", "ETH-USD", "auction", "--dir=" + cluster.folder.path())
+                .output();
+        browser.await("#restrictions", "In an auction: ETH-USD");
+        browser.await("#market", "ETH-USD is in an auction. Nothing crosses.");
 
         setEveryPair(PairState.HALTED);
         browser.await("#verdict.bad", "Nothing trades: every pair is halted");

@@ -33,7 +33,7 @@ final class Api {
         }
         exchange.askWithShare(
                 Calls.answerBytes(operation, fields),
-                share -> Calls.make(operation, fields, shift, exchange.login(), exchange::client, share, ""),
+                share -> Calls.make(operation, fields, shift, exchange.login(), () -> shift.session(exchange.login(), operation.isOfTimer()).client(), share, ""),
                 body -> {
                     Json out = shift.json().object();
                     body.accept(shift.markets(), out);
@@ -54,7 +54,7 @@ final class Api {
         Shift shift = exchange.connection.shift;
         try {
             Request request = Requests.read(operation, fields, shift.markets(), new Request());
-            shift.session(exchange.login()).send(request, fields.pairName(), exchange);
+            shift.session(exchange.login(), request.cancels()).send(request, fields.pairName(), exchange);
         } catch (HttpError | ClientException e) {
             turnDown(fields, HttpError.of(e), exchange);
         }

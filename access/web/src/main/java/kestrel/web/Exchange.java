@@ -96,7 +96,7 @@ public final class Exchange {
 
     /** A client with the caller's key, for calls. Other requests share it: don't close it or offer it requests. */
     public Client client() {
-        return connection.shift.session(login()).client();
+        return connection.shift.session(login(), false).client();
     }
 
     /**

@@ -17,13 +17,13 @@ import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.client.Accounts;
 
 /**
- * The one session through which a thread's HTTP requests of one key go. It takes answers and no reports, so a key with
+ * A session that a thread's HTTP requests of one key share. It takes answers and no reports, so a key with
  * many accounts costs the gateway nothing for their other traffic.
  */
 final class KeySession implements ReportListener {
     private record Asked(Request request, String pairName, Exchange exchange) {}
 
-    /** No call is sent again once its request has been answered 504, or it could undo the one that follows. */
+    /** No call is sent again once its request has been answered 504. */
     private static final Duration CALL_TIMEOUT = Duration.ofNanos(Limits.ANSWER_NANOS);
 
     private final Shift shift;

@@ -102,6 +102,10 @@ enum Operation {
         };
     }
 
+    boolean isOfTimer() {
+        return this == CANCEL_AFTER || this == RENEW_TIMER || this == STOP_TIMER || this == CANCEL_ON_DISCONNECT;
+    }
+
     boolean changesTimer() {
         return this == CANCEL_ON_DISCONNECT || this == STOP_TIMER;
     }

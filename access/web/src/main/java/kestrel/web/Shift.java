@@ -46,7 +46,7 @@ final class Shift {
     final ReadTurns readTurns = new ReadTurns();
 
     private final Set<Watched> watched = new LinkedHashSet<>();
-    private final Map<Key, KeySession> sessions = new HashMap<>();
+    private final Map<Use, KeySession> sessions = new HashMap<>();
     private final Json json = new Json();
 
     Shift(DoorLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
@@ -105,14 +105,18 @@ final class Shift {
         watched.remove(connection);
     }
 
-    KeySession session(Login login) {
-        KeySession session = sessions.get(login.key());
+    /** What protects a firm has a session apart, since funds holds back a connection that has sent too much. */
+    KeySession session(Login login, boolean protects) {
+        Use use = new Use(login.key(), protects);
+        KeySession session = sessions.get(use);
         if (session == null || session.hasStopped()) {
             session = new KeySession(this, login);
-            sessions.put(login.key(), session);
+            sessions.put(use, session);
         }
         return session;
     }
+
+    private record Use(Key key, boolean protects) {}
 
     /** The error to answer with. A bug is also noted for the operator. */
     HttpError explain(Throwable thrown) {

@@ -105,7 +105,7 @@ final class Forwarder implements Backend.Listener {
         }
 
         private void applyPressure() {
-            var _ = hasTimers && (isHeld || isPaused) ? unread.add(this) : unread.remove(this);
+            var _ = (hasTimers && (isHeld || isPaused)) ? unread.add(this) : unread.remove(this);
             caller.onBackPressure(isHeld || isPaused);
         }
 

@@ -33,7 +33,15 @@ final class Api {
         }
         exchange.askWithShare(
                 Calls.answerBytes(operation, fields),
-                share -> Calls.make(operation, fields, shift, exchange.login(), () -> shift.session(exchange.login(), operation.isOfTimer()).client(), share, ""),
+                share -> Calls.make(
+                        operation,
+                        fields,
+                        shift,
+                        exchange.login(),
+                        () -> shift.session(exchange.login(), operation.isOfTimer())
+                                .client(),
+                        share,
+                        ""),
                 body -> {
                     Json out = shift.json().object();
                     body.accept(shift.markets(), out);

@@ -238,7 +238,7 @@ final class Archiver {
         if (policy == null || segment == null || end <= position) {
             return null;
         }
-        Cursor known = archived != null && archived.position() >= segment ? archived : null;
+        Cursor known = (archived != null && archived.position() >= segment) ? archived : null;
         long nowNanos = host.platform().nanos();
         boolean visits = isSealed || failure != null || known == null || nowNanos >= visitAt;
         visitAt = visits ? nowNanos + VISIT_NANOS : visitAt;

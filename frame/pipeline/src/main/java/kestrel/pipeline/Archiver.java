@@ -238,7 +238,7 @@ final class Archiver {
         if (policy == null || segment == null || end <= position) {
             return null;
         }
-        Cursor known = (archived != null && archived.position() >= segment) ? archived : null;
+        Cursor known = archived != null && archived.position() >= segment ? archived : null;
         long nowNanos = host.platform().nanos();
         boolean visits = isSealed || failure != null || known == null || nowNanos >= visitAt;
         visitAt = visits ? nowNanos + VISIT_NANOS : visitAt;
@@ -253,7 +253,7 @@ final class Archiver {
                 }
                 Cursor from = known != null ? known : segments.startCursor(segment);
                 Cursor reached = from == null ? null : archive.extend(segments, from, end, scratch);
-                boolean isThere = visits && reached != null
+                boolean isThere = (visits && reached != null)
                         ? guard.mayAdd(segment) && guard.onStored(isSealed ? end : 0)
                         : guard.claim();
                 if (!isThere) {

@@ -107,7 +107,8 @@ class FixSessionTest extends FixStory {
         ann.resend(3, MOMENT, buy("a", "1", "10")).nextOut = 4;
         assertThat(ann.expect("150=8|11=a").get(58)).contains("retry=Y");
 
-        ann.send(buy("a", "1", "10")).expect("150=0|11=a");
+        assertThat(ann.send(buy("a", "1", "10")).expect("150=8|11=a").get(58)).startsWith("overtaken");
+        ann.send(buy("b", "1", "10")).expect("150=0|11=b");
     }
 
     @Test

@@ -75,7 +75,9 @@ final class Chain implements LeaderContext {
     Chain(Venue venue) {
         Listing listing = venue.listing();
         shardCount = listing.shards();
-        shards = Stream.generate(() -> new MatchingMachine(new Memory())).limit(shardCount).toArray(MatchingMachine[]::new);
+        shards = Stream.generate(() -> new MatchingMachine(new Memory()))
+                .limit(shardCount)
+                .toArray(MatchingMachine[]::new);
         settlement = new SettlementMachine(new Memory(), shardCount);
         slices = encoders(listing.lanes());
         results = encoders(listing.lanes());

@@ -35,17 +35,21 @@ public final class MachineTimes {
                 .parallel()
                 .map(classPath -> load(classPath, args[0], Long.parseLong(args[2]), Long.parseLong(args[3])))
                 .toList();
-        int[] batchSizes = Stream.of(args[1].split(",", -1)).mapToInt(Integer::parseInt).toArray();
-        rigs.parallelStream().forEach(rig -> IntStream.range(0, WARMING_TURNS)
-                .forEach(turn -> runTurn(rig, batchSizes[turn % batchSizes.length])));
-        System.out.println("ns a request, and as a share of the first build's: leader (deciding + feedback), follower, matching, settlement, reducing");
+        int[] batchSizes =
+                Stream.of(args[1].split(",", -1)).mapToInt(Integer::parseInt).toArray();
+        rigs.parallelStream()
+                .forEach(rig -> IntStream.range(0, WARMING_TURNS)
+                        .forEach(turn -> runTurn(rig, batchSizes[turn % batchSizes.length])));
+        System.out.println(
+                "ns a request, and as a share of the first build's: leader (deciding + feedback), follower, matching, settlement, reducing");
         for (int batchSize : batchSizes) {
             List<long[][]> turns = new ArrayList<>();
             for (int turn = 0; turn < TIMED_TURNS; turn++) {
                 turns.add(rigs.stream().map(rig -> runTurn(rig, batchSize)).toArray(long[][]::new));
             }
             for (int build = 0; build < rigs.size(); build++) {
-                System.out.printf("%s, batches of %d, build %d: %s%n", args[0], batchSize, build + 1, describe(turns, build));
+                System.out.printf(
+                        "%s, batches of %d, build %d: %s%n", args[0], batchSize, build + 1, describe(turns, build));
             }
         }
         for (int build = 0; build < rigs.size(); build++) {
@@ -77,7 +81,9 @@ public final class MachineTimes {
     }
 
     private static double sum(long[] spentNanos, Stage... stages) {
-        return Stream.of(stages).mapToDouble(stage -> spentNanos[stage.ordinal()]).sum();
+        return Stream.of(stages)
+                .mapToDouble(stage -> spentNanos[stage.ordinal()])
+                .sum();
     }
 
     private static double median(List<long[][]> turns, ToDoubleFunction<long[][]> figure) {
@@ -87,7 +93,8 @@ public final class MachineTimes {
     /** This program's own classes come last, so that a build from before the rig gets it from there. */
     private static Object load(String classPath, String workload, long accounts, long seed) {
         URL own = MachineTimes.class.getProtectionDomain().getCodeSource().getLocation();
-        URL[] urls = Stream.concat(Stream.of(classPath.split(File.pathSeparator, -1)).map(MachineTimes::url), Stream.of(own))
+        URL[] urls = Stream.concat(
+                        Stream.of(classPath.split(File.pathSeparator, -1)).map(MachineTimes::url), Stream.of(own))
                 .toArray(URL[]::new);
         try {
             return new URLClassLoader(urls, ClassLoader.getPlatformClassLoader())

@@ -57,7 +57,8 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         Population people = new Population(listing, accounts, PAIRS);
         List<Call.Transfers.Row> rows = new ArrayList<>();
         for (long account = 1; account <= accounts; account++) {
-            people.holdings(account, workload, (to, asset, units) -> rows.add(new Call.Transfers.Row(to, asset, units)));
+            people.holdings(
+                    account, workload, (to, asset, units) -> rows.add(new Call.Transfers.Row(to, asset, units)));
             if (rows.size() > DEPOSITS_PER_BATCH || account == accounts) {
                 call(0, new Call.Transfers(account, "funding-" + account, "", 0, List.copyOf(rows)));
                 rows.clear();

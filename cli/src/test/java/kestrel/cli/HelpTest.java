@@ -2,6 +2,11 @@ package kestrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -34,6 +39,14 @@ class HelpTest {
                             .hasLineCount(1)
                             .contains("Missing", "kestrel " + command.qualifiedName() + " --help");
                 });
+    }
+
+    @Test
+    void theVersionIsTheBuilds() throws IOException {
+        Matcher built = Pattern.compile("<version>(.*)</version>").matcher(Files.readString(Path.of("pom.xml")));
+
+        assertThat(built.find()).isTrue();
+        assertThat(Invocation.of("--version").output()).isEqualToIgnoringNewLines("kestrel " + built.group(1));
     }
 
     @Test

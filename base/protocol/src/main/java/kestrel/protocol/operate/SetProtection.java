@@ -59,18 +59,20 @@ public record SetProtection(int pair, Protection protection) implements Operatio
     static String describe(Pair pair, Listing listing) {
         Protection guards = pair.protection();
         Breaker breaker = guards.breaker();
+        // A breaker that is off goes unmentioned, so that what earlier releases recorded reads as it did.
         return String.join(
-                ", ",
-                guards.collarBps() == 0 ? "no collar" : "collar " + guards.collarBps() + " bps",
-                guards.minValueUnits() == 0
-                        ? "no smallest value"
-                        : "smallest value " + listing.minValue(pair).toPlainString(),
-                guards.maxLots() == 0
-                        ? "no largest quantity"
-                        : "largest quantity " + listing.maxQuantity(pair).toPlainString(),
-                breaker.isOn()
-                        ? "breaker %s bps within %s ms, pausing for %s ms"
+                        ", ",
+                        guards.collarBps() == 0 ? "no collar" : "collar " + guards.collarBps() + " bps",
+                        guards.minValueUnits() == 0
+                                ? "no smallest value"
+                                : "smallest value " + listing.minValue(pair).toPlainString(),
+                        guards.maxLots() == 0
+                                ? "no largest quantity"
+                                : "largest quantity "
+                                        + listing.maxQuantity(pair).toPlainString())
+                + (breaker.isOn()
+                        ? ", breaker %s bps within %s ms, pausing for %s ms"
                                 .formatted(breaker.bps(), breaker.windowMillis(), breaker.pauseMillis())
-                        : "no breaker");
+                        : "");
     }
 }

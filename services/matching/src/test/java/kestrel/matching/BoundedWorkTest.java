@@ -13,6 +13,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
@@ -226,6 +227,42 @@ class BoundedWorkTest {
         assertThat(trades).isEqualTo(2 * WorkBudget.TRADES_PER_ENTRY);
         assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT);
         assertThat(marks).containsExactly(false, false, true);
+    }
+
+    /** The ladder's orders are indexed, priced and traded in pieces. */
+    @Test
+    void anUncrossIsOneStepWithNoCapAndNoEntryHoldsMuchOfIt() {
+        int orders = WorkBudget.MAX_TRADES + 10;
+        start();
+        rest(orders, i -> bid(10 + i).with(EXPIRING));
+        apply(slice -> slice.pair(PAIR.withState(PairState.AUCTION)));
+        marks.clear();
+        send(sell(TimeInForce.GTC, orders));
+        assertThat(marks).as("entries that it took to join").hasSizeGreaterThan(5);
+
+        apply(slice -> slice.pair(PAIR));
+        microsBetweenEntries = EXPIRY_MICROS;
+        send(new Request().cancel(MAKER, ++lastId, 0, 1));
+
+        assertThat(trades).isEqualTo(orders);
+        assertThat(expired).as("expiry is judged at the start").isZero();
+        assertThat(outcomes).containsExactly(Outcome.FILLED, Outcome.TOO_LATE);
+        assertThat(mostEventsInEntry).isLessThan(4000);
+    }
+
+    @Test
+    void anUncrossBeginsOnlyOnceEveryOrderThatIsDueHasExpired() {
+        start();
+        apply(slice -> slice.pair(PAIR.withState(PairState.AUCTION)));
+        rest(30_000, _ -> bid(10).with(EXPIRING));
+        send(sell(TimeInForce.GTC, 5));
+        apply(slice -> slice.pair(PAIR));
+        micros += EXPIRY_MICROS;
+        restartsBetweenEntries = true;
+        send(new Request().cancel(MAKER, ++lastId, 0, 1));
+        assertThat(expired).isEqualTo(30_000);
+        assertThat(trades).isZero();
+        assertThat(mostEventsInEntry).isLessThan(12_000);
     }
 
     private void start() {

@@ -20,7 +20,7 @@ class PriceSearchTest {
         for (int pair = 0; pair < 20_000; pair++) {
             List<OpenOrder> bids = fill(pair, Side.BUY, random);
             List<OpenOrder> asks = fill(pair, Side.SELL, random);
-            long reference = random.nextBoolean() ? 0 : 1 + random.nextInt(12);
+            long reference = random.nextBoolean() ? 0 : 1L + random.nextInt(12);
             assertThat(levels.searchPrice(pair, reference).indication())
                     .as("%s %s near %s", bids, asks, reference)
                     .isEqualTo(PlainAuction.indicate(bids, asks, reference));
@@ -37,8 +37,8 @@ class PriceSearchTest {
     private List<OpenOrder> fill(int pair, Side side, Random random) {
         List<OpenOrder> orders = new ArrayList<>();
         for (int left = random.nextInt(6); left > 0; left--) {
-            long lots = 1 + random.nextInt(3);
-            orders.add(new OpenOrder(1, 1, pair, side, 1 + random.nextInt(10), lots, lots));
+            long lots = 1L + random.nextInt(3);
+            orders.add(new OpenOrder(1, 1, pair, side, 1L + random.nextInt(10), lots, lots));
             levels.add(pair, side, orders.getLast().price(), lots, 1);
         }
         return orders;

@@ -192,7 +192,7 @@ class OperatorCommandsTest {
         succeed("pair protect GOLD-USD --collar-bps=900 --min-value=2.5");
         succeed("pair protect GOLD-USD --max-quantity=10");
         assertThat(fail("pair protect GOLD-USD --max-quantity=0.5")).contains("multiple of the lot size");
-        assertThat(succeed("pair list")).contains(",900,2.5,10\n");
+        assertThat(succeed("pair list")).contains(",900,2.5,10,0,0,0,\n");
         assertThat(succeed("pair list")).contains("GOLD-USD,GOLD,USD,0.5,1,0,100,1000,open,");
         succeed("deposit --batch=gold --file=" + file("account,asset,amount\n2,GOLD,100\n4,USD,1000\n"));
         send(

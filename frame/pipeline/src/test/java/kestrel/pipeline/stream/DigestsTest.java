@@ -9,6 +9,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.ResultWriter;
@@ -50,6 +51,21 @@ class DigestsTest {
         }
 
         assertThat(digestAt(1)).containsExactly("REQUEST 5/30", "RESTING 5/30");
+    }
+
+    /** Every partition must hear of a pause, and partition 0 of its prompt's answer, whoever's batch gave the entry its stamp. */
+    @Test
+    void keepsWhatNoRequestCaused() {
+        rest(2, 10);
+        writer.phase(new PhaseChange(0, 11, PhaseChange.Kind.UNCROSS, 100, 5, 0));
+        Trade trade = new Trade();
+        trade.inUncross = true;
+        writer.cross(new Request().limit(4, 9, 0, Side.SELL, TimeInForce.GTC, 100, 5), 11, trade);
+        writer.done(Subject.REQUEST, Side.SELL, Outcome.FILLED, 0);
+        writer.answerPrompt();
+        rest(2, 12);
+
+        assertThat(digestAt(1)).containsExactly("PHASE 0/0", "TRADE 4/9", "DONE 4/9", "PROMPT 4/9");
     }
 
     @Test

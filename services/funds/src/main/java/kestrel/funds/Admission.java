@@ -208,7 +208,7 @@ final class Admission {
             recorder.useReserve(reserve);
         }
         Verdict accepted = accept(from, request, target);
-        sweeps.onSent(from.throttle.keyTag, pair.shard(), reach);
+        sweeps.onSent(from.throttle.keyTag, request, reach);
         return accepted;
     }
 
@@ -362,7 +362,7 @@ final class Admission {
         if (counted) {
             recorder.charge(state.orders.find(order.account, order.clientOrderId), from.throttle.keyTag);
         }
-        sweeps.onSent(from.throttle.keyTag, pair.shard(), reach);
+        sweeps.onSent(from.throttle.keyTag, order, reach);
         return accepted;
     }
 

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import kestrel.funds.tables.Orders;
 import kestrel.protocol.Request;
@@ -49,7 +50,7 @@ final class DepthSample {
         if (clock.hasPassed(staleNanos)) {
             take();
         }
-        int book = book(taker.pair, taker.side.opposite());
+        int book = bookOf(taker);
         return book < bestRanks.length && bestRanks[book] <= worstRank(taker);
     }
 
@@ -59,7 +60,7 @@ final class DepthSample {
         if (!crosses(taker)) {
             return 0;
         }
-        int book = book(taker.pair, taker.side.opposite());
+        int book = bookOf(taker);
         long limit = worstRank(taker);
         long met = 0;
         long lotsLeft = taker.quantity;
@@ -78,6 +79,19 @@ final class DepthSample {
         return Math.min(met, most);
     }
 
+    /** Whatever its quantity. For one that {@link #crosses}. */
+    long ordersWithinPriceOf(Request taker) {
+        int book = bookOf(taker);
+        // No sample has so many lots, so this gives the place after the last that is within the price.
+        int end = -1 - Collections.binarySearch(samples, new Sample(book, worstRank(taker), Long.MAX_VALUE));
+        return (long) (end - starts[book]) * spacing;
+    }
+
+    /** The side of its pair that it takes from. */
+    static int bookOf(Request taker) {
+        return book(taker.pair, taker.side.opposite());
+    }
+
     private void take() {
         staleNanos = clock.now() + KEEP_NANOS;
         spacing = Math.ceilDiv(orders.slotLimit(), SAMPLES);
@@ -86,7 +100,7 @@ final class DepthSample {
         for (int slot = 1 + (int) (clock.now() % spacing); slot < orders.slotLimit(); slot += spacing) {
             if (orders.inUse(slot) && orders.canRest(slot)) {
                 Side side = orders.side(slot);
-                long lots = Math.max(1, orders.openLots(slot));
+                long lots = Math.clamp(orders.openLots(slot), 1, Long.MAX_VALUE - 1);
                 samples.add(new Sample(book(orders.pair(slot), side), rank(side, orders.price(slot)), lots));
             }
         }

@@ -52,9 +52,16 @@ final class Sweeps {
         return reach == 0 || window(keyTag, reach).isOpen();
     }
 
-    void onSent(long keyTag, int shard, long reach) {
+    /** Takers use a book up, so however many are on their way, they meet no more than it holds. A fok may leave it as it was. */
+    void onSent(long keyTag, Request taker, long reach) {
         if (reach > 0) {
-            window(keyTag, reach).add(shard, reach);
+            boolean isFok = taker.tif == TimeInForce.FOK;
+            window(keyTag, reach)
+                    .add(
+                            2 * DepthSample.bookOf(taker) + (isFok ? 1 : 0),
+                            state.pair(taker.pair).shard(),
+                            reach,
+                            isFok ? Long.MAX_VALUE : depth.ordersWithinPriceOf(taker));
         }
     }
 

@@ -1,8 +1,8 @@
 package kestrel.funds;
 
-import java.util.Arrays;
 import kestrel.funds.tables.Lanes;
 import kestrel.state.LeaderContext;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Bounds the resting orders that some requests, while on their way, can make the shards trade or remove. Funds, the
@@ -15,19 +15,24 @@ final class WorkWindow {
 
     private static final long LONGEST_REST_NANOS = 500_000_000;
 
-    /** What has gone to one shard, in two parts so that a steady stream of requests is seen to drain. */
+    /** What has gone to one place on a shard, in two parts so that a steady stream of requests is seen to drain. */
     private static final class Sent {
+        int shard;
         long olderOrders;
         long olderTicket;
         long newerOrders;
         long newerTicket;
+
+        long orders() {
+            return olderOrders + newerOrders;
+        }
     }
 
     private final Lanes lanes;
     private final LeaderContext context;
     private final Waiters waiters;
     private final long mostOrders;
-    private Sent[] byShard = {};
+    private final Int2ObjectHashMap<Sent> byPlace = new Int2ObjectHashMap<>();
     private long orders;
     private boolean full;
     private long fullSinceNanos;
@@ -46,14 +51,22 @@ final class WorkWindow {
 
     /** Counts what the request that has just been sent to the shard could meet there. */
     void add(int shard, long count) {
-        while (byShard.length <= shard) {
-            byShard = Arrays.copyOf(byShard, byShard.length + 1);
-            byShard[byShard.length - 1] = new Sent();
-        }
-        byShard[shard].newerOrders += count;
-        byShard[shard].newerTicket = lanes.sent(shard);
-        orders += count;
-        dropAnswered(shard);
+        add(shard, shard, count, Long.MAX_VALUE);
+    }
+
+    /** The same for a place on the shard, such as a book, where all the requests on their way can meet only so many together. */
+    void add(int place, int shard, long count, long together) {
+        Sent sent = byPlace.computeIfAbsent(place, (int _) -> new Sent());
+        sent.shard = shard;
+        dropAnswered(sent);
+        long more = Math.clamp(together - sent.orders(), 0, count);
+        // What an earlier request was counted for may be left to this one, so it counts until this one's answer.
+        long inherited = Math.min(count - more, sent.olderOrders);
+        sent.olderOrders -= inherited;
+        sent.newerOrders += more + inherited;
+        sent.newerTicket = lanes.sent(shard);
+        orders += more;
+        dropAnswered(sent);
         if (!full && !hasRoom()) {
             full = true;
             fullSinceNanos = Long.MAX_VALUE;
@@ -75,17 +88,22 @@ final class WorkWindow {
     }
 
     private boolean hasRoom() {
-        for (int shard = 0; orders >= mostOrders && shard < byShard.length; shard++) {
-            dropAnswered(shard);
+        if (orders >= mostOrders) {
+            for (var each = byPlace.values().iterator(); each.hasNext(); ) {
+                Sent sent = each.next();
+                dropAnswered(sent);
+                if (sent.orders() == 0) {
+                    each.remove();
+                }
+            }
         }
         return orders < mostOrders;
     }
 
     /** Nothing waits for a dead shard. */
-    private void dropAnswered(int shard) {
-        Sent sent = byShard[shard];
-        long answered = context.isShardLive(shard) ? lanes.answered(shard) : Long.MAX_VALUE;
-        while (answered >= sent.olderTicket && sent.olderOrders + sent.newerOrders > 0) {
+    private void dropAnswered(Sent sent) {
+        long answered = context.isShardLive(sent.shard) ? lanes.answered(sent.shard) : Long.MAX_VALUE;
+        while (answered >= sent.olderTicket && sent.orders() > 0) {
             orders -= sent.olderOrders;
             sent.olderOrders = sent.newerOrders;
             sent.olderTicket = sent.newerTicket;

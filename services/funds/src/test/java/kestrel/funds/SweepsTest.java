@@ -63,6 +63,22 @@ class SweepsTest extends Story {
     }
 
     @Test
+    void takersThatCanOnlyMeetTheSameFewOrdersAreNotPaced() {
+        for (int id = 1; id <= 1000; id++) {
+            client.send(buy(BIDS + id, BTC_USD, PRICE + 1, 1));
+        }
+        passMillis(250);
+        for (int id = 1; id <= 3000; id++) {
+            client.send(sell(id, BTC_USD, PRICE + 1, 100));
+        }
+
+        venue.turn(0);
+
+        assertThat(client.unanswered).isEmpty();
+        venue.run();
+    }
+
+    @Test
     void largeOrdersThatDoNotCrossAreNotPacedUntilTheyAreReplacedToCross() {
         client.send(sell(1, BTC_USD, PRICE + 1, 100_000));
         client.send(sell(2, BTC_USD, PRICE + 1, 100_000));

@@ -2,11 +2,13 @@ package kestrel.funds;
 
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.funds.Call;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** A session's latest attach in this term. */
 final class Attachment {
+    private static final long NO_NUMBER = 0;
+
     final Caller caller;
     final long sessionId;
     final int shortNumber;
@@ -23,7 +25,8 @@ final class Attachment {
     /** Only for a session that asked to keep its order across accounts. */
     final RequestQueues.@Nullable Hold hold;
 
-    private @Nullable LongHashSet takenEarly;
+    /** The numbers of cancels that have gone ahead of their messages, which come in the same order. */
+    private @Nullable LongArrayQueue takenEarly;
 
     Attachment(Caller caller, Call.Attach attach, int shortNumber, Throttle throttle, int openOrders) {
         this.throttle = throttle;
@@ -35,15 +38,16 @@ final class Attachment {
     }
 
     void noteTakenEarly(long number) {
-        takenEarly = takenEarly == null ? new LongHashSet() : takenEarly;
-        takenEarly.add(number);
+        takenEarly = takenEarly == null ? new LongArrayQueue(NO_NUMBER) : takenEarly;
+        takenEarly.addLong(number);
     }
 
     /** True once for each cancel that has gone ahead of its message. */
     boolean wasTakenEarly(long number) {
-        if (takenEarly == null || !takenEarly.remove(number)) {
+        if (takenEarly == null || takenEarly.peekLong() != number) {
             return false;
         }
+        takenEarly.pollLong();
         takenEarly = takenEarly.isEmpty() ? null : takenEarly;
         return true;
     }

@@ -16,12 +16,10 @@ public interface Leadership {
     void onMessage(int origin, Decoder message);
 
     /**
-     * Shows a message that must wait behind a backlog, and will still come to {@link #onMessage}.
-     *
-     * @param serial counts all messages from 1, shown or not
-     * @param takenUpTo the serial of the last that has left the queue
+     * The part of a message that may go ahead of a backlog: a timer's sign of life, or cancels that pass nothing of their own
+     * accounts. The whole message will still come to {@link #onMessage}.
      */
-    void onQueued(int origin, Decoder message, long serial, long takenUpTo);
+    void onEarly(int origin, Decoder message);
 
     void onOriginClosed(int origin);
 

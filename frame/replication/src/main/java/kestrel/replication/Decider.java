@@ -194,12 +194,7 @@ final class Decider implements LeaderContext {
     private void take(Round.Input input) {
         switch (input) {
             case MESSAGE -> leadership.onMessage(inputs.count(), inputs.blob(bytes));
-            case QUEUED -> {
-                int origin = inputs.count();
-                long serial = inputs.varint();
-                long takenUpTo = inputs.varint();
-                leadership.onQueued(origin, inputs.blob(bytes), serial, takenUpTo);
-            }
+            case EARLY -> leadership.onEarly(inputs.count(), inputs.blob(bytes));
             case ORIGIN_CLOSED -> leadership.onOriginClosed(inputs.count());
             case EFFECTS -> leadership.onFeedback(inputs.blob(bytes));
             case SHARD_PROGRESS -> {

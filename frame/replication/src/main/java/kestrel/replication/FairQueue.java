@@ -96,7 +96,7 @@ final class FairQueue {
         return all.bytes;
     }
 
-    void add(int origin, long serial, Decoder message) {
+    void add(int origin, long serial, Decoder message, EarlyMessages early) {
         Message copy = withRoomFor(message.remaining());
         copy.origin = origin;
         copy.serial = serial;
@@ -106,22 +106,27 @@ final class FairQueue {
         Line key = all.part(sender.keyTag());
         Line connection = key.part(idOf(origin, sender.connection));
         connection.hasHungUp = Call.Hangup.isNext(message);
-        weigh(copy, message);
+        early.onEnvelope(connection.id, copy.bytes, copy.length - message.remaining());
+        weigh(copy, message, early);
         connection.messages.add(copy);
         connection.bytes += copy.weight;
         key.bytes += copy.weight;
         all.bytes += copy.weight;
     }
 
-    private void weigh(Message copy, Decoder message) {
+    private void weigh(Message copy, Decoder message, EarlyMessages early) {
         int requests = 0;
         if (RequestRun.isNext(message)) {
             boolean onlyCancels = true;
-            for (run.readHeader(message); run.next(message); requests++) {
+            run.readHeader(message);
+            early.onRun(run);
+            for (; run.next(message); requests++) {
+                early.onRequest(run.request);
                 onlyCancels &= run.request.cancels();
             }
             copy.claim = onlyCancels ? Rations.Claim.CANCELS : Rations.Claim.ORDINARY;
         } else {
+            early.onCall(message);
             boolean large = message.remaining() > LARGE_CALL_BYTES || TapeCall.Open.isNext(message);
             copy.claim = large ? Rations.Claim.LARGE : Rations.Claim.ORDINARY;
         }

@@ -7,6 +7,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.funds.KeyHold;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gateways' messages that a leader has read and not yet decided. They go oldest first, until there is a backlog. Those that come
@@ -31,6 +32,7 @@ final class Inbox {
     private final Decoder reader = new Decoder();
     private final Decoder message = new Decoder();
     private final FairQueue behind = new FairQueue();
+    private final EarlyMessages early = new EarlyMessages();
     private final LongHashSet takenOutOfTurn = new LongHashSet();
     private final long backlogBytes;
     private long lastSerial;
@@ -100,12 +102,7 @@ final class Inbox {
         return flooded;
     }
 
-    /** Messages are numbered from one, as they are added. */
-    long nextSerial() {
-        return lastSerial + 1;
-    }
-
-    /** Every message up to this number has been taken. */
+    /** Messages are numbered from one, as they are added. Every one up to this number has been taken. */
     long takenUpTo() {
         return takenUpTo;
     }
@@ -137,11 +134,18 @@ final class Inbox {
         return bytes() == 0;
     }
 
-    void add(int from, Decoder received) {
+    /** Returns the part of the message that may go ahead of a backlog, if there is one. See {@link EarlyMessages}. */
+    @Nullable
+    Encoder add(int from, Decoder received) {
         lastSerial++;
         if (hasBacklog()) {
-            behind.add(from, lastSerial, received);
-            return;
+            early.start(lastSerial, takenUpTo);
+            behind.add(from, lastSerial, received, early);
+            if (isRationed) {
+                // A cancel that went ahead would be charged to nobody, even if it were refused.
+                early.forget();
+            }
+            return early.found();
         }
         Encoder page = pages.peekLast();
         if (page == null || page.size() >= PAGE_BYTES) {
@@ -150,6 +154,7 @@ final class Inbox {
         }
         bytes -= page.size();
         bytes += page.varint(from).varint(received.remaining()).raw(received).size();
+        return null;
     }
 
     /** Removes the message whose turn it is, which is valid until the next call to this object. */

@@ -18,7 +18,7 @@ final class Round {
     /** What {@link #inputs} holds. Each is followed by what the method of the same name writes. */
     enum Input {
         MESSAGE,
-        QUEUED,
+        EARLY,
         ORIGIN_CLOSED,
         EFFECTS,
         SHARD_PROGRESS,
@@ -84,8 +84,8 @@ final class Round {
         copy(message, inputs.code(Input.MESSAGE).varint(origin));
     }
 
-    void queued(int origin, long serial, long takenUpTo, Decoder message) {
-        copy(message, inputs.code(Input.QUEUED).varint(origin).varint(serial).varint(takenUpTo));
+    void early(int origin, Encoder message) {
+        inputs.code(Input.EARLY).varint(origin).blob(message);
     }
 
     void originClosed(int origin) {

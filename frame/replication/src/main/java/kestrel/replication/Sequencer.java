@@ -151,11 +151,10 @@ final class Sequencer {
 
     void onMessage(Link from, Decoder message) {
         int origin = replies.origin(from);
-        // A cancel that went ahead would be charged to nobody, even if it were refused.
-        if (inbox.hasBacklog() && !isRationed) {
-            filling.queued(origin, inbox.nextSerial(), inbox.takenUpTo(), message);
+        Encoder early = inbox.add(origin, message);
+        if (early != null) {
+            filling.early(origin, early);
         }
-        inbox.add(origin, message);
         // While this runs nothing is read, which holds the gateways back.
         while (inbox.bytes() > Inbox.MAX_BYTES) {
             finishAllRounds();

@@ -45,7 +45,6 @@ final class FundsLeader implements Leadership {
     private final Waiters waiters;
     private final Feedback feedback;
     private final SessionRequests sessions;
-    private final EarlyCancels earlyCancels;
     private final ReadQueues readQueues;
     private final BalanceReads reads;
     private final TransferRequests transfers;
@@ -110,7 +109,6 @@ final class FundsLeader implements Leadership {
         timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
-        earlyCancels = new EarlyCancels(sessions, timers, state.restrictions);
         transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);
     }
 
@@ -137,7 +135,7 @@ final class FundsLeader implements Leadership {
             envelope.revoke();
         }
         if (RequestRun.isNext(message)) {
-            sessions.onRequests(origin, message);
+            sessions.onRequests(origin, message, false);
         } else {
             sessions.flush();
             Caller caller = Caller.of(origin, envelope);
@@ -192,9 +190,17 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
-    public void onQueued(int origin, Decoder message, long serial, long takenUpTo) {
-        sessions.flush();
-        earlyCancels.onQueued(origin, message, serial, takenUpTo);
+    public void onEarly(int origin, Decoder message) {
+        Envelope envelope = sessions.nextEnvelope();
+        envelope.read(message);
+        if (state.restrictions.isRevoked(envelope.keyTag())) {
+            return;
+        }
+        if (RequestRun.isNext(message)) {
+            sessions.onRequests(origin, message, true);
+        } else {
+            timers.onQueued(Caller.of(origin, envelope), envelope, Call.read(message));
+        }
     }
 
     @Override

@@ -48,6 +48,8 @@ public final class SessionRequests {
         long answeredUpTo;
         int end;
         boolean isDropped;
+        /** Cancels that go ahead of their message. */
+        boolean isEarly;
     }
 
     SessionRequests(
@@ -154,7 +156,7 @@ public final class SessionRequests {
     }
 
     /** Takes the run after {@link #nextEnvelope}. Runs are often short, so several are decided together, by {@link #flush}. */
-    void onRequests(int origin, Decoder message) {
+    void onRequests(int origin, Decoder message, boolean isEarly) {
         reader.readHeader(message);
         Run run = runs[runCount++];
         run.origin = origin;
@@ -162,6 +164,7 @@ public final class SessionRequests {
         run.epoch = reader.epoch;
         run.answeredUpTo = reader.answeredUpTo;
         run.isDropped = false;
+        run.isEarly = isEarly;
         while (true) {
             while (requestCount < group.length && reader.next(message, group[requestCount])) {
                 prefetch.decision(group[requestCount++]);
@@ -192,20 +195,6 @@ public final class SessionRequests {
         }
     }
 
-    /** Takes the run's current request ahead of its message, if its session allows that. */
-    boolean takeEarly(int origin, Envelope sender, RequestRun run) {
-        int slot = sessions.find(sender.keyTag(), run.session);
-        Attachment from = attachment(slot, origin, sender.connection, run.epoch);
-        // A number that is further on would make funds forget answers that are still to be given.
-        if (from == null || from.hold != null || run.request.number - run.answeredUpTo > RequestRun.WINDOW) {
-            return false;
-        }
-        long number = run.request.number;
-        onRequest(from, sender, run.request);
-        from.noteTakenEarly(number);
-        return true;
-    }
-
     /** Counts a shard's work against the rate of the session's key, if the session is still attached. */
     void chargeRows(int shortNumber, int rows) {
         Attachment from = attachments.get(Sessions.slotOf(shortNumber));
@@ -232,6 +221,10 @@ public final class SessionRequests {
         long keyTag = run.sender.keyTag();
         int slot = sessions.find(keyTag, run.session);
         Attachment from = attachment(slot, run.origin, run.sender.connection, run.epoch);
+        if (run.isEarly) {
+            decideEarly(from, run, first);
+            return;
+        }
         if (from == null) {
             if (!run.isDropped) {
                 run.isDropped = true;
@@ -254,6 +247,20 @@ public final class SessionRequests {
             }
         }
         answerRoom.enforceLimit(keyTag);
+    }
+
+    /** Those that their session does not allow to go ahead are left for their turn. */
+    private void decideEarly(@Nullable Attachment from, Run run, int first) {
+        // A number that is further on would make funds forget answers that are still to be given.
+        for (int i = first;
+                from != null
+                        && from.hold == null
+                        && i < run.end
+                        && group[i].number - run.answeredUpTo <= RequestRun.WINDOW;
+                i++) {
+            from.noteTakenEarly(group[i].number);
+            onRequest(from, run.sender, group[i]);
+        }
     }
 
     private void onRequest(Attachment from, Envelope sender, Request request) {

@@ -155,6 +155,7 @@ class DisconnectTimersTest extends Story {
         answers(buy(1, BTC_USD, 1, 1));
         start(0, 200);
         client.backlog = new ArrayList<>();
+        client.goesAhead = true;
         for (int renewal = 0; renewal < 10; renewal++) {
             client.call(named(Step.RENEW, 0, 1, 0));
             passMillis(100);

@@ -45,6 +45,9 @@ final class FakeClient {
     @Nullable
     List<Runnable> backlog;
 
+    /** Whether what it queues there is also shown early. */
+    boolean goesAhead;
+
     Consumer<Reply> onReply = _ -> {};
 
     private final FakeVenue venue;
@@ -142,7 +145,9 @@ final class FakeClient {
         writer.accept(message);
         if (backlog != null) {
             backlog.add(() -> take(message));
-            venue.groups.get(partition).leadership.onQueued(origin, new Decoder().wrap(message), backlog.size(), 0);
+            if (goesAhead) {
+                venue.groups.get(partition).leadership.onEarly(origin, new Decoder().wrap(message));
+            }
         } else {
             take(message);
         }

@@ -188,18 +188,22 @@ class LongWorkTest extends Story {
     }
 
     @Test
-    void underABacklogACancelPassesOtherAccountsButNeverItsOwn() {
+    void aCancelThatGoesAheadOfABacklogIsAnsweredOnce() {
         List<Runnable> backlog = new ArrayList<>();
         client.backlog = backlog;
         client.send(sell(1, BTC_USD, 1, 1));
+        client.goesAhead = true;
         long early = client.send(cancel(20_001, BTC_USD, 1));
+        client.goesAhead = false;
         long behindItsTarget = client.send(new Request().cancel(BOB, 2, BTC_USD, 1));
         venue.run();
 
         assertThat(client.answer(early)).isEqualTo("locked 0");
         assertThat(client.unanswered.keySet()).hasSize(2).contains(behindItsTarget);
+        client.forgetAnswer(early);
         backlog.forEach(Runnable::run);
         venue.run();
+        assertThat(client.answer(early)).isEqualTo(FakeClient.WAITING);
         assertThat(openIds()).hasSize(BIDS - 2).doesNotContain(1L, 2L);
     }
 
@@ -208,6 +212,7 @@ class LongWorkTest extends Story {
         client.call(new Call.Attach(client.session, ++client.epoch, true, true));
         client.backlog = new ArrayList<>();
         client.send(sell(1, BTC_USD, 1, 1));
+        client.goesAhead = true;
         client.send(cancel(20_001, BTC_USD, 1));
         venue.run();
 

@@ -78,6 +78,10 @@ public sealed interface Call
     record Attach(long session, long epoch, boolean resuming, boolean inOrder) implements Call {
         static final int TYPE = 1;
 
+        public static boolean isNext(Decoder in) {
+            return in.hasRemaining() && in.array()[in.offset()] == TYPE;
+        }
+
         public Attach(long session, long epoch, boolean resuming) {
             this(session, epoch, resuming, false);
         }

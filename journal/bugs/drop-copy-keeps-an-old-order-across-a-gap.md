@@ -1,6 +1,6 @@
 # A FIX drop copy keeps an old order's figures across a gap
 
-**Found** by a model tester that had not written the code, on running processes. Partly open.
+**Found** by a model tester that had not written the code, on running processes. Partly open in 0.5.0.
 
 **How it showed.** Order 5 had 3 filled. In the drop copy's gap it was cancelled, and a new order 5 filled 2: the missed fill had a `CumQty` of 5, and an `AvgPx` of both orders.
 And an order that was replaced in the gap, and cancelled before `gap_closed`, had its old quantity and price in the Canceled report.
@@ -19,3 +19,5 @@ And an order that was replaced in the gap, and cancelled before `gap_closed`, ha
 **Cost.** Such a Canceled or Expired report lacks two fields that were mostly right.
 
 **Test.** `FixGapTest.aDropCopyDoesNotGiveAnOrderTheTermsOrFillsThatItsIdHadBeforeTheGap`.
+
+**Fixed in 0.6.0.** The ledger now has [each side's totals](../order-totals.md), which also ends the `AvgPx` of 0. `FixGapTest` has three stories that fail without them, and the simulator holds each FIX fill's `CumQty` and `LeavesQty` to the ledger.

@@ -24,3 +24,6 @@ A mass cancel with a used id is then `stale`, whose text leaves open what the fi
 A `PossResend` mass cancel whose first was accepted is told `duplicate_id`, not that.
 
 **Tests.** `FixOriginsTest`. `FixMemoryTest` made its copies out of other sessions' cancels, which are now answered. It makes true ones, and the bound on their names, which true ones hardly reach, has moved to `TargetNamesTest`.
+
+**The rest was fixed in 0.6.0.** A request from before the first Logon that is taken for a copy now gets its order's status, which is true whether or not it is one. It had been called impossible because only
+"accepted" and "duplicate" were weighed. `FixOriginsTest.anyOtherRequestFromBeforeThenBringsItsOrdersStatus`.

@@ -15,3 +15,5 @@ Leaving the door's reads free would be better, but funds cannot tell them from a
 **Tests.** `FixReversalsTest.theSearchLeavesASlowKeyItsRate` fails without the fix. The case `trade-cancel-does-not-know-an-open-order` is expected to fail.
 
 **Cost.** A key with a low rate gets `order=unknown` for all but recent trades, unless its session has followed the order.
+
+**Fixed in 0.6.0.** The search is gone: an open order's [first trade](../order-totals.md) tells it from an earlier one. `FixReversalsTest.anOpenOrderIsKnownHoweverOldItsTradeAndLowTheKeysRate` takes the place of that test and that case.

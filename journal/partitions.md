@@ -167,3 +167,12 @@ Each step lands by itself. Until step 6 only the simulator and tests can make an
 | 7 | FIX sessions by account; `chaos lose-partition` and `lose-zone`; leaders spread over zones; the pace of links | The promise check, and timings on separate machines |
 
 Steps 3 and 4 can go side by side, and 5 beside both.
+
+## The question for separate machines
+
+Written before any was borrowed. Loopback is never paced, and a packet there costs a fraction of what it does between small machines. So one host shows what the second commit costs, and cannot show what the redesign is meant to gain.
+
+**On machines of 4 cores, whose links must be paced, does one committed input lower the result's latency at three partitions and at ten, and is B clearly ahead of A?**
+
+The smallest cluster that answers it has one machine for each process of ten partitions, since processes that share a machine do not pace the links between them: 33 for funds, 10 gateways, 10 for matching, 2 for settlement, 10 generators and
+a checker. Three partitions use 25 of the same machines, and the others are let go first.

@@ -30,7 +30,6 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Origin;
-import kestrel.protocol.Placement;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
@@ -42,9 +41,7 @@ import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.DeathWatch;
 import kestrel.replication.watch.Fence;
-import kestrel.replication.watch.Isolation;
 import kestrel.replication.watch.Triage;
-import kestrel.replication.watch.TwinReplacement;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +49,6 @@ import org.jspecify.annotations.Nullable;
 /** One member of a funds partition: the frame's {@link Store} under a replicated log, around the funds machine. */
 public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private static final int SPARE_SEGMENTS = 4;
-    private static final long APPLY_GAP_NANOS = 4_000_000;
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
 
@@ -70,6 +66,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final DeathWatch deathWatch;
     private final SplitSteps splitSteps;
     private final Relocations relocations;
+    private final VenuePlanner planner;
+    private final VenuePublisher publisher;
+    private final LogPlayer player;
     private final RecentDirectories directories = new RecentDirectories();
 
     /** Null once the member takes part in its group. */
@@ -84,16 +83,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private @Nullable Sequencer sequencer;
     private @Nullable Venue consumersOf;
     private @Nullable List<String> consumers;
-    /** Where the machine's venue was first seen; it is announced once that has committed. */
-    private long venuePosition;
-
-    /** The commit when the log was opened. A venue from before it may be of a history that a restore has ended. */
-    private long foundCommit;
-
-    private long venueStamp;
-    private long venueVersion = -1;
-
-    private long applyAt;
     private boolean leaving;
     /** Whether the fence let the member take part in this turn. */
     private boolean admitted;
@@ -127,6 +116,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
         triage = new Triage(group, leaders, consensus, condition);
         splitSteps = new SplitSteps(group, leaders);
+        planner = new VenuePlanner(group, census, relocations, splitSteps);
+        publisher = new VenuePublisher(leaders);
+        player = new LogPlayer(store, group.partner, () -> state);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
         deathWatch = new DeathWatch(group, member -> {
             announcer.tellOfEnding(member);
@@ -255,7 +247,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             }
             if (sequencer != null && clock.isSet()) {
                 // Gateways must have a venue before any reply that was decided under it.
-                publishVenue();
+                publisher.publish(state, visible());
                 announcer.announceVenue();
                 sequencer.step(nowNanos);
             }
@@ -271,9 +263,9 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     public long work(long nowNanos) {
         laneReaders.onShown(watermark());
         long deadline = sequencer == null
-                ? applyEntries(nowNanos)
+                ? player.step(log, consensus.leader() != null, nowNanos)
                 : admitted && clock.isSet() ? sequencer.work(nowNanos) : Agent.IDLE;
-        publishVenue();
+        publisher.publish(state, visible());
         clock.step(nowNanos);
         boolean flooded = sequencer != null && sequencer.isFlooded();
         if (newcomer == null) {
@@ -379,13 +371,13 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     @Override
     public void onLoaded(Restored<ReplicatedMachine> restored) {
         state = new AppliedState(restored, group.partner);
-        venueVersion = -1;
+        publisher.onStateLoaded();
     }
 
     @Override
     public void onLogOpened(Log opened, SnapshotHeader from) {
         log = new ReplicatedLog(opened, from, this::onTruncated);
-        foundCommit = log.commit();
+        publisher.onLogOpened(log.commit());
         if (newcomer == null) {
             consensus.open(log);
         }
@@ -467,58 +459,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         return consumers;
     }
 
-    private long applyEntries(long nowNanos) {
-        if (log == null || state == null) {
-            return Agent.IDLE;
-        }
-        // A new leader's entries will all commit, unless it is replaced first.
-        boolean leading = consensus.leader() != null;
-        long limit = leading ? log.log.end() : log.commit();
-        if (!state.hasRoom() || state.givenUpTo() >= limit) {
-            // The partner's end brings a turn, and a new leader needs one more to start sequencing.
-            return leading && state.position() == limit ? nowNanos : Agent.IDLE;
-        }
-        long behind = limit - state.givenUpTo();
-        int bytes = Backlog.applyBytes(behind);
-        if (group.partner.hasThread()) {
-            // Nothing waits behind the partner, and large pieces cost less.
-            if (!leading && behind < Backlog.LARGE_BYTES && nowNanos < applyAt) {
-                return applyAt;
-            }
-            applyAt = nowNanos + APPLY_GAP_NANOS;
-            bytes = Math.max(bytes, 2 * Backlog.LARGE_BYTES);
-        }
-        if (!state.apply(log.log, limit, bytes)) {
-            long stuckAt = store.repairableFrom();
-            if (state.position() < stuckAt) {
-                store.replaceWith(header -> state != null
-                        && state.position() < stuckAt
-                        && header.output().position() >= stuckAt);
-            } else if (state.position() < log.commit()) {
-                store.suspectDamage();
-            } else {
-                throw new IllegalStateException("the end of the funds log has been damaged; start the process again");
-            }
-            return Agent.IDLE;
-        }
-        return state.givenUpTo() < limit || leading ? nowNanos : Agent.IDLE;
-    }
-
-    private void publishVenue() {
-        Venue venue = state == null ? null : state.venue();
-        if (state == null || venue == null) {
-            return;
-        }
-        if (venue.version() != venueVersion) {
-            venueVersion = venue.version();
-            venuePosition = state.position();
-            venueStamp = state.stamp();
-        }
-        if (visible() >= venuePosition && state.position() >= foundCommit) {
-            leaders.offer(venueStamp, venue);
-        }
-    }
-
     /** Returns whether the member now takes part in its group. */
     private boolean join(Newcomer joining) {
         Newcomer.Outcome outcome = joining.step(log, state);
@@ -552,8 +492,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             boolean divided = sequencer != null
                     && isLive()
                     && sequencer.venue().ownership().partitions() > split.partition()
-                    && sequencer.venue().version() == venueVersion
-                    && visible() >= venuePosition;
+                    && publisher.hasCommitted(sequencer.venue(), visible());
             splitSteps.report(
                     split,
                     divided && splitSteps.isPastHeadStart(split, Stamp.micros(watermark()) - clock.micros(), nowNanos));
@@ -562,7 +501,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     private void reconfigure(Sequencer leading, long nowNanos) {
         Venue current = leading.venue();
-        Venue next = group.partition == 0 ? decideVenue(current, nowNanos) : leaders.venue();
+        Venue next = group.partition == 0 ? planner.plan(current, nowNanos) : leaders.venue();
         if (next == null || next.version() <= current.version()) {
             return;
         }
@@ -572,33 +511,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         } else if (leading.isPastSplit()) {
             divide(next);
         }
-    }
-
-    private @Nullable Venue decideVenue(Venue current, long nowNanos) {
-        Venue next = relocations.plan(current);
-        if (next != null) {
-            group.note("logs the new address of a member that was replaced while its partition had no leader");
-            return next;
-        }
-        next = splitSteps.plan(current, census.isShortOfDisk(), nowNanos);
-        if (next != null) {
-            return next;
-        }
-        next = TwinReplacement.plan(group.host.mesh().spec(), current, census, nowNanos);
-        if (next != null) {
-            boolean moving = current.placement().twins().stream().anyMatch(holders -> holders.size() > Placement.TWINS);
-            group.reached(moving ? RarePath.TWIN_MOVED : RarePath.TWIN_REPLACED);
-            group.note("ends a move, or replaces twins that have stayed away or sick: "
-                    + TwinReplacement.describe(new Wiring(group.host.mesh().spec(), current), next.placement()));
-            return next;
-        }
-        next = Isolation.plan(group.host.mesh().spec(), current, census);
-        if (next != null) {
-            group.reached(RarePath.SHARD_ISOLATED);
-            group.note("makes room for an isolated shard: "
-                    + TwinReplacement.describe(new Wiring(group.host.mesh().spec(), current), next.placement()));
-        }
-        return next;
     }
 
     /**

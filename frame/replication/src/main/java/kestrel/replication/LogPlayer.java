@@ -1,0 +1,69 @@
+package kestrel.replication;
+
+import java.util.function.Supplier;
+import kestrel.pipeline.Store;
+import kestrel.platform.Agent;
+import kestrel.platform.Partner;
+import kestrel.replication.consensus.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a replicated log to the machine of a member that is not deciding, and has what it cannot read repaired. */
+final class LogPlayer {
+    private static final long GAP_NANOS = 4_000_000;
+
+    private final Store<?> store;
+    private final Partner partner;
+    private final Supplier<@Nullable AppliedState> current;
+    private long dueAt;
+
+    /** @param current the member's state, which is null while it is being loaded */
+    LogPlayer(Store<?> store, Partner partner, Supplier<@Nullable AppliedState> current) {
+        this.store = store;
+        this.partner = partner;
+        this.current = current;
+    }
+
+    /** @param leading whether the member has been elected. Its entries will then all commit, unless it is replaced first */
+    long step(@Nullable ReplicatedLog log, boolean leading, long nowNanos) {
+        AppliedState state = current.get();
+        if (log == null || state == null) {
+            return Agent.IDLE;
+        }
+        long limit = leading ? log.log.end() : log.commit();
+        if (!state.hasRoom() || state.givenUpTo() >= limit) {
+            // The partner's end brings a turn, and a new leader needs one more to start sequencing.
+            return leading && state.position() == limit ? nowNanos : Agent.IDLE;
+        }
+        long behind = limit - state.givenUpTo();
+        int bytes = Backlog.applyBytes(behind);
+        if (partner.hasThread()) {
+            // Nothing waits behind the partner, and large pieces cost less.
+            if (!leading && behind < Backlog.LARGE_BYTES && nowNanos < dueAt) {
+                return dueAt;
+            }
+            dueAt = nowNanos + GAP_NANOS;
+            bytes = Math.max(bytes, 2 * Backlog.LARGE_BYTES);
+        }
+        if (!state.apply(log.log, limit, bytes)) {
+            repair(state.position(), log.commit());
+            return Agent.IDLE;
+        }
+        return state.givenUpTo() < limit || leading ? nowNanos : Agent.IDLE;
+    }
+
+    private void repair(long unreadable, long commit) {
+        long repairableFrom = store.repairableFrom();
+        if (unreadable < repairableFrom) {
+            store.replaceWith(header -> {
+                AppliedState state = current.get();
+                return state != null
+                        && state.position() < repairableFrom
+                        && header.output().position() >= repairableFrom;
+            });
+        } else if (unreadable < commit) {
+            store.suspectDamage();
+        } else {
+            throw new IllegalStateException("the end of the funds log has been damaged; start the process again");
+        }
+    }
+}

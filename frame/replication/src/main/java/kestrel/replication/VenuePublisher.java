@@ -1,0 +1,48 @@
+package kestrel.replication;
+
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the venue of a member's machine known to its process, and so to others, once that version has committed. */
+final class VenuePublisher {
+    private final Leaders leaders;
+    private long version = -1;
+    // Where that version was first seen.
+    private long position;
+    private long stamp;
+
+    /** The commit when the log was opened. A venue from before it may be of a history that a restore has ended. */
+    private long foundCommit;
+
+    VenuePublisher(Leaders leaders) {
+        this.leaders = leaders;
+    }
+
+    void onLogOpened(long commit) {
+        foundCommit = commit;
+    }
+
+    void onStateLoaded() {
+        version = -1;
+    }
+
+    boolean hasCommitted(Venue venue, long commit) {
+        return venue.version() == version && commit >= position;
+    }
+
+    void publish(@Nullable AppliedState state, long commit) {
+        Venue venue = state == null ? null : state.venue();
+        if (state == null || venue == null) {
+            return;
+        }
+        if (venue.version() != version) {
+            version = venue.version();
+            position = state.position();
+            stamp = state.stamp();
+        }
+        if (hasCommitted(venue, commit) && state.position() >= foundCommit) {
+            leaders.offer(stamp, venue);
+        }
+    }
+}

@@ -166,7 +166,7 @@ class FixTradingTest extends FixStory {
         ann.send(replace("less", "7", "3", "10")).expect("150=5|11=less|41=7|14=2|151=1");
         ann.send(cancel("stop", "7")).expect("150=4|11=stop|41=7|38=3|14=2");
         copy.logOn(1, "").expect("150=5|41=7|38=3|14=2|151=1");
-        copy.expect("150=4|37=7|38=3|14=2|6=0");
+        copy.expect("150=4|37=7|38=3|14=2|6=10");
         copy.expectNothing();
     }
 

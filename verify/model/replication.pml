@@ -28,6 +28,10 @@
 #define FIRST_PHASE ALL /* of member 2 */
 #endif
 
+#ifndef KEEPER
+#define KEEPER 1 /* how far a member's keeper comes after it; 2 covers the runs in which the other one leads first */
+#endif
+
 #define ANY 255
 #define spend(used, most) (most == ANY -> 0 : used + 1)
 
@@ -37,11 +41,28 @@
 #define LEAVING 1
 #define OUT 2
 #define JOINING 3
-#define membership(phase, m) ((phase) == ALL -> ALL : (m) << 2 | (phase))
-#define phaseOf(ms) ((ms) & 3)
-#define memberOf(ms) ((ms) >> 2)
+#define MAINTENANCE 4
+#define membership(phase, m) ((phase) == ALL -> ALL : (m) << 3 | (phase))
+#define phaseOf(ms) ((ms) & 7)
+#define memberOf(ms) ((ms) >> 3)
 #define counts(ms, m) (phaseOf(ms) == ALL || memberOf(ms) != (m))
 #define isOut(ms, m) (phaseOf(ms) == OUT && memberOf(ms) == (m))
+
+/* Membership.mayTakeBack: whether member c may lead with the vote of the one that does not count. */
+#if defined(EITHER_TAKES_BACK)
+#define mayTakeBack(ms, c) (phaseOf(ms) == MAINTENANCE && counts(ms, c))
+#elif defined(TAKE_BACK_FROM_OUT)
+#define mayTakeBack(ms, c) (phaseOf(ms) >= OUT && phaseOf(ms) != JOINING && c == (memberOf(ms) + KEEPER) % 3)
+#else
+#define mayTakeBack(ms, c) (phaseOf(ms) == MAINTENANCE && c == (memberOf(ms) + KEEPER) % 3)
+#endif
+
+/* Membership.isInEveryQuorum */
+#ifdef VOUCH_WHILE_LEAVING
+#define inEveryQuorum(ms, m) (phaseOf(ms) == LEAVING && counts(ms, m))
+#else
+#define inEveryQuorum(ms, m) (mayTakeBack(ms, m) || (phaseOf(ms) == OUT && counts(ms, m)))
+#endif
 
 #define FOLLOWING 0
 #define LEADING 1
@@ -197,9 +218,10 @@ inline forgetAnswer(m) {
 }
 
 /* Election: a candidate asks for term t, and one voter agrees. */
+#define takesBack(c, v) (mayTakeBack(tailMembership(log[c]), c) && !counts(tailMembership(log[c]), v))
 #define canElect(c, v, t) (t <= TERMS && recovered(c) && recovered(v) && t > term[c] \
-    && (t > term[v] || (t == term[v] && (vote[v] == NOBODY || vote[v] == c))) && !isAfter(log[v], log[c]) \
-    && counts(tailMembership(log[c]), c) && counts(tailMembership(log[c]), v))
+    && (t > term[v] || (t == term[v] && (vote[v] == NOBODY || vote[v] == c))) && counts(tailMembership(log[c]), c) \
+    && (takesBack(c, v) || (counts(tailMembership(log[c]), v) && !isAfter(log[v], log[c]))))
 
 inline elect(c, v, t) {
     printf("step: %d wins term %d with the vote of %d\n", c, t, v);
@@ -212,7 +234,10 @@ inline elect(c, v, t) {
     vote[c] = c;
     vote[v] = c;
     role[c] = LEADING;
-    current[c] = tailMembership(log[c]);
+#ifdef FIND_TAKE_BACK
+    assert(!takesBack(c, v) || restarts == 0);
+#endif
+    current[c] = (takesBack(c, v) -> ALL : tailMembership(log[c]));
     changedAt[c] = log[c];
     leaderOf[t] = c;
     sentLog[t] = log[c]
@@ -255,15 +280,22 @@ inline append(m) {
 /* Leader.reviewMembership, at any time once the last change has committed. */
 #define canChange(m) (role[m] == LEADING && changes < CHANGES && onTwo(m) > changedAt[m])
 
-inline change(m, other) {
-    printf("step: %d moves %d to its next phase\n", m, other);
-    changes++;
-#ifdef MARK_OUT_AT_ONCE
-    x = (current[m] == ALL -> OUT : (phaseOf(current[m]) + 1) % 4);
+#if defined(MARK_OUT_AT_ONCE)
+#define isShortcut(next, phase) (phase == ALL && next == OUT)
+#elif defined(MAINTENANCE_AT_ONCE)
+#define isShortcut(next, phase) (phase == ALL && next == MAINTENANCE)
+#elif defined(OUT_FROM_MAINTENANCE)
+#define isShortcut(next, phase) (phase == MAINTENANCE && next == OUT)
 #else
-    x = (phaseOf(current[m]) + 1) % 4;
+#define isShortcut(next, phase) false
 #endif
-    current[m] = membership(x, other);
+#define mayFollow(next, phase) (isShortcut(next, phase) || (phase == LEAVING && next == MAINTENANCE) \
+    || (phase == MAINTENANCE -> (next == JOINING || next == LEAVING) : next == (phase + 1) % 4))
+
+inline change(m, other, to) {
+    printf("step: %d moves %d to phase %d\n", m, other, to);
+    changes++;
+    current[m] = membership(to, other);
     changedAt[m] = log[m]
 }
 
@@ -382,6 +414,7 @@ inline adopt(m, p) {
 #define heardOther(m, p) (heardFrom[m] == third(m, p) && !otherRestarted[m])
 #define otherIsOut(m, p) (heardFrom[m] == NOBODY && \
     isOut((isAfter(log[p], log[m]) -> tailMembership(log[p]) : tailMembership(log[m])), third(m, p)))
+#define vouches(m, p) (heardFrom[m] == NOBODY && recovered(p) && inEveryQuorum(tailMembership(log[p]), p))
 #define canPull(m, p) (role[m] == CATCHING_UP && isAfter(log[p], log[m]) && tailTerm(log[p]) <= term[m])
 
 /* Recovery.isDone. Only then may another disk go bad. */
@@ -396,15 +429,17 @@ inline finishRecovery(m) {
 }
 
 #define STEP(guard, action) :: d_step { guard -> action; skip }
+#define WITH_PHASE(m, p, to) \
+    STEP(canChange(m) && (current[m] == ALL || memberOf(current[m]) == p) && mayFollow(to, phaseOf(current[m])), change(m, p, to))
 #define WITH_PEER(m, p) \
     STEP(canElect(m, p, 1), elect(m, p, 1)) \
     STEP(canElect(m, p, 2), elect(m, p, 2)) \
     STEP(canElect(m, p, 3), elect(m, p, 3)) \
     STEP(canElect(m, p, 4), elect(m, p, 4)) \
-    STEP(canChange(m) && (current[m] == ALL || memberOf(current[m]) == p), change(m, p)) \
+    WITH_PHASE(m, p, ALL) WITH_PHASE(m, p, LEAVING) WITH_PHASE(m, p, OUT) WITH_PHASE(m, p, JOINING) WITH_PHASE(m, p, MAINTENANCE) \
     STEP(canHandOver(m), handOver(m, p)) \
     STEP(!recovered(m), hearFirst(m, p)) \
-    STEP(!recovered(m) && (heardOther(m, p) || otherIsOut(m, p)), adopt(m, p)) \
+    STEP(!recovered(m) && (heardOther(m, p) || otherIsOut(m, p) || vouches(m, p)), adopt(m, p)) \
     STEP(canPull(m, p), pull(m, p))
 #define WITH_TERM(m, t) STEP(canFollow(m, t), follow(m, t))
 #define WITH_OLD_LOG(m, e) STEP(canSpoil(m, e), spoil(m, entryLog[e]))

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param backups for each of the latest backups, oldest first, where it leaves each funds partition's log
  * @param splits the partitions that were or are being added while the venue trades, in order
  * @param isolated the shards that are to have their processes to themselves, in rising order
+ * @param stopLeases at most one for each process. Those that have lapsed stay until the next is granted
  */
 public record Placement(
         List<List<String>> twins,
@@ -25,7 +26,8 @@ public record Placement(
         List<Origin> origins,
         List<List<Long>> backups,
         List<Split> splits,
-        List<Integer> isolated) {
+        List<Integer> isolated,
+        List<StopLease> stopLeases) {
     public static final int TWINS = 2;
 
     private static final int BACKUPS = 2;
@@ -33,12 +35,13 @@ public record Placement(
     private static final int HAS_BACKUPS = 2;
     private static final int HAS_SPLITS = 4;
     private static final int HAS_ISOLATED = 8;
+    private static final int HAS_STOP_LEASES = 16;
 
     /** Settlement's share of a process, against one for a lane. */
     private static final int SETTLEMENT_LOAD = 20;
 
     public Placement(List<List<String>> twins) {
-        this(twins, List.of(), List.of(), false, List.of(), List.of(), List.of(), List.of());
+        this(twins, List.of(), List.of(), false, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     public int settlementIndex() {
@@ -90,36 +93,40 @@ public record Placement(
     }
 
     public Placement withTwins(List<List<String>> changed) {
-        return new Placement(List.copyOf(changed), enrolled, asides, paused, origins, backups, splits, isolated);
+        return new Placement(List.copyOf(changed), enrolled, asides, paused, origins, backups, splits, isolated, stopLeases);
     }
 
     public Placement withEnrolled(List<Enrolment> changed) {
-        return new Placement(twins, List.copyOf(changed), asides, paused, origins, backups, splits, isolated);
+        return new Placement(twins, List.copyOf(changed), asides, paused, origins, backups, splits, isolated, stopLeases);
     }
 
     public Placement withAsides(List<Aside> changed) {
-        return new Placement(twins, enrolled, List.copyOf(changed), paused, origins, backups, splits, isolated);
+        return new Placement(twins, enrolled, List.copyOf(changed), paused, origins, backups, splits, isolated, stopLeases);
     }
 
     public Placement withIsolated(Collection<Integer> shards) {
-        return new Placement(twins, enrolled, asides, paused, origins, backups, splits, List.copyOf(shards));
+        return new Placement(twins, enrolled, asides, paused, origins, backups, splits, List.copyOf(shards), stopLeases);
+    }
+
+    public Placement withStopLeases(List<StopLease> changed) {
+        return new Placement(twins, enrolled, asides, paused, origins, backups, splits, isolated, List.copyOf(changed));
     }
 
     public Placement withOrigins(List<Origin> changed) {
-        return new Placement(twins, enrolled, asides, paused, List.copyOf(changed), backups, splits, isolated);
+        return new Placement(twins, enrolled, asides, paused, List.copyOf(changed), backups, splits, isolated, stopLeases);
     }
 
     public Placement withBackup(List<Long> ends) {
         List<List<Long>> latest = Stream.concat(backups.stream(), Stream.of(List.copyOf(ends)))
                 .skip(Math.max(0, backups.size() + 1 - BACKUPS))
                 .toList();
-        return new Placement(twins, enrolled, asides, paused, origins, latest, splits, isolated);
+        return new Placement(twins, enrolled, asides, paused, origins, latest, splits, isolated, stopLeases);
     }
 
     /** With the split begun, or at its next stage. */
     public Placement with(Split split) {
         List<Split> changed = Stream.concat(others(split), Stream.of(split)).toList();
-        return new Placement(twins, enrolled, asides, paused, origins, backups, changed, isolated);
+        return new Placement(twins, enrolled, asides, paused, origins, backups, changed, isolated, stopLeases);
     }
 
     /** With the split called off, and its members forgotten. */
@@ -128,7 +135,7 @@ public record Placement(
                 .filter(process -> !split.members().contains(process.name()))
                 .toList();
         return new Placement(
-                twins, left, asides, paused, origins, backups, others(split).toList(), isolated);
+                twins, left, asides, paused, origins, backups, others(split).toList(), isolated, stopLeases);
     }
 
     /** The one that adds this partition, if any does. */
@@ -150,7 +157,7 @@ public record Placement(
     }
 
     public Placement withoutBackups() {
-        return new Placement(twins, enrolled, asides, paused, origins, List.of(), splits, isolated);
+        return new Placement(twins, enrolled, asides, paused, origins, List.of(), splits, isolated, stopLeases);
     }
 
     /**
@@ -176,7 +183,7 @@ public record Placement(
                 .u8((paused ? PAUSED : 0)
                         | (backups.isEmpty() ? 0 : HAS_BACKUPS)
                         | (splits.isEmpty() ? 0 : HAS_SPLITS)
-                        | (isolated.isEmpty() ? 0 : HAS_ISOLATED))
+                        | (isolated.isEmpty() ? 0 : HAS_ISOLATED) | (stopLeases.isEmpty() ? 0 : HAS_STOP_LEASES))
                 .list(origins, Origin::write);
         if (!backups.isEmpty()) {
             out.list(backups, (ends, list) -> list.list(ends, (end, item) -> item.varint(end)));
@@ -187,6 +194,9 @@ public record Placement(
         if (!isolated.isEmpty()) {
             out.list(isolated, (shard, to) -> to.varint(shard));
         }
+        if (!stopLeases.isEmpty()) {
+            out.list(stopLeases, StopLease::write);
+        }
     }
 
     public static Placement read(Decoder in) {
@@ -194,7 +204,7 @@ public record Placement(
         List<Enrolment> enrolled = in.list(Enrolment::read);
         List<Aside> asides = in.list(Aside::read);
         int flags = in.u8();
-        if (flags > (PAUSED | HAS_BACKUPS | HAS_SPLITS | HAS_ISOLATED)) {
+        if (flags > (PAUSED | HAS_BACKUPS | HAS_SPLITS | HAS_ISOLATED | HAS_STOP_LEASES)) {
             throw new MalformedException("a placement has unknown flags");
         }
         return new Placement(
@@ -205,6 +215,7 @@ public record Placement(
                 in.list(Origin::read),
                 (flags & HAS_BACKUPS) == 0 ? List.of() : in.list(ends -> ends.list(Decoder::varint)),
                 (flags & HAS_SPLITS) == 0 ? List.of() : in.list(Split::read),
-                (flags & HAS_ISOLATED) == 0 ? List.of() : in.list(Decoder::count));
+                (flags & HAS_ISOLATED) == 0 ? List.of() : in.list(Decoder::count),
+(flags & HAS_STOP_LEASES) == 0 ? List.of() : in.list(StopLease::read));
     }
 }

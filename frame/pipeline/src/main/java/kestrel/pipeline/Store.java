@@ -392,6 +392,7 @@ public final class Store<M extends StateMachine> {
                 log == null ? 0 : (int) Math.min(100, 100 * schedule.owed(owner.progress())),
                 taker.stallNanos(),
                 source.deadEnd(),
+                source.waitsFor(),
                 kept);
     }
 

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.replication.watch.StopLeases;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -57,6 +58,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private final Function<Memory, ReplicatedMachine> machines;
     private final Store<ReplicatedMachine> store;
     private final Consensus consensus;
+    private final Condition condition;
     private final Fence fence;
     private final Census census;
     private final VenueClock clock;
@@ -96,6 +98,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             Function<Memory, ReplicatedMachine> machines,
             Archive archive) {
         this.leaders = leaders;
+        this.condition = condition;
         this.fence = fence;
         this.machines = machines;
         group = new Group(host, partition);
@@ -116,7 +119,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
         triage = new Triage(group, leaders, consensus, condition);
         splitSteps = new SplitSteps(group, leaders);
-        planner = new VenuePlanner(group, census, relocations, splitSteps);
+        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
         publisher = new VenuePublisher(leaders);
         player = new LogPlayer(store, group.partner, () -> state);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
@@ -141,8 +144,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                         (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
         host.mesh().onCall(MessageType.QUORUM_VIEW, (_, answer) -> {
             Encoder out = new Encoder();
-            boolean allCount = log != null && Membership.of(log.tail().epoch()).phase() == Membership.Phase.ALL;
-            new QuorumView(allCount, census.present()).write(out);
+            Membership membership = membership();
+            new QuorumView(
+                            membership.equals(Membership.ALL) ? "" : group.name(membership.member()),
+                            membership.phase() == Membership.Phase.MAINTENANCE,
+                            census.present())
+                    .write(out);
             answer.accept(out);
         });
         host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
@@ -212,10 +219,14 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         return venue == null ? History.UNKNOWN : venue.listing().history();
     }
 
-    /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. */
+    /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. One
+     * that is only waiting to be stopped has its lease to say so. */
     public boolean counts() {
-        return newcomer != null
-                || (log != null && Membership.of(log.tail().epoch()).counts(group.self));
+        return newcomer != null || group.mayStop || (log != null && membership().counts(group.self));
+    }
+
+    private Membership membership() {
+        return log == null ? Membership.ALL : Membership.of(log.tail().epoch());
     }
 
     /** Whether the disks of the processes that this member hears from, itself included, leave no room for orders. */
@@ -276,6 +287,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
             relocations.save();
+            followStopLease();
             tendSplit(nowNanos);
             if (sequencer != null) {
                 reconfigure(sequencer, nowNanos);
@@ -317,6 +329,11 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     public String deadEnd() {
         String cause = fence.hasEnded() ? fence.describe() : consensus.deadEnd();
         return cause == null ? "" : store.service() + " stays down: " + cause;
+    }
+
+    @Override
+    public String waitsFor() {
+        return newcomer != null ? "" : Objects.requireNonNullElse(consensus.waitsFor(), "");
     }
 
     @Override
@@ -475,6 +492,17 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         return true;
     }
 
+    private void followStopLease() {
+        Venue venue = leaders.venue();
+        group.mayStop = venue != null
+                && venue.placement().stopLeases().stream()
+                        .anyMatch(lease ->
+                                lease.process().equals(group.name(group.self)) && lease.holdsAt(condition.uptime()));
+        if (group.mayStop && consensus.leader() != null) {
+            var _ = handOver("");
+        }
+    }
+
     private void tendSplit(long nowNanos) {
         Venue venue = leaders.venue();
         Split split = venue == null ? null : venue.placement().pendingSplit();
@@ -542,6 +570,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private boolean couldServe() {
         // A machine that has been replaced would be a second candidate under one name.
         return !leaving
+                && !group.mayStop
                 && !group.host.mesh().isSuperseded()
                 // Without its own first entry, a new partition has only a part of the log that it was split from.
                 && log != null

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.replication.watch.StopLeases;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Placement;
@@ -11,13 +12,17 @@ import kestrel.replication.watch.TwinReplacement;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that the first partition's leader makes to the venue by itself, one at a time and the most urgent first. */
-record VenuePlanner(Group group, Census census, Relocations relocations, SplitSteps splitSteps) {
+record VenuePlanner(Group group, Census census, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
     /** Null if the venue is as it should be. */
     @Nullable
     Venue plan(Venue current, long nowNanos) {
         Venue next = relocations.plan(current);
         if (next != null) {
             group.note("logs the new address of a member that was replaced while its partition had no leader");
+            return next;
+        }
+        next = stopLeases.plan(current);
+        if (next != null) {
             return next;
         }
         next = splitSteps.plan(current, census.isShortOfDisk(), nowNanos);

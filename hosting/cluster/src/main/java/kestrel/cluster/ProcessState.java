@@ -64,6 +64,16 @@ public record ProcessState(
                         .toList();
     }
 
+    /** A sentence for each service here that says what holds it up. */
+    public List<String> waits() {
+        return status == null
+                ? List.of()
+                : status.services().stream()
+                        .filter(service -> !service.waitsFor().isEmpty())
+                        .map(service -> name() + ": " + service.waitsFor())
+                        .toList();
+    }
+
     /** A sentence for each service here whose log or archive is known to have a hole. */
     public List<String> holes() {
         return status == null

@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ import kestrel.protocol.Stamp;
 
 /**
  * Decides whether one process can stop now without an order being refused or a partition losing its majority, and whether
- * the other copies could do without its disk.
+ * the other copies could do without its disk. A yes comes with a {@link StopPermit}.
  */
 public final class Readiness {
     /** A twin that is further behind would keep clients waiting once it is alone. */
@@ -83,7 +84,61 @@ public final class Readiness {
     }
 
     private static void await(Site site, String name, Function<Readiness, Optional<String>> obstacle) {
-        site.await("the others to cover for " + name, () -> obstacle.apply(new Readiness(site)));
+        site.await("the others to cover for " + name, () -> {
+            Readiness now = new Readiness(site);
+            return obstacle.apply(now).or(() -> now.leaseObstacle(site.folder.member(name)));
+        });
+    }
+
+    /** A process that serves nobody is no cover, and needs none. But it may come to be one, so it takes a lease if it can. */
+    private Optional<String> leaseObstacle(ProcessSpec process) {
+        String name = process.name();
+        boolean serves = process.role() == Role.GATEWAY
+                ? isLive(List.of(name))
+                : Site.status(survey, name).stream()
+                        .anyMatch(status ->
+                                status.live() || status.services().stream().anyMatch(ServiceStatus::live));
+        StopPermit permit = new StopPermit(site, survey);
+        if (!serves) {
+            var _ = permit.obstacle(name, List.of());
+            return Optional.empty();
+        }
+        return permit.obstacle(name, covers(process, permit)).or(() -> maintenanceObstacle(process));
+    }
+
+    /** Those that must not stop while this process does. */
+    private List<String> covers(ProcessSpec process, StopPermit permit) {
+        String name = process.name();
+        if (process.role() == Role.GATEWAY) {
+            List<String> others = otherGateways(name);
+            return others.stream()
+                    .filter(other -> !permit.isLeased(other) && isLive(List.of(other)))
+                    .findFirst()
+                    .map(List::of)
+                    .orElse(others);
+        }
+        return Stream.concat(survey.holders().values().stream(), Stream.of(Relays.of(site.folder.spec())))
+                .filter(holders -> holders.contains(name))
+                .flatMap(List::stream)
+                .filter(other -> !other.equals(name))
+                .distinct()
+                .toList();
+    }
+
+    private Optional<String> maintenanceObstacle(ProcessSpec process) {
+        return Site.unless(
+                process.role() != Role.FUNDS
+                        || survey.wiring().spec().members(process.partition()).stream()
+                                .map(outlooks::get)
+                                .allMatch(outlook -> outlook != null && outlook.inMaintenance()),
+                "it has yet to be marked out for maintenance");
+    }
+
+    private List<String> otherGateways(String name) {
+        return site.folder.members(Role.GATEWAY).stream()
+                .map(ProcessSpec::name)
+                .filter(other -> !other.equals(name))
+                .toList();
     }
 
     /** Both other members must be whole, or one other twin. A retired twin's files count until then too. */
@@ -169,10 +224,7 @@ public final class Readiness {
 
     /** The only gateway has nobody to wait for. Its clients wait, and resend. */
     private Optional<String> gatewayObstacle(String name) {
-        List<String> others = site.folder.members(Role.GATEWAY).stream()
-                .map(ProcessSpec::name)
-                .filter(other -> !other.equals(name))
-                .toList();
+        List<String> others = otherGateways(name);
         return Site.unless(others.isEmpty() || !isLive(List.of(name)) || isLive(others), "no other gateway is live");
     }
 
@@ -195,8 +247,8 @@ public final class Readiness {
         }
         for (String other : members) {
             QuorumView outlook = Objects.requireNonNull(outlooks.get(other));
-            if (!outlook.allCount()) {
-                return Optional.of("a member of the partition is still marked out");
+            if (!outlook.uncounted().isEmpty() && !outlook.uncounted().equals(member.name())) {
+                return Optional.of(outlook.uncounted() + " is marked out, or has been told that it can stop");
             }
             QuorumView own = outlooks.getOrDefault(member.name(), outlook);
             if (!liveServices(outlook).containsAll(liveServices(own))) {

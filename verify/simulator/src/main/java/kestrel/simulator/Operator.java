@@ -1,5 +1,9 @@
 package kestrel.simulator;
 
+import kestrel.pipeline.mesh.StopRequest;
+import kestrel.protocol.StopLease.Uptime;
+import kestrel.protocol.StopLease;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -14,6 +18,8 @@ import kestrel.simworld.World;
 
 /** Moves twins and hands over the lead during the storm, with no regard for what else is going wrong. */
 final class Operator {
+    private static final Duration LEASE = Duration.ofMillis(600);
+
     private final World world;
     private final Scenario scenario;
     private final Cluster cluster;
@@ -71,7 +77,26 @@ final class Operator {
     private void stopGracefully() {
         Machine member = Dice.pick(
                 random, cluster.machines.stream().filter(Machine::isFunds).toList());
-        member.leave(Dice.millis(random, 5, 500));
+        if (random.nextBoolean()) {
+            member.leave(Dice.millis(random, 5, 500));
+            return;
+        }
+        cluster.inspector.call(member.name(), MessageType.ASK_UPTIME, new Encoder(), answer -> {
+            if (answer != null) {
+                stopForMaintenance(member, Uptime.read(answer));
+            }
+        });
+    }
+
+    /** It names no covers and waits for no answer, so the stop may come at any step of the marking. */
+    private void stopForMaintenance(Machine member, Uptime uptime) {
+        world.note(member.name(), "* asks for leave to stop");
+        StopLease lease = new StopLease(member.name(), uptime.plus(LEASE.toNanos()));
+        Encoder request = new StopRequest(lease, List.of(), List.of()).write(new Encoder());
+        for (String asked : cluster.blueprint.spec().members(0)) {
+            cluster.inspector.call(asked, MessageType.ASK_STOP_LEASE, request, _ -> {});
+        }
+        world.after(random.nextLong(LEASE.toNanos()), () -> member.leave(Dice.millis(random, 5, 1500)));
     }
 
     /** Any move that is under way is called off instead. */

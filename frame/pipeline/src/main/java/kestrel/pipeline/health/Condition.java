@@ -1,5 +1,6 @@
 package kestrel.pipeline.health;
 
+import kestrel.protocol.StopLease.Uptime;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class Condition implements Agent {
     private record Verdict(Sickness sickness, long untilNanos) {}
 
     private final Mesh mesh;
+    private final long startMicros;
     private final Map<String, Verdict> verdicts = new HashMap<>();
     private final long[] lateNanos = new long[LATENESS_TICKS];
     private @Nullable Worker writer;
@@ -61,6 +63,8 @@ public final class Condition implements Agent {
 
     public Condition(Mesh mesh, Leaders leaders) {
         this.mesh = mesh;
+        startMicros = mesh.platform().wallMicros();
+        mesh.onCall(MessageType.ASK_UPTIME, (_, answer) -> answer.accept(uptime().write(new Encoder())));
         mesh.onLinkChange(link -> {
             if (leaders.partitionOf(link) >= 0) {
                 link.begin(MessageType.ASK_PROBES);
@@ -77,6 +81,10 @@ public final class Condition implements Agent {
                     .varint(signs.coreNanos)
                     .varint(signs.lateNanos));
         });
+    }
+
+    public Uptime uptime() {
+        return new Uptime(startMicros, mesh.platform().nanos());
     }
 
     /** Times the disk by how long a task waits behind the writes of the host's logs. */

@@ -15,6 +15,7 @@ import kestrel.protocol.Encoder;
  * @param snapshotDuePercent how near its next snapshot is
  * @param snapshotStallNanos the longest that its latest snapshot held the process's thread at once
  * @param deadEnd why it cannot catch up by itself, or an empty text
+ * @param waitsFor what holds it up and may yet pass, or an empty text
  */
 public record ServiceStatus(
         String service,
@@ -30,6 +31,7 @@ public record ServiceStatus(
         int snapshotDuePercent,
         long snapshotStallNanos,
         String deadEnd,
+        String waitsFor,
         List<Snapshots.Kept> snapshots) {
     public boolean whole() {
         return wholeness.isWhole();
@@ -38,7 +40,7 @@ public record ServiceStatus(
     /** What a member holds that has lost its log, and has not recovered, vouches for nothing. So no tool may count on it. */
     public ServiceStatus ofLostLog() {
         return new ServiceStatus(
-                service, false, Wholeness.LOG_HOLE, 0, 0, 0, 0, diskBytes, loadedAt, 0, 0, 0, deadEnd, List.of());
+                service, false, Wholeness.LOG_HOLE, 0, 0, 0, 0, diskBytes, loadedAt, 0, 0, 0, deadEnd, waitsFor, List.of());
     }
 
     public void write(Encoder out) {
@@ -50,7 +52,7 @@ public record ServiceStatus(
                 .varint(settled)
                 .i64(watermark);
         out.varint(diskBytes).varint(loadedAt).varint(regeneratedBytes).signed(snapshotDuePercent);
-        out.varint(snapshotStallNanos).text(deadEnd);
+        out.varint(snapshotStallNanos).text(deadEnd).text(waitsFor);
         out.list(
                 snapshots,
                 (kept, item) -> kept.header().write(item.varint(kept.number()).varint(kept.bytes())));
@@ -70,6 +72,7 @@ public record ServiceStatus(
                 in.varint(),
                 (int) in.signed(),
                 in.varint(),
+                in.text(),
                 in.text(),
                 in.list(ServiceStatus::readKept));
     }

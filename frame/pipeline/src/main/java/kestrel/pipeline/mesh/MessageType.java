@@ -62,6 +62,10 @@ public enum MessageType {
     TAKE_OVER,
     /** Asks a funds member for its {@link QuorumView}. */
     QUORUM_VIEW,
+    /** Asks a process which of its runs this is, and how long that has lasted. */
+    ASK_UPTIME,
+    /** Gives the leader of partition 0 a {@link StopRequest}. */
+    ASK_STOP_LEASE,
     /** Asks a process to trim nothing while the caller's link stays open, unless a disk runs short. */
     HOLD,
     /** Opens, carries or closes one of {@link Tunnels}. */

@@ -10,22 +10,24 @@ import kestrel.protocol.Encoder;
 /**
  * What one funds member would rely on if it led now. It tells whether a process can stop without an order being refused.
  *
- * @param allCount whether its log says that all three members count
+ * @param uncounted the member that does not count by its log, or an empty text
+ * @param inMaintenance whether that one has been put in maintenance
  * @param processes those that it hears from
  */
-public record QuorumView(boolean allCount, Map<String, Health> processes) {
+public record QuorumView(String uncounted, boolean inMaintenance, Map<String, Health> processes) {
     public void write(Encoder out) {
-        out.flag(allCount)
+        out.text(uncounted).flag(inMaintenance)
                 .list(
                         List.copyOf(new TreeMap<>(processes).entrySet()),
                         (process, item) -> process.getValue().write(item.text(process.getKey())));
     }
 
     public static QuorumView read(Decoder in) {
-        boolean allCount = in.flag();
+        String uncounted = in.text();
+        boolean inMaintenance = in.flag();
         Map<String, Health> processes = new TreeMap<>();
         in.list(item -> Map.entry(item.text(), Health.read(item)))
                 .forEach(process -> processes.put(process.getKey(), process.getValue()));
-        return new QuorumView(allCount, processes);
+        return new QuorumView(uncounted, inMaintenance, processes);
     }
 }

@@ -22,6 +22,11 @@ public interface Source {
         return "";
     }
 
+    /** What the service waits for that may yet come by itself, or an empty text. */
+    default String waitsFor() {
+        return "";
+    }
+
     /** Whether the service has moved to other processes, and is here only for their repairs. */
     default boolean isRetired() {
         return false;

@@ -116,6 +116,30 @@ public final class Consensus {
         return recovery == null || follower != null ? null : recovery.deadEnd();
     }
 
+    /** What keeps this member from counting, or its group from having a leader, or null if nothing does. */
+    public @Nullable String waitsFor() {
+        if (log == null) {
+            return null;
+        }
+        Membership membership = Membership.of(log.tail().epoch());
+        if (follower != null || leader != null) {
+            return membership.counts(group.self) || group.mayStop ? null : "it is marked out, and counts again once it has caught up";
+        }
+        if (recovery != null) {
+            return recovery.waitsFor();
+        }
+        if (membership.equals(Membership.ALL)) {
+            return "no leader is elected, which takes two members that have recovered";
+        }
+        int keeper = Membership.keeper(membership.member());
+        String third = group.name(Membership.keeper(keeper));
+        return "no leader is elected, which takes " + group.name(keeper) + " and "
+                + (membership.phase() == Membership.Phase.MAINTENANCE
+                        ? "one other member"
+                        : third + ", since " + group.name(membership.member()) + " is marked out")
+                + Recovery.REMEDY;
+    }
+
     /** Blocks until that is durable. The member's snapshot says nothing of the commits after it. */
     public void onLogLost() {
         group.note(
@@ -250,6 +274,7 @@ public final class Consensus {
             election.standDown(now);
             leader = new Leader(group, log, store, now - election.stoodAt(), now);
             group.note("leads term " + group.term());
+            leader.takeBack(group.indexOf(from));
         }
     }
 

@@ -96,6 +96,7 @@ final class Follower {
                     .flag(counts)
                     .varint(durable);
             out.flag(wantsResend).varint(matched).i32(wantsResend ? log.chainAt(matched) : 0);
+            out.flag(group.mayStop);
             link.send();
             toldDurable = durable;
             toldAt = nowNanos;

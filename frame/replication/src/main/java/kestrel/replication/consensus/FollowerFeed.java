@@ -45,6 +45,7 @@ final class FollowerFeed {
     private long countedAt;
     private boolean heard;
     private long heardAt;
+    private boolean mayStop;
 
     FollowerFeed(Group group, Group.Peer peer, ReplicatedLog log, Store<?> store, long nowNanos) {
         this.group = group;
@@ -75,6 +76,11 @@ final class FollowerFeed {
         return heardAt;
     }
 
+    /** Whether its last answer said that it is about to be stopped. */
+    boolean mayStop() {
+        return mayStop;
+    }
+
     boolean isConnected() {
         return link.isOpen();
     }
@@ -95,8 +101,11 @@ final class FollowerFeed {
             countedAt = nowNanos;
             heard = true;
         }
-        if (reply.flag() && replyRound == round) {
-            restart(new Cursor(reply.varint(), reply.i32()));
+        boolean wantsResend = reply.flag();
+        Cursor matched = new Cursor(reply.varint(), reply.i32());
+        mayStop = reply.flag();
+        if (wantsResend && replyRound == round) {
+            restart(matched);
         }
     }
 

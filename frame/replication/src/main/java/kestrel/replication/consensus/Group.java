@@ -38,6 +38,9 @@ public final class Group {
 
     public Handicap handicap = Handicap.NONE;
 
+    /** Whether this member holds a lease to stop, and so asks to be put in maintenance. */
+    public boolean mayStop;
+
     private final List<String> names;
     private final Folder logFolder;
     private long term;

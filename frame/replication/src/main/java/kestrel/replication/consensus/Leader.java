@@ -17,6 +17,7 @@ public final class Leader {
     private final FollowerFeed[] feeds;
     private final long termStart;
     private final long markOutNanos;
+    private final long maintenanceNanos;
     private final CommitLag lag;
     private Membership membership;
     /** Entries after this position carry the current membership. */
@@ -37,6 +38,16 @@ public final class Leader {
         changedAt = termStart;
         membership = Membership.of(log.tail().epoch());
         markOutNanos = group.host.tuning().nanos(Setting.MARK_OUT_MS);
+        maintenanceNanos = group.host.tuning().nanos(Setting.MAINTENANCE_MS);
+    }
+
+    /** Call it before the term's first entry, with the member whose vote won it. */
+    void takeBack(int voter) {
+        if (membership.takesBack(group.self, voter)) {
+            change(Membership.ALL);
+            group.reached(RarePath.MEMBER_TAKEN_BACK);
+            group.note(group.name(voter) + " is taken back from maintenance, and counts again");
+        }
     }
 
     /** What the next entry records. */
@@ -68,7 +79,7 @@ public final class Leader {
     }
 
     void onAppended(int member, Decoder reply, long nowNanos) {
-        feeds[feeds[0].member == member ? 0 : 1].onAppended(reply, nowNanos);
+        feedOf(member).onAppended(reply, nowNanos);
     }
 
     /** Whether no member that could make a majority has been heard from for too long. */
@@ -123,8 +134,7 @@ public final class Leader {
         switch (membership.phase()) {
             case ALL -> {
                 for (int i = 0; i < feeds.length; i++) {
-                    if (nowNanos - feeds[i].countedAt() > markOutNanos
-                            && !isOnlyOutOfReach(feeds[i], nowNanos)
+                    if ((isInMaintenance(feeds[i], nowNanos) || staysAway(feeds[i], nowNanos))
                             && isKeepingUp(feeds[1 - i], nowNanos)) {
                         change(new Membership(Membership.Phase.LEAVING, feeds[i].member));
                         return;
@@ -132,6 +142,11 @@ public final class Leader {
                 }
             }
             case LEAVING -> {
+                if (isInMaintenance(feedOf(member), nowNanos)) {
+                    change(new Membership(Membership.Phase.MAINTENANCE, member));
+                    group.note(group.name(member) + " is in maintenance; until it is back, trading needs both other members");
+                    return;
+                }
                 change(new Membership(Membership.Phase.OUT, member));
                 group.reached(RarePath.MEMBER_MARKED_OUT);
                 group.note(
@@ -139,8 +154,17 @@ public final class Leader {
                                 + " is marked out; until it is back, trading needs both other members. Start it or replace its machine, and restart no other member meanwhile");
             }
             case OUT -> {
-                if (hasCaughtUp(feeds[feeds[0].member == member ? 0 : 1], nowNanos)) {
+                if (hasCaughtUp(feedOf(member), nowNanos)) {
                     change(new Membership(Membership.Phase.JOINING, member));
+                }
+            }
+            case MAINTENANCE -> {
+                FollowerFeed feed = feedOf(member);
+                if (!feed.mayStop() && hasCaughtUp(feed, nowNanos)) {
+                    change(new Membership(Membership.Phase.JOINING, member));
+                } else if (nowNanos - feed.countedAt() > maintenanceNanos) {
+                    // Not straight to out: the keeper must first know that it can no longer take the member back.
+                    change(new Membership(Membership.Phase.LEAVING, member));
                 }
             }
             case JOINING -> {
@@ -149,6 +173,18 @@ public final class Leader {
                 group.note(group.name(member) + " has caught up and counts again");
             }
         }
+    }
+
+    private FollowerFeed feedOf(int member) {
+        return feeds[feeds[0].member == member ? 0 : 1];
+    }
+
+    private boolean isInMaintenance(FollowerFeed feed, long nowNanos) {
+        return feed.mayStop() && nowNanos - feed.countedAt() <= maintenanceNanos;
+    }
+
+    private boolean staysAway(FollowerFeed feed, long nowNanos) {
+        return nowNanos - feed.countedAt() > markOutNanos && !isOnlyOutOfReach(feed, nowNanos);
     }
 
     /** The trouble may then be the leader's own, and marking the follower out would leave no majority without the leader. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Recovery {
     private static final long COMPLAINT_NANOS = 5_000_000_000L;
+    static final String REMEDY = ". Start what is down. If its machine is lost, run kestrel process replace";
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
@@ -52,6 +53,7 @@ public final class Recovery {
     private long pullAt;
     private long complainAt;
     private @Nullable String deadEnd;
+    private @Nullable String silent;
 
     /** {@code known} is for a member that has kept running, and must only regain the log that it had. */
     Recovery(Group group, Store<?> store, @Nullable Tail known) {
@@ -70,6 +72,11 @@ public final class Recovery {
     @Nullable
     String deadEnd() {
         return deadEnd;
+    }
+
+    @Nullable
+    String waitsFor() {
+        return silent;
     }
 
     boolean isDone(ReplicatedLog log) {
@@ -116,7 +123,7 @@ public final class Recovery {
             }
         }
         Membership membership = Membership.of(bestTail.epoch());
-        String silent = isVouchedFor(bestTail) ? null : silentMember(membership);
+        silent = isVouchedFor() ? null : silentMember(membership);
         String lost = silent == null ? lostLogs(membership) : null;
         String obstacle = silent == null ? lost : silent;
         // It is told only once it has been noted, and no longer than it holds.
@@ -162,19 +169,18 @@ public final class Recovery {
         return out;
     }
 
-    /** One answer is enough if every commit and every election needs that member, and it has the best log. */
-    private boolean isVouchedFor(Tail best) {
+    /** One answer is enough if every commit and every election needs that member. */
+    private boolean isVouchedFor() {
         return standings.entrySet().stream()
                 .anyMatch(answer -> answer.getValue().recovered()
-                        && answer.getValue().tail().equals(best)
-                        && Membership.of(best.epoch()).isInEveryQuorum(answer.getKey()));
+                        && Membership.of(answer.getValue().tail().epoch()).isInEveryQuorum(answer.getKey()));
     }
 
     private @Nullable String silentMember(Membership membership) {
         for (Group.Peer peer : group.peers) {
             if (!membership.isOut(peer.index()) && !standings.containsKey(peer.index())) {
                 return "waiting to hear from " + group.name(peer.index())
-                        + ", which may hold commits that this disk lacks. Start it, or see the runbooks if its disk is lost";
+                        + ", which may hold commits that this disk lacks" + REMEDY;
             }
         }
         return null;

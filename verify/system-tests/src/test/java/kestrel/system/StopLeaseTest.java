@@ -1,0 +1,70 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Maintenance, as a fleet's tool does it. */
+@Timeout(600)
+class StopLeaseTest {
+    @TempDir
+    Path dir = Path.of("");
+
+    @Test
+    void ofTwoThatCoverForEachOtherOnlyOneMayStopUntilItIsBack() {
+        try (TestCluster cluster = new TestCluster(dir, "--gateways=2")) {
+            cluster.upAndFund();
+            List<String> first = List.of("funds-0", "settlement-0", "gateway-0");
+            List<String> second = List.of("funds-1", "settlement-1", "gateway-1");
+            for (int i = 0; i < first.size(); i++) {
+                cluster.succeed("ready-to-stop", first.get(i));
+                String rival = second.get(i);
+                String holder = first.get(i);
+                TestCluster.await(() -> {
+                    Invocation asked = cluster.run("ready-to-stop", rival, "--timeout=0.2");
+                    assertThat(asked.code()).isNotZero();
+                    return asked.err().contains(holder) && asked.err().contains("has been told that it can stop");
+                });
+            }
+
+            cluster.handle.processes().stop(first);
+            cluster.handle.start(first, Duration.ofMinutes(3));
+            second.forEach(name -> cluster.succeed("ready-to-stop", name));
+            cluster.trade(10);
+        }
+    }
+
+    @Test
+    void aMemberIsLostWhileAnotherIsInMaintenance() {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            loseDuringMaintenance(cluster, "funds-0", "funds-2");
+            cluster.trade(10);
+            cluster.succeed("up");
+
+            // Its keeper, this time.
+            loseDuringMaintenance(cluster, "funds-0", "funds-1");
+            TestCluster.await(() -> cluster.succeed("status").contains("funds-0: waiting to hear from funds-1"));
+            assertThat(cluster.succeed("status")).contains("kestrel process replace");
+            ClusterFolder.deleteTree(cluster.folder.dataDir("funds-1"));
+            cluster.succeed("process replace", "funds-1", "--host=127.0.0.2");
+            cluster.trade(10);
+            cluster.succeed("audit");
+        }
+    }
+
+    private static void loseDuringMaintenance(TestCluster cluster, String away, String lost) {
+        cluster.succeed("ready-to-stop", away);
+        cluster.handle.processes().stop(List.of(away));
+        cluster.trade(10);
+        cluster.handle.processes().kill(List.of(lost));
+        cluster.handle.processes().start(List.of(away));
+    }
+}

@@ -1,5 +1,6 @@
 package kestrel.cli.host;
 
+import java.util.function.Function;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -49,7 +50,8 @@ public final class StatusCommand implements Runnable {
                             ? json(cluster.folder(), states, auctions)
                             : table(states)
                                     + deadEnds(states)
-                                    + holes(states)
+                                    + lines(states, ProcessState::waits)
+                                    + lines(states, ProcessState::holes)
                                     + sickness(states)
                                     + releases(states)
                                     + auctions(auctions)
@@ -106,10 +108,10 @@ public final class StatusCommand implements Runnable {
                 .collect(Collectors.joining());
     }
 
-    private static String holes(List<ProcessState> states) {
+    private static String lines(List<ProcessState> states, Function<ProcessState, List<String>> sentences) {
         return states.stream()
-                .flatMap(state -> state.holes().stream())
-                .map(hole -> "\n" + hole)
+                .flatMap(state -> sentences.apply(state).stream())
+                .map(sentence -> "\n" + sentence)
                 .collect(Collectors.joining());
     }
 
@@ -204,6 +206,7 @@ public final class StatusCommand implements Runnable {
                 .put("whole", service.whole())
                 .put("hole", service.wholeness().isHole() ? service.wholeness().describe(service.service()) : null)
                 .put("dead_end", service.deadEnd().isEmpty() ? null : service.deadEnd())
+                .put("waits_for", service.waitsFor().isEmpty() ? null : service.waitsFor())
                 .put("log_start", service.start())
                 .put("log_end", service.end())
                 .put("snapshots", service.snapshots().size())

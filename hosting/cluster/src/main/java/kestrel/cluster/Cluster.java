@@ -1,5 +1,6 @@
 package kestrel.cluster;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -115,7 +116,8 @@ public final class Cluster implements AutoCloseable {
                         .formatted(
                                 timeout.toSeconds(),
                                 some(behind),
-                                holes.isEmpty() ? "" : holes.getFirst() + "; ",
+                                Stream.concat(states.stream().flatMap(state -> state.waits().stream()), holes.stream())
+ .findFirst().map(cause -> cause + "; ").orElse(""),
                                 folder.outputFile(behind.getFirst())));
             }
             progress.update(some(behind));

@@ -93,19 +93,23 @@ public record Placement(
     }
 
     public Placement withTwins(List<List<String>> changed) {
-        return new Placement(List.copyOf(changed), enrolled, asides, paused, origins, backups, splits, isolated, stopLeases);
+        return new Placement(
+                List.copyOf(changed), enrolled, asides, paused, origins, backups, splits, isolated, stopLeases);
     }
 
     public Placement withEnrolled(List<Enrolment> changed) {
-        return new Placement(twins, List.copyOf(changed), asides, paused, origins, backups, splits, isolated, stopLeases);
+        return new Placement(
+                twins, List.copyOf(changed), asides, paused, origins, backups, splits, isolated, stopLeases);
     }
 
     public Placement withAsides(List<Aside> changed) {
-        return new Placement(twins, enrolled, List.copyOf(changed), paused, origins, backups, splits, isolated, stopLeases);
+        return new Placement(
+                twins, enrolled, List.copyOf(changed), paused, origins, backups, splits, isolated, stopLeases);
     }
 
     public Placement withIsolated(Collection<Integer> shards) {
-        return new Placement(twins, enrolled, asides, paused, origins, backups, splits, List.copyOf(shards), stopLeases);
+        return new Placement(
+                twins, enrolled, asides, paused, origins, backups, splits, List.copyOf(shards), stopLeases);
     }
 
     public Placement withStopLeases(List<StopLease> changed) {
@@ -113,7 +117,8 @@ public record Placement(
     }
 
     public Placement withOrigins(List<Origin> changed) {
-        return new Placement(twins, enrolled, asides, paused, List.copyOf(changed), backups, splits, isolated, stopLeases);
+        return new Placement(
+                twins, enrolled, asides, paused, List.copyOf(changed), backups, splits, isolated, stopLeases);
     }
 
     public Placement withBackup(List<Long> ends) {
@@ -183,7 +188,8 @@ public record Placement(
                 .u8((paused ? PAUSED : 0)
                         | (backups.isEmpty() ? 0 : HAS_BACKUPS)
                         | (splits.isEmpty() ? 0 : HAS_SPLITS)
-                        | (isolated.isEmpty() ? 0 : HAS_ISOLATED) | (stopLeases.isEmpty() ? 0 : HAS_STOP_LEASES))
+                        | (isolated.isEmpty() ? 0 : HAS_ISOLATED)
+                        | (stopLeases.isEmpty() ? 0 : HAS_STOP_LEASES))
                 .list(origins, Origin::write);
         if (!backups.isEmpty()) {
             out.list(backups, (ends, list) -> list.list(ends, (end, item) -> item.varint(end)));
@@ -216,6 +222,6 @@ public record Placement(
                 (flags & HAS_BACKUPS) == 0 ? List.of() : in.list(ends -> ends.list(Decoder::varint)),
                 (flags & HAS_SPLITS) == 0 ? List.of() : in.list(Split::read),
                 (flags & HAS_ISOLATED) == 0 ? List.of() : in.list(Decoder::count),
-(flags & HAS_STOP_LEASES) == 0 ? List.of() : in.list(StopLease::read));
+                (flags & HAS_STOP_LEASES) == 0 ? List.of() : in.list(StopLease::read));
     }
 }

@@ -6,7 +6,7 @@ package kestrel.protocol;
  * @param until the run, and the uptime at which the permission lapses
  */
 public record StopLease(String process, Uptime until) {
-    /** @param run tells one start of a process from any other */
+    /** How long a process has been up. The run tells that start of it from any other. */
     public record Uptime(long run, long nanos) {
         public Uptime plus(long moreNanos) {
             return new Uptime(run, nanos + moreNanos);

@@ -1,6 +1,5 @@
 package kestrel.cli.host;
 
-import java.util.function.Function;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import kestrel.cli.options.DirOption;
 import kestrel.cluster.Cluster;

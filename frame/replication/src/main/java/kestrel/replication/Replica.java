@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.replication.watch.StopLeases;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -42,6 +41,7 @@ import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.DeathWatch;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.StopLeases;
 import kestrel.replication.watch.Triage;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;

@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.replication.watch.StopLeases;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Placement;
@@ -8,6 +7,7 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.Isolation;
+import kestrel.replication.watch.StopLeases;
 import kestrel.replication.watch.TwinReplacement;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package kestrel.cluster;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
@@ -117,7 +117,9 @@ public final class Cluster implements AutoCloseable {
                                 timeout.toSeconds(),
                                 some(behind),
                                 Stream.concat(states.stream().flatMap(state -> state.waits().stream()), holes.stream())
- .findFirst().map(cause -> cause + "; ").orElse(""),
+                                        .findFirst()
+                                        .map(cause -> cause + "; ")
+                                        .orElse(""),
                                 folder.outputFile(behind.getFirst())));
             }
             progress.update(some(behind));

@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.audit.Survey;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ProcessState;

@@ -45,8 +45,7 @@ final class StopPermit {
             return Optional.of(process + " does not answer");
         }
         if (logged.stream()
-                        .anyMatch(lease ->
-                                lease.process().equals(process) && lease.holdsAt(now.plus(PROMISED.toNanos())))) {
+                .anyMatch(lease -> lease.process().equals(process) && lease.holdsAt(now.plus(PROMISED.toNanos())))) {
             return Optional.empty();
         }
         StopRequest request = new StopRequest(new StopLease(process, now.plus(TERM.toNanos())), covers, lapsed);
@@ -58,7 +57,10 @@ final class StopPermit {
     private String ask(StopRequest request) {
         return Site.leader(survey, 0)
                 .flatMap(leader -> site.remote.call(
-                        leader, MessageType.ASK_STOP_LEASE, request.write(new Encoder()), _ -> "funds has yet to log it"))
+                        leader,
+                        MessageType.ASK_STOP_LEASE,
+                        request.write(new Encoder()),
+                        _ -> "funds has yet to log it"))
                 .orElse("funds partition 0 has no leader to log it");
     }
 

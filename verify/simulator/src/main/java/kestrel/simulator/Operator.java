@@ -1,16 +1,16 @@
 package kestrel.simulator;
 
-import kestrel.pipeline.mesh.StopRequest;
-import kestrel.protocol.StopLease.Uptime;
-import kestrel.protocol.StopLease;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.mesh.StopRequest;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Placement;
+import kestrel.protocol.StopLease;
+import kestrel.protocol.StopLease.Uptime;
 import kestrel.protocol.operate.Enrol;
 import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.Operation;

@@ -1,6 +1,5 @@
 package kestrel.pipeline.health;
 
-import kestrel.protocol.StopLease.Uptime;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +13,7 @@ import kestrel.platform.RarePath;
 import kestrel.platform.Worker;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.StopLease.Uptime;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 

@@ -40,7 +40,21 @@ public record ServiceStatus(
     /** What a member holds that has lost its log, and has not recovered, vouches for nothing. So no tool may count on it. */
     public ServiceStatus ofLostLog() {
         return new ServiceStatus(
-                service, false, Wholeness.LOG_HOLE, 0, 0, 0, 0, diskBytes, loadedAt, 0, 0, 0, deadEnd, waitsFor, List.of());
+                service,
+                false,
+                Wholeness.LOG_HOLE,
+                0,
+                0,
+                0,
+                0,
+                diskBytes,
+                loadedAt,
+                0,
+                0,
+                0,
+                deadEnd,
+                waitsFor,
+                List.of());
     }
 
     public void write(Encoder out) {

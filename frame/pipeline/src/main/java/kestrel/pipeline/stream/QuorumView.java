@@ -16,7 +16,8 @@ import kestrel.protocol.Encoder;
  */
 public record QuorumView(String uncounted, boolean inMaintenance, Map<String, Health> processes) {
     public void write(Encoder out) {
-        out.text(uncounted).flag(inMaintenance)
+        out.text(uncounted)
+                .flag(inMaintenance)
                 .list(
                         List.copyOf(new TreeMap<>(processes).entrySet()),
                         (process, item) -> process.getValue().write(item.text(process.getKey())));

@@ -123,7 +123,9 @@ public final class Consensus {
         }
         Membership membership = Membership.of(log.tail().epoch());
         if (follower != null || leader != null) {
-            return membership.counts(group.self) || group.mayStop ? null : "it is marked out, and counts again once it has caught up";
+            return membership.counts(group.self) || group.mayStop
+                    ? null
+                    : "it is marked out, and counts again once it has caught up";
         }
         if (recovery != null) {
             return recovery.waitsFor();

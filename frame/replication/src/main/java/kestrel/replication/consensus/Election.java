@@ -56,8 +56,8 @@ final class Election {
     boolean onAsk(Link from, Ask ask, Tail own, boolean hasLeader) {
         int candidate = group.indexOf(from);
         // A keeper holds every commit, so whatever this member has beyond its log is not one.
-        boolean lacksEntries = own.isAfter(ask.tail())
-                && !Membership.of(ask.tail().epoch()).takesBack(candidate, group.self);
+        boolean lacksEntries =
+                own.isAfter(ask.tail()) && !Membership.of(ask.tail().epoch()).takesBack(candidate, group.self);
         boolean granted;
         if (ask.pre()) {
             boolean losesTie = group.handicap.isWorseThan(ask.handicap())

@@ -144,7 +144,8 @@ public final class Leader {
             case LEAVING -> {
                 if (isInMaintenance(feedOf(member), nowNanos)) {
                     change(new Membership(Membership.Phase.MAINTENANCE, member));
-                    group.note(group.name(member) + " is in maintenance; until it is back, trading needs both other members");
+                    group.note(group.name(member)
+                            + " is in maintenance; until it is back, trading needs both other members");
                     return;
                 }
                 change(new Membership(Membership.Phase.OUT, member));

@@ -1,14 +1,14 @@
 package kestrel.replication.watch;
 
-import kestrel.replication.consensus.Group;
-import java.util.Map;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.StopRequest;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.StopLease;
 import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Group;
 import org.jspecify.annotations.Nullable;
 
 /** Grants processes leave to stop. Whoever asks learns the answer from the committed venue, and asks again if it lacks the lease. */
@@ -40,6 +40,7 @@ public final class StopLeases {
         waiting.clear();
         return leases.equals(current.placement().stopLeases())
                 ? null
-                : current.withPlacement(current.placement().withStopLeases(leases)).nextVersion();
+                : current.withPlacement(current.placement().withStopLeases(leases))
+                        .nextVersion();
     }
 }

@@ -255,7 +255,12 @@ class ConsensusTest {
         puppet.on(MessageType.APPEND, (from, append) -> {
             long[] fields = LongStream.generate(append::varint).limit(7).toArray();
             Encoder reply = from.begin(MessageType.APPENDED).varint(fields[0]).varint(fields[1]);
-            reply.flag(false).varint(0).flag(offered.isEmpty()).varint(0).i32(Cursor.START.chain()).flag(false);
+            reply.flag(false)
+                    .varint(0)
+                    .flag(offered.isEmpty())
+                    .varint(0)
+                    .i32(Cursor.START.chain())
+                    .flag(false);
             from.send();
             offered.add(fields[6]);
         });

@@ -33,7 +33,7 @@ public final class RunOptions {
             names = "--workload",
             paramLabel = "W",
             description = "default, steady, one-pair, one-account, heavy-trading, many-connections, reads, quiet-pair,"
-                    + " sweeps, cancel-waves, last-unit, listing, listing-capped or crash.")
+                    + " sweeps, cancel-waves, last-unit, listing, listing-capped, crash or panic.")
     String workload = "default";
 
     @Option(

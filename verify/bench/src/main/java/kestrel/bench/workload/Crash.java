@@ -9,7 +9,8 @@ import kestrel.protocol.TimeInForce;
 
 /**
  * One sender's part in a crash, which comes every 25 seconds. For 14, small bids gather below the market. Then all
- * quotes are pulled, and for the last ten, waves of market sells sweep those bids on every pair at once.
+ * quotes are pulled, and for the last ten, waves of market sells sweep those bids on every pair at once. In a
+ * panic the bids crowd the busiest pairs, a wave comes only every half second, and small sells follow each.
  */
 final class Crash {
     /** How far ordinary bids retreat, to be below all the small ones. */
@@ -22,9 +23,14 @@ final class Crash {
     /** Gives five trades for every six messages while the selling lasts. */
     private static final double BID_SHARE = 5.0 / 6 * SELLING_WAVES / GATHERING_WAVES;
 
+    private static final int WAVES_PER_PANIC = 5;
+    /** Of each sender, behind each wave. */
+    static final int PANIC_SELLS = 250;
+
     private static final int NEAREST_TICKS = 100;
     private static final int LEVELS = 300;
 
+    private final boolean panics;
     private final Traders traders;
     private final SplittableRandom random;
     private final LongSupplier ids;
@@ -36,7 +42,8 @@ final class Crash {
     private long wave;
     private boolean pulled;
 
-    Crash(Traders traders, int pairs, SplittableRandom random, LongSupplier ids) {
+    Crash(boolean panics, Traders traders, int pairs, SplittableRandom random, LongSupplier ids) {
+        this.panics = panics;
         this.traders = traders;
         this.random = random;
         this.ids = ids;
@@ -60,8 +67,15 @@ final class Crash {
         long before = wave;
         wave = dueNanos / WAVE_NANOS;
         long wavesLeft = CYCLE_WAVES - wave % CYCLE_WAVES;
-        if (wave != before && wavesLeft <= SELLING_WAVES) {
-            sell(script, wavesLeft);
+        if (wave != before && wavesLeft <= SELLING_WAVES && (!panics || wavesLeft % WAVES_PER_PANIC == 0)) {
+            if (panics) {
+                long panicsLeft = wavesLeft / WAVES_PER_PANIC;
+                // Larger and smaller ones in turn.
+                sell(script, panicsLeft % 2 == 0 ? 13 : 10, 10 * panicsLeft);
+                sellInPanic(script);
+            } else {
+                sell(script, 1, wavesLeft);
+            }
             return true;
         }
         if (!isUnderWay() && random.nextDouble() < BID_SHARE) {
@@ -72,16 +86,30 @@ final class Crash {
 
     private void bid(Request request) {
         traders.pickRetail();
-        bids[traders.pair]++;
         holders[traders.pair] = traders.account;
+        if (panics) {
+            traders.pickRetailBuyer();
+        }
+        bids[traders.pair]++;
         long price = Traffic.price(Side.BUY, NEAREST_TICKS + random.nextInt(LEVELS));
         request.limit(traders.account, ids.getAsLong(), traders.pair, Side.BUY, TimeInForce.GTC, price, 1);
     }
 
-    private void sell(Script script, long wavesLeft) {
+    private void sellInPanic(Script script) {
+        for (int i = 0; i < PANIC_SELLS; i++) {
+            traders.pickRetail();
+            if (bids[traders.pair] > 0) {
+                bids[traders.pair]--;
+                script.add(Kind.REQUEST).market(traders.account, ids.getAsLong(), traders.pair, Side.SELL, 1, 0);
+            }
+        }
+    }
+
+    /** For so many parts of each pair's bids. */
+    private void sell(Script script, long parts, long ofParts) {
         for (int pair = 0; pair < bids.length; pair++) {
-            long lots = bids[pair] / wavesLeft;
-            if (lots > 0) {
+            long lots = bids[pair] * parts / ofParts;
+            if (lots > 0 && holders[pair] != 0) {
                 bids[pair] -= lots;
                 long seller = traders.pickMaker() ? traders.account : holders[pair];
                 script.add(Kind.REQUEST).market(seller, ids.getAsLong(), pair, Side.SELL, lots, 0);

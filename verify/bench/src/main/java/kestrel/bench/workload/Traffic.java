@@ -53,11 +53,11 @@ public final class Traffic {
         spenders = new Spenders(population, range, this::nextId);
         lastId = range.contains(population.maker(0)) ? plan.deepOrders() : 0;
         deepBook = new DeepBook(population.maker(0), lastId);
-        crash = new Crash(traders, pairs, random, this::nextId);
+        crash = new Crash(workload == Workload.PANIC, traders, pairs, random, this::nextId);
         script = new Script(
                 switch (workload) {
                     case SWEEPS -> SWEPT_ORDERS + 1;
-                    case CRASH -> pairs;
+                    case CRASH, PANIC -> pairs + Crash.PANIC_SELLS;
                     default -> 3;
                 });
         steadyOrders = (int) Math.max(20, Math.min(plan.rate() / 3, MAX_OPEN_ORDERS) * traders.share());
@@ -90,6 +90,7 @@ public final class Traffic {
 
     public void next(Message message) {
         message.kind = Kind.REQUEST;
+        boolean wasCalm = !crash.isUnderWay();
         if (waveLeft > 0) {
             waveLeft--;
             open.cancel(random.nextInt(open.size()), nextId(), message.request);
@@ -105,6 +106,9 @@ public final class Traffic {
         }
         if (workload == Workload.CANCEL_WAVES && episodeBegins()) {
             waveLeft = open.size() / 5;
+        }
+        if (workload == Workload.PANIC && wasCalm && crash.isUnderWay()) {
+            waveLeft = open.size() / 4;
         }
         if (waveLeft == 0 && (script.isEmpty() || !scriptAtOnce)) {
             dueNanos = arrivals.next();
@@ -148,7 +152,7 @@ public final class Traffic {
                     spenders.write(script, true);
                 }
             }
-            case CRASH -> scriptAtOnce = crash.write(script, dueNanos);
+            case CRASH, PANIC -> scriptAtOnce = crash.write(script, dueNanos);
             default -> {}
         }
     }

@@ -31,7 +31,9 @@ public enum Workload {
     /** The same messages as {@link #LISTING}, but each market buy has a {@code max_spend}. */
     LISTING_CAPPED,
     /** See {@link Crash}. */
-    CRASH;
+    CRASH,
+    /** A harder {@link #CRASH}: in fewer waves, mostly on the busiest pairs, and with small sells behind each. */
+    PANIC;
 
     public static Workload parse(String text) {
         return Arrays.stream(values())

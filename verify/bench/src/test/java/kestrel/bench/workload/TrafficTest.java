@@ -124,7 +124,7 @@ class TrafficTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "CRASH")
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"CRASH", "PANIC"})
     void everyShapeKeepsItsRateAndCancelsWhatItPlaces(Workload workload) {
         Set<List<Long>> open = new HashSet<>();
         long[] sent = {0};

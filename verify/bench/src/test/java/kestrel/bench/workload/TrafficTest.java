@@ -124,7 +124,9 @@ class TrafficTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"CRASH", "PANIC"})
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"CRASH", "PANIC"})
     void everyShapeKeepsItsRateAndCancelsWhatItPlaces(Workload workload) {
         Set<List<Long>> open = new HashSet<>();
         long[] sent = {0};
@@ -184,6 +186,23 @@ class TrafficTest {
             }
         });
         return requests.toArray(Request[]::new);
+    }
+
+    @Test
+    void aPanicSellsTheSmallBidsInTwentyWavesOfWhichOnePairGetsAQuarter() {
+        Map<Long, Long> lotsByWave = new HashMap<>();
+        long[] largest = {0};
+        generate(Workload.PANIC, 30_000, 25, 1, 5, (message, due) -> {
+            if (due >= 15 * SECOND && message.request.market && message.request.side == Side.SELL) {
+                lotsByWave.merge(due, message.request.quantity, Long::sum);
+                largest[0] = Math.max(largest[0], message.request.quantity);
+            }
+        });
+        List<Long> waves =
+                lotsByWave.values().stream().filter(lots -> lots > 1000).toList();
+        assertThat(waves).hasSize(20);
+        assertThat(waves.stream().mapToLong(Long::longValue).sum()).isCloseTo(250_000, withinPercentage(1));
+        assertThat(largest[0]).isCloseTo(250_000 / 20 * 13 / 10 / 4, withinPercentage(5));
     }
 
     @Test

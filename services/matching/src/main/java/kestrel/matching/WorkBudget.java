@@ -17,8 +17,8 @@ public final class WorkBudget {
     // Costs, in orders looked at.
     static final int REQUEST = 2;
     static final int MAKER = 8;
-    /** Two orders leave the book, and nobody is there to pace it, as funds paces takers. */
-    static final int UNCROSS_TRADE = 32;
+    /** Its pieces follow each other for seconds, so they are small: other shards' requests wait behind each in funds. */
+    static final int UNCROSS_TRADE = 128;
 
     private static final int CHARGED_VISITS = 256;
 

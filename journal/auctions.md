@@ -56,6 +56,7 @@ The host had a load of 30 to 50 on 32 cores, and each row is one run, so only th
 | Trades in a piece | The uncross took | The other shard's results: p99, worst | Usual worst of each 250 ms |
 |---|---|---|---|
 | No uncross | | | 2 to 10 ms |
+| 4,096 | 5.7 s | 45, 95 ms | 35 ms |
 | 1,024 | 6.5 s | 15.5, 34 ms | 13 ms |
 | **256** | 8.7 s | 7.3, 23 ms | 7 ms |
 

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
         name = "history",
         description = {
             "Prints one order's history as CSV, from its request to its postings.",
-            "Its trades and postings are kept for good, its requests for 30 days by default, and its other events for minutes.",
+            "Its trades and postings are kept for good, and the rest for 30 days by default.",
             "--from and --to say which of the archived requests to search."
         })
 public final class HistoryCommand implements Runnable {
@@ -79,8 +79,8 @@ public final class HistoryCommand implements Runnable {
         if (found.leavesOutRequests()) {
             Progress.say("the order's first requests have left its shard's log; --from searches the archive for them");
         }
-        if (found.hasOldRequests()) {
-            Progress.say("requests with no pair_seq are from the archive, which has no resting or done rows for them");
+        if (found.lacksResults()) {
+            Progress.say("some resting or done rows are missing, since the archive lacks what they follow from");
         }
         if (found.unknownBefore() > 0) {
             Progress.say(missingRequests(found));

@@ -23,8 +23,8 @@ import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the ledger's index up to date on a process that holds settlement, and answers searches of any log.
- * The process's own thread only hands work to two workers, which read the files.
+ * Keeps the ledger's index up to date on a process that holds settlement, takes shards' checkpoints, and answers searches of any log.
+ * The process's own thread only hands work to workers, which read the files.
  */
 public final class Historian implements Agent {
     /** The first byte of an answer. A page follows {@code FOUND}, the log's watermark or zero {@code LATER}, and the cause follows {@code FAILED}. */
@@ -61,6 +61,7 @@ public final class Historian implements Agent {
     private final Host host;
     private final Archive archive;
     private final LedgerIndex index;
+    private final Checkpoints checkpoints;
     private final List<Asked> waiting = new ArrayList<>();
     private final List<Asked> running = new ArrayList<>();
     // Each belongs to one worker.
@@ -77,6 +78,7 @@ public final class Historian implements Agent {
         this.host = host;
         this.archive = archive;
         index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
+        checkpoints = new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
         lookUp = new StretchReader(indexFolder);
         host.mesh().onCall(MessageType.SEARCH, (question, answer) -> {
             if (waiting.size() + running.size() < MAX_SEARCHES) {
@@ -105,6 +107,7 @@ public final class Historian implements Agent {
         if (nowNanos >= indexAt) {
             extendIndex(nowNanos);
         }
+        checkpoints.step(nowNanos);
         if (searcher != null && searcher.isHung()) {
             Stream.concat(running.stream(), waiting.stream())
                     .forEach(asked -> asked.answer.accept(
@@ -180,17 +183,24 @@ public final class Historian implements Agent {
     private Encoder search(Asked asked, Segments segments, long start) {
         Encoder out = new Encoder();
         try {
-            Page page = asked.service.equals(ServiceNames.SETTLEMENT)
-                    ? searchLedger(asked.search, searched.open(segments, archive::segments, asked.end))
-                    : ServiceNames.isFunds(asked.service)
-                            ? new RequestSearch(asked.search, searched.open(segments, archive::segments, asked.end))
-                                    .run()
-                            : ResultSearch.run(asked.search, searched.open(segments, () -> null, asked.end), start);
+            Page page = find(asked, segments, start);
             page.write(out.code(Answer.FOUND));
         } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
             out.code(Answer.FAILED).text(String.valueOf(e.getMessage()));
         }
         return out;
+    }
+
+    private Page find(Asked asked, Segments segments, long start) {
+        if (asked.service.equals(ServiceNames.SETTLEMENT)) {
+            return searchLedger(asked.search, searched.open(segments, archive::segments, asked.end));
+        }
+        if (ServiceNames.isFunds(asked.service)) {
+            return new RequestSearch(asked.search, searched.open(segments, archive::segments, asked.end)).run();
+        }
+        return asked.search.topic() == Search.Topic.CHECKPOINT
+                ? checkpoints.read(asked.service, asked.search)
+                : ResultSearch.run(asked.search, searched.open(segments, () -> null, asked.end), start);
     }
 
     private Page searchLedger(Search search, LogFiles ledger) {

@@ -14,7 +14,7 @@ import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 
 /**
- * Finds the slices of a funds log, archive included, that hold a request for an order. It passes over what has expired or is
+ * Finds the slices of a funds log, archive included, that hold a request for an order, or that are for one lane. It passes over what has expired or is
  * missing, and says so with an {@link #isGap empty entry}, whose stamp is the first after that.
  */
 public final class RequestSearch {
@@ -80,6 +80,13 @@ public final class RequestSearch {
     }
 
     private void searchBatch(Entry entry) {
+        if (search.topic() == Search.Topic.SLICES) {
+            Decoder payload = entry.payload();
+            if (BatchReader.narrow(payload, (int) search.id())) {
+                add(entry, payload);
+            }
+            return;
+        }
         batch.read(entry.payload(), cursors);
         for (int lane = 0; lane < batch.laneLimit(); lane++) {
             Decoder bytes = batch.slice(lane);
@@ -88,10 +95,14 @@ public final class RequestSearch {
                 slice.wrap(view.wrap(bytes.array(), bytes.offset(), bytes.remaining()));
                 forEachRequest(slice, search, _ -> mentioned = true);
                 if (mentioned) {
-                    foundBytes += bytes.remaining();
-                    found.add(new Page.Found(entry.stamp(), new Encoder(0).raw(bytes)));
+                    add(entry, bytes);
                 }
             }
         }
+    }
+
+    private void add(Entry entry, Decoder bytes) {
+        foundBytes += Long.BYTES + bytes.remaining();
+        found.add(new Page.Found(entry.stamp(), new Encoder(0).raw(bytes)));
     }
 }

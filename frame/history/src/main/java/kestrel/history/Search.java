@@ -20,7 +20,7 @@ public record Search(Topic topic, long owner, long id, long fromStamp, long toSt
         ACCOUNT,
         /** The same, with what the account held before {@code fromStamp}. */
         STATEMENT,
-        /** The order's trades. A shard's log has only this topic, and gives every entry that mentions the order. */
+        /** The order's trades. A shard's log gives every entry that mentions the order, and a funds log every such slice. */
         ORDER,
         TRADE,
         OPERATIONS,
@@ -31,7 +31,11 @@ public record Search(Topic topic, long owner, long id, long fromStamp, long toSt
         /** The same in small pages, since a gateway's own thread reads them. */
         GAP,
         /** The retirements of a batch of transfers. The owner and the id are the halves of its id's digest. */
-        RETIRED_BATCH;
+        RETIRED_BATCH,
+        /** Of a funds log: all slices of the lane that the id names. */
+        SLICES,
+        /** Of a shard: the bytes of its latest {@link Checkpoints checkpoint} before {@code toStamp}. */
+        CHECKPOINT;
 
         boolean hasAccounts() {
             return this == FEED || this == GAP;

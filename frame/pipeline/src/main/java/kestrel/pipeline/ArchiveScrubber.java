@@ -51,6 +51,7 @@ final class ArchiveScrubber {
     private boolean startsAtOrigin = true;
     private boolean hasPassed;
     private long passEnd;
+    private volatile long logStart;
     private long verified;
     private long lastRetried;
     private boolean busy;
@@ -128,6 +129,7 @@ final class ArchiveScrubber {
             restUntil = 0;
             cursor = null;
         }
+        logStart = log.start();
         ArchivePolicy policy = policies.get();
         if (policy == null || policy.heldFrom() == Long.MAX_VALUE) {
             dueAt = Upkeep.nextTick(nowNanos);
@@ -273,7 +275,7 @@ final class ArchiveScrubber {
 
     private Gap check(ArchivePolicy policy, Cursor from, long end, long bySizeUntil) {
         Gap gap = reader.skim(policy, from, end, bySizeUntil);
-        if (!gap.first().equals(from)) {
+        if (!gap.first().equals(from) && (policy.forGood() || from.position() < logStart)) {
             guard.onRead();
         }
         return gap;

@@ -80,7 +80,7 @@ public final class ArchiveVisits {
         }
     }
 
-    private boolean isClaimed() {
+    synchronized boolean isClaimed() {
         return home.get().orElse(0) > 0;
     }
 

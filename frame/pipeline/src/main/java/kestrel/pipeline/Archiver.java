@@ -39,9 +39,6 @@ final class Archiver {
     /** A visit costs a sync of the data folder, which the log's own can wait behind. */
     private static final long VISIT_NANOS = 10_000_000_000L;
 
-    /** The funds log stops this many reserves short of a full device, which leaves the ledger room. */
-    private static final int RESERVES = 4;
-
     /** A sealed segment is copied and synced in pieces of this size, and a log's sync can wait behind one. */
     private static final int PIECE_BYTES = 64 * 1024;
 
@@ -87,6 +84,9 @@ final class Archiver {
     private int doubts;
     private long dueAt;
     private long visitAt;
+    /** Only the worker uses it. */
+    private boolean wroteUnderClaim;
+
     private boolean busy;
     private boolean finished;
 
@@ -130,7 +130,7 @@ final class Archiver {
         Source source = host.source(store.service());
         // One clock that is wrong must not expire anything.
         long nowMicros = Math.min(host.platform().wallMicros(), source == null ? 0 : Stamp.micros(source.watermark()));
-        long expiredMicros = nowMicros - TimeUnit.DAYS.toMicros(host.tuning().get(Setting.ARCHIVE_FUNDS_DAYS));
+        long expiredMicros = nowMicros - host.tuning().recordMicros();
         return scope == null ? null : new ArchivePolicy(forGood, host.tuning(), scope, expiredMicros, sinceMicros);
     }
 
@@ -242,23 +242,27 @@ final class Archiver {
         long nowNanos = host.platform().nanos();
         boolean visits = isSealed || failure != null || known == null || nowNanos >= visitAt;
         visitAt = visits ? nowNanos + VISIT_NANOS : visitAt;
+        boolean isReliedOn = isSealed || policy.hasBackup();
         return () -> {
             try {
+                // Until a trim or a restore relies on the archive, storage that is mounted late may take the folder's place.
+                boolean claims = isReliedOn || host.archiveVisits.isClaimed();
                 // Storage that is not mounted looks like an empty folder, so this is checked after the copying too.
-                if ((visits && !guard.mayAdd(segment)) || !guard.claim()) {
+                if ((visits && !guard.mayAdd(segment)) || !(claims ? guard.claim() : guard.mayWrite(segment))) {
                     return new Result.Away();
                 }
                 if (!isLedger && !makeRoom(policy, visits)) {
                     return new Result.Full(size(archive.segments()));
                 }
-                Cursor from = known != null ? known : segments.startCursor(segment);
+                Cursor from = (known != null && claims == wroteUnderClaim) ? known : segments.startCursor(segment);
                 Cursor reached = from == null ? null : archive.extend(segments, from, end, scratch);
-                boolean isThere = (visits && reached != null)
+                boolean isThere = (claims && visits && reached != null)
                         ? guard.mayAdd(segment) && guard.onStored(isSealed ? end : 0)
-                        : guard.claim();
+                        : guard.mayWrite(segment);
                 if (!isThere) {
                     return new Result.Away();
                 }
+                wroteUnderClaim = reached == null ? wroteUnderClaim : claims;
                 return reached == null ? new Result.Unreadable(position) : new Result.Stored(position, reached);
             } catch (UncheckedIOException e) {
                 return new Result.Failed(String.valueOf(e.getMessage()));
@@ -268,7 +272,7 @@ final class Archiver {
 
     /** Returns whether the device has room. */
     private boolean makeRoom(ArchivePolicy policy, boolean isDue) {
-        boolean roomy = archive.freeBytes() / RESERVES >= host.tuning().get(Setting.DISK_RESERVE_BYTES);
+        boolean roomy = host.tuning().hasArchiveRoom(archive.freeBytes());
         if (archive.changesFiles() && (isDue || !roomy)) {
             Segments files = archive.segments();
             Cursor kept = policy.keptFrom(files, roomy);

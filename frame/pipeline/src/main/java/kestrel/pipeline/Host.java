@@ -287,6 +287,11 @@ public final class Host {
         archiveWorker().submit(archiveVisits::onStart, () -> {});
     }
 
+    /** It blocks, and throws while the archive cannot be reached. */
+    public boolean isArchiveThere() {
+        return archiveVisits.isThere();
+    }
+
     /** Call it several times a second. */
     public void watchArchive(long nowNanos) {
         if (nowNanos < watchArchiveAt) {

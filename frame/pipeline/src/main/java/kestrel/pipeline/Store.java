@@ -396,9 +396,14 @@ public final class Store<M extends StateMachine> {
                 kept);
     }
 
-    long newestSnapshotBytes() {
+    public Snapshots.@Nullable Kept newestSnapshot() {
         List<Snapshots.Kept> kept = snapshots == null ? List.of() : snapshots.kept();
-        return kept.isEmpty() ? 0 : kept.getLast().bytes();
+        return kept.isEmpty() ? null : kept.getLast();
+    }
+
+    long newestSnapshotBytes() {
+        Snapshots.Kept newest = newestSnapshot();
+        return newest == null ? 0 : newest.bytes();
     }
 
     long diskBytes() {

@@ -76,6 +76,20 @@ class FundsArchivingTest {
         assertThat(vital(Vital.ARCHIVE_DAMAGED)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 200})
+    void storageThatIsMountedBeforeASegmentIsSealedTakesTheFoldersPlace(int entriesAfter) {
+        start(true);
+        record(3);
+        ofA.wipe();
+        ofA.setMounted(true);
+
+        record(entriesAfter);
+        assertThat(verify()).isEmpty();
+        assertThat(readable(ofA, Cursor.START)).isEqualTo(a().visible());
+        assertThat(vital(Vital.ARCHIVE_DAMAGED) + vital(Vital.ARCHIVE_FAILING)).isZero();
+    }
+
     @Test
     void whatFollowsTheLastTwoBackupsOutlivesItsDays() {
         start(false);

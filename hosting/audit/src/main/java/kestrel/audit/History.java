@@ -144,14 +144,28 @@ public final class History implements AutoCloseable {
             read(shard, search, pages);
         }
 
+        Wiring wiring() {
+            return wiring;
+        }
+
         /** From the log's start, or from its fork. It asks the member with that index first. */
         void readFunds(int partition, int member, Search search, Consumer<Page> pages) {
             Split split = wiring.venue().placement().split(partition);
-            read(
-                    ServiceNames.funds(partition),
-                    Upstreams.preferring(wiring.spec().members(partition), member),
-                    search.from(split == null ? 0 : split.start().position()),
-                    pages);
+            Search all = search.from(split == null ? 0 : split.start().position());
+            read(ServiceNames.funds(partition), members(partition, member), all, pages);
+        }
+
+        Page fundsPage(int partition, int member, Search search) {
+            return page(ServiceNames.funds(partition), members(partition, member), search);
+        }
+
+        private List<String> members(int partition, int first) {
+            return Upstreams.preferring(wiring.spec().members(partition), first);
+        }
+
+        /** Empty if that twin gives no page now. */
+        Optional<Page> askTwin(String twin, int shard, Search search) {
+            return Optional.ofNullable(ask(twin, Historian.question(wiring.service(shard), 0, search)).page);
         }
 
         /** One page, which may be empty without being the last. */

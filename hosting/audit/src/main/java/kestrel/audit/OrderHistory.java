@@ -1,5 +1,11 @@
 package kestrel.audit;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import kestrel.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -31,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the ledger, the shards' logs and the funds logs hold about one order. A shard's log has its requests and their results, but
- * only for a while. The archived funds log has the requests alone.
+ * only for a while. The archived funds log has the requests, from which a replay makes the results again.
  */
 public final class OrderHistory {
     /** Hears the history in order. What it is given is valid only during the call. */
@@ -39,7 +45,7 @@ public final class OrderHistory {
         /** A request for the order, or one of its events. */
         void onResult(long stamp, LaneRecord kind, ResultReader result);
 
-        /** A request whose results have left the shard's log. */
+        /** A request whose results have left the shard's log, and cannot be made again. */
         void onOldRequest(long stamp, Request request);
 
         /** A trade that only the ledger still knows of. Its record follows. */
@@ -76,8 +82,8 @@ public final class OrderHistory {
     private final Set<RequestId> inShardLogs = new HashSet<>();
     private final Search search;
     private long unknownBefore;
-    private boolean hasResults;
-    private boolean hasOldRequests;
+    private boolean hasRows;
+    private boolean lacksResults;
     private boolean leavesOutRequests;
 
     private OrderHistory(long account, long order, @Nullable Pair pair) {
@@ -120,27 +126,70 @@ public final class OrderHistory {
     }
 
     private void addOldRequests(History.Moment now, @Nullable UnaryOperator<Search> period) {
-        for (Piece piece : pieces) {
-            if (piece.source == Source.SHARD) {
-                forEachResult(piece, (kind, result) -> {
-                    hasResults = true;
-                    if (kind == LaneRecord.REQUEST) {
-                        inShardLogs.add(new RequestId(result.request));
-                    }
-                });
-            }
-        }
+        pieces.stream().filter(piece -> piece.source == Source.SHARD).forEach(this::noteResults);
         boolean isRecent = inShardLogs.stream().anyMatch(request -> request.action == Action.NEW);
         if (period == null && (isRecent || !trades.isEmpty())) {
             leavesOutRequests = !isRecent;
             return;
         }
-        ArchivedRequests archived = ArchivedRequests.find(now, period == null ? search : period.apply(search));
+        Search wanted = period == null ? search : period.apply(search);
+        ArchivedRequests archived = ArchivedRequests.find(now, wanted);
         unknownBefore = archived.unknownBefore();
+        Map<Integer, Map<RequestId, Long>> stampsByShard = new TreeMap<>();
         for (Page.Found slice : archived.slices()) {
             pieces.add(new Piece(slice, 0, Source.FUNDS));
-            forEachOldRequest(slice, _ -> hasOldRequests = true);
+            forEachOldRequest(slice, request -> stampsByShard
+                    .computeIfAbsent(now.listing().pairs().get(request.pair).shard(), _ -> new HashMap<>())
+                    .put(new RequestId(request), slice.stamp()));
         }
+        hasRows |= !stampsByShard.isEmpty();
+        stampsByShard.forEach((shard, stamps) -> {
+            try {
+                long first = Collections.min(stamps.values());
+                replay(new ShardReplay(now, shard, first, wanted.toStamp()), shard, stamps.keySet());
+            } catch (ShardReplay.Missing _) {
+                lacksResults = true;
+            }
+        });
+    }
+
+    /** Goes on until the shard has finished with these requests, and the order has ended. */
+    private void replay(ShardReplay replay, int shard, Set<RequestId> requests) throws ShardReplay.Missing {
+        Set<Long> known = pieces.stream()
+                .filter(piece -> piece.source == Source.SHARD && piece.lane == shard)
+                .map(piece -> piece.entry.stamp())
+                .collect(Collectors.toSet());
+        ResultReader results = new ResultReader();
+        boolean isOpen = replay.machine().order(account, order) != null;
+        for (Page.Found entry = replay.next(); entry != null; entry = replay.next()) {
+            boolean isMentioned = false;
+            for (results.wrap(entry.read()); results.hasNext(); ) {
+                LaneRecord kind = results.next();
+                if (isAbout(kind, results)) {
+                    isMentioned = true;
+                    isOpen |= kind == LaneRecord.REQUEST && results.request.action == Action.NEW;
+                    isOpen &= !(kind == LaneRecord.DONE && results.endsOrder());
+                }
+            }
+            if (isMentioned && !known.contains(entry.stamp())) {
+                Page.Found copy = new Page.Found(entry.stamp(), new Encoder(0).raw(entry.payload()));
+                pieces.add(new Piece(copy, shard, Source.SHARD));
+                noteResults(pieces.getLast());
+            }
+            if (!isOpen && !results.leavesWork() && inShardLogs.containsAll(requests)) {
+                return;
+            }
+        }
+        lacksResults |= !inShardLogs.containsAll(requests);
+    }
+
+    private void noteResults(Piece piece) {
+        forEachResult(piece, (kind, result) -> {
+            hasRows = true;
+            if (kind == LaneRecord.REQUEST) {
+                inShardLogs.add(new RequestId(result.request));
+            }
+        });
     }
 
     /** The stamp before which the archive lacks requests that were searched for, or zero. */
@@ -148,8 +197,9 @@ public final class OrderHistory {
         return unknownBefore;
     }
 
-    public boolean hasOldRequests() {
-        return hasOldRequests;
+    /** Whether a replay met a gap in the archive. */
+    public boolean lacksResults() {
+        return lacksResults;
     }
 
     /** Whether its first requests have left the shard's log, and the funds logs were not searched for them. */
@@ -163,7 +213,7 @@ public final class OrderHistory {
     }
 
     public boolean isEmpty() {
-        return trades.isEmpty() && !hasResults && !hasOldRequests;
+        return trades.isEmpty() && !hasRows;
     }
 
     public void tell(Listener listener) {
@@ -220,10 +270,14 @@ public final class OrderHistory {
         ResultReader results = new ResultReader().wrap(piece.entry.read());
         while (results.hasNext()) {
             LaneRecord kind = results.next();
-            if (isWanted(results.request.pair) && results.concerns(kind, account, order)) {
+            if (isAbout(kind, results)) {
                 action.accept(kind, results);
             }
         }
+    }
+
+    private boolean isAbout(LaneRecord kind, ResultReader results) {
+        return isWanted(results.request.pair) && results.concerns(kind, account, order);
     }
 
     private void forEachOldRequest(Page.Found slice, Consumer<Request> action) {

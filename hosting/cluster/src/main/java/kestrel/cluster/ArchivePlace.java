@@ -2,6 +2,7 @@ package kestrel.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import kestrel.history.Checkpoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,7 +144,21 @@ public final class ArchivePlace {
                 copied += upload(from, start, to, !log.equals("ledger")) ? 1 : 0;
             }
         }
+        uploadCheckpoints(local, bucket);
         return copied;
+    }
+
+    private static void uploadCheckpoints(Disk local, BucketDisk bucket) {
+        for (String shard : local.list(Checkpoints.FOLDER)) {
+            String inner = Checkpoints.FOLDER + "/" + shard;
+            for (String name : local.list(inner)) {
+                if (name.endsWith(".snapshot") && !bucket.exists(inner + "/" + name)) {
+                    try (DiskFile checkpoint = local.open(inner + "/" + name)) {
+                        var _ = bucket.putIfAbsent(inner + "/" + name, checkpoint);
+                    }
+                }
+            }
+        }
     }
 
     /** Fails unless the bucket has the ledger just before a position. A folder that is not mounted has nothing to upload. */

@@ -6,58 +6,121 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
+import kestrel.cli.input.OrderFile;
 import kestrel.cluster.ClusterFolder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What {@code history} knows of an order that never traded, once every log has been trimmed past it. */
+/** What {@code history} knows of an order once every log has been trimmed past it. */
 @Timeout(600)
 class OrderRecordTest {
-    private static final List<String> MEMBERS = List.of("funds-0", "funds-1", "funds-2");
-    private static final String ORDERS = """
-            time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id
-            0,1,new,900007,BTC-USD,buy,limit,gtc,1,1,
-            0,1,cancel,900008,BTC-USD,,,,,,900007
-            """;
+    private static final String FROM_THE_START = "--from=2020-01-01";
+
+    @TempDir
+    Path dir = Path.of("");
 
     @Test
-    void aCancelledOrderIsFoundInTheArchiveAndNeverDeniedWithoutIt(@TempDir Path dir) throws IOException {
-        try (TestCluster cluster = new TestCluster(
-                dir.resolve("k"),
-                "--set=funds_segment_bytes=4096",
-                "--set=segment_bytes=4096",
-                "--set=resume_grace_ms=3000",
-                "--set=snapshot_interval_ms=300")) {
-            cluster.upAndFund();
-            cluster.succeed("send", "--file=" + Files.writeString(dir.resolve("order.csv"), ORDERS));
-            assertThat(history(cluster, 900007).output()).contains(",new,");
+    void oldOrdersReadAsTheyDidWhenNewAndAreNeverDeniedOnceTheyHaveExpired() throws IOException {
+        try (TestCluster cluster = start()) {
+            send(cluster, "1,new,900001,BTC-USD,buy,limit,gtc,1,1,", "1,new,900002,BTC-USD,buy,limit,ioc,1,1,");
+            send(cluster, "1,new,900003,ETH-USD,buy,limit,gtc,1,2,", "2,new,900004,ETH-USD,sell,limit,ioc,1,1,");
+            cluster.trade(300);
+            cluster.succeed("partition add");
+            send(cluster, "1,replace,900005,BTC-USD,,,,2,1,900001", "1,cancel,900006,BTC-USD,,,,,,900001");
+            send(cluster, "1,cancel,900007,ETH-USD,,,,,,900003");
+            List<String> whenNew = histories(cluster);
+            assertThat(whenNew).allMatch(rows -> rows.contains(",new,") && rows.contains(",done,"));
             long logged = cluster.logOf("funds-0", "funds-0").end();
-            while (MEMBERS.stream()
-                            .anyMatch(member -> cluster.logOf(member, "funds-0").start() < logged + 8192)
-                    || history(cluster, 900007).out().contains(",done,")) {
-                cluster.trade(1000);
-            }
 
-            assertThat(history(cluster, 900007).output())
-                    .contains(",new,,BTC-USD,,900007,buy,gtc,1,1,", ",cancel,,BTC-USD,,900008,");
-            assertThat(history(cluster, 900007, "--from=2100-01-01").err()).contains("no order 900007 in that period");
+            tradeUntilTrimmed(cluster);
+            assertThat(histories(cluster)).isEqualTo(whenNew);
+            assertThat(history(cluster, 900001).output()).isEqualTo(whenNew.getFirst());
+            assertThat(history(cluster, 900003).err()).contains("--from searches the archive");
+            assertThat(history(cluster, 900001, "--from=2100-01-01").err()).contains("no order 900001 in that period");
             assertThat(history(cluster, 900009).err()).contains("has no order 900009");
 
             cluster.succeed("down");
-            try (Stream<Path> files = Files.list(cluster.folder.archiveDir().resolve("funds-0"))) {
-                files.filter(file -> file.toString().endsWith(".segment"))
-                        .filter(file -> Long.parseLong(file.getFileName().toString(), 0, 20, 10) < logged)
-                        .toList()
-                        .forEach(ClusterFolder::deleteTree);
-            }
+            deleteFunds(cluster, logged);
             cluster.succeed("up");
-            Invocation expired = history(cluster, 900007);
+            Invocation expired = history(cluster, 900002);
             assertThat(expired.code()).isEqualTo(1);
             assertThat(expired.err()).contains("cannot tell whether", "does not have all requests before 20");
         }
+    }
+
+    @Test
+    void aVenueWhoseFirstDaysHaveExpiredReplaysFromACheckpoint() throws IOException {
+        try (TestCluster cluster = start("--set=archive_funds_bytes=800000")) {
+            Path first = cluster.folder.archiveDir().resolve("funds-0/" + "0".repeat(20) + ".segment");
+            TestCluster.await(() -> Files.exists(first));
+            while (Files.exists(first)) {
+                cluster.trade(4000);
+            }
+            send(cluster, "1,new,900001,BTC-USD,buy,limit,gtc,1,1,", "1,cancel,900002,BTC-USD,,,,,,900001");
+            String whenNew = history(cluster, 900001).output();
+
+            tradeUntilTrimmed(cluster);
+            assertThat(history(cluster, 900001).output()).isEqualTo(whenNew).contains(",done,cancelled,");
+
+            ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("checkpoints"));
+            Invocation without = history(cluster, 900001);
+            assertThat(without.output())
+                    .contains(",new,,BTC-USD,,900001,buy,gtc,1,1,", ",cancel,,BTC-USD,,900002,")
+                    .doesNotContain(",done,");
+            assertThat(without.err()).contains("rows are missing");
+        }
+    }
+
+    private TestCluster start(String... options) {
+        Stream<String> small = Stream.of(
+                "--set=funds_segment_bytes=4096",
+                "--set=segment_bytes=4096",
+                "--set=resume_grace_ms=3000",
+                "--set=snapshot_interval_ms=300");
+        TestCluster cluster = new TestCluster(
+                dir.resolve("k"), Stream.concat(small, Stream.of(options)).toArray(String[]::new));
+        cluster.upAndFund();
+        return cluster;
+    }
+
+    private void send(TestCluster cluster, String... rows) throws IOException {
+        String text = OrderFile.COLUMNS + "\n0," + String.join("\n0,", rows) + "\n";
+        cluster.succeed("send", "--file=" + Files.writeString(dir.resolve("orders.csv"), text));
+    }
+
+    /** Until no funds member and no twin has what has been logged so far. */
+    private static void tradeUntilTrimmed(TestCluster cluster) {
+        record Copy(String process, String service, long end) {}
+        List<Copy> copies = cluster.handle.status().stream()
+                .filter(process -> process.status() != null)
+                .flatMap(process -> Objects.requireNonNull(process.status()).services().stream()
+                        .filter(log -> log.service().matches("funds-0|shard-.*"))
+                        .map(log -> new Copy(process.name(), log.service(), log.end())))
+                .toList();
+        while (copies.stream()
+                .anyMatch(copy -> cluster.logOf(copy.process, copy.service).start() <= copy.end)) {
+            cluster.trade(500);
+        }
+    }
+
+    private static void deleteFunds(TestCluster cluster, long before) throws IOException {
+        try (Stream<Path> files = Files.list(cluster.folder.archiveDir().resolve("funds-0"))) {
+            files.filter(file -> file.toString().endsWith(".segment"))
+                    .filter(file -> Long.parseLong(file.getFileName().toString(), 0, 20, 10) < before)
+                    .toList()
+                    .forEach(ClusterFolder::deleteTree);
+        }
+    }
+
+    private static List<String> histories(TestCluster cluster) {
+        return IntStream.rangeClosed(900001, 900003)
+                .mapToObj(order -> history(cluster, order, FROM_THE_START).output())
+                .toList();
     }
 
     private static Invocation history(TestCluster cluster, long order, String... options) {

@@ -15,6 +15,10 @@ public final class ServiceNames {
         return service.startsWith("funds-");
     }
 
+    public static boolean isShard(String service) {
+        return service.startsWith("shard-");
+    }
+
     public static String shard(int shard) {
         return "shard-" + shard;
     }

@@ -179,6 +179,7 @@ final class LedgerSearch {
                 reader.postings(notice);
                 yield posted;
             }
+            case SLICES, CHECKPOINT -> false;
             case ORDER -> kind == LedgerRecord.TRADE && trade.sideOf(owner, search.id()) != null;
             case TRADE -> kind == LedgerRecord.TRADE && trade.pair == owner && trade.tradeSeq == search.id();
             case FEED, GAP ->

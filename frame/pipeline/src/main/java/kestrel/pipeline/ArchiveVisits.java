@@ -38,6 +38,8 @@ public final class ArchiveVisits {
     /** Exists once storage has been seen mounted, even if that could not be written to. */
     private final Mark mountSeen;
 
+    private volatile boolean hasClaimed;
+
     /** @param log the archive's folder for the log that this process may come to keep there */
     ArchiveVisits(Folder data, Folder log, String process, long startMicros) {
         this.startMicros = startMicros;
@@ -80,7 +82,12 @@ public final class ArchiveVisits {
         }
     }
 
-    synchronized boolean isClaimed() {
+    /** Whether this process has seen its claim hold. It does not block. */
+    boolean hasClaimed() {
+        return hasClaimed;
+    }
+
+    private boolean isClaimed() {
         return home.get().orElse(0) > 0;
     }
 
@@ -127,6 +134,7 @@ public final class ArchiveVisits {
             return false;
         }
         home.set(used ? next : 0);
+        hasClaimed = used || hasClaimed;
         return true;
     }
 }

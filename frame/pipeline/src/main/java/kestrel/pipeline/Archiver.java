@@ -84,9 +84,7 @@ final class Archiver {
     private int doubts;
     private long dueAt;
     private long visitAt;
-    /** Only the worker uses it. */
-    private boolean wroteUnderClaim;
-
+    private boolean knowsOfClaim;
     private boolean busy;
     private boolean finished;
 
@@ -138,6 +136,14 @@ final class Archiver {
     private void doubt() {
         archived = null;
         doubts++;
+    }
+
+    /** What was written before may lie under storage that has been mounted since. */
+    private void doubtIfNewlyClaimed() {
+        if (!isLedger && !knowsOfClaim && host.archiveVisits.hasClaimed()) {
+            knowsOfClaim = true;
+            doubt();
+        }
     }
 
     /** The log may be trimmed up to here. What only the older backup needs gives way to a filling disk. */
@@ -196,6 +202,7 @@ final class Archiver {
     long step(long nowNanos, Log log) {
         if (!busy && nowNanos >= dueAt) {
             dueAt = Upkeep.nextTick(nowNanos);
+            doubtIfNewlyClaimed();
             // A ledger that is still being filled in could be sent entries that it is about to replace.
             copyNext(log, !isLedger || store.hasWholeLog() ? plan(log, store.settled()) : null);
         }
@@ -246,7 +253,7 @@ final class Archiver {
         return () -> {
             try {
                 // Until a trim or a restore relies on the archive, storage that is mounted late may take the folder's place.
-                boolean claims = isReliedOn || host.archiveVisits.isClaimed();
+                boolean claims = isReliedOn || host.archiveVisits.hasClaimed();
                 // Storage that is not mounted looks like an empty folder, so this is checked after the copying too.
                 if ((visits && !guard.mayAdd(segment)) || !(claims ? guard.claim() : guard.mayWrite(segment))) {
                     return new Result.Away();
@@ -254,7 +261,7 @@ final class Archiver {
                 if (!isLedger && !makeRoom(policy, visits)) {
                     return new Result.Full(size(archive.segments()));
                 }
-                Cursor from = (known != null && claims == wroteUnderClaim) ? known : segments.startCursor(segment);
+                Cursor from = known != null ? known : segments.startCursor(segment);
                 Cursor reached = from == null ? null : archive.extend(segments, from, end, scratch);
                 boolean isThere = (claims && visits && reached != null)
                         ? guard.mayAdd(segment) && guard.onStored(isSealed ? end : 0)
@@ -262,7 +269,6 @@ final class Archiver {
                 if (!isThere) {
                     return new Result.Away();
                 }
-                wroteUnderClaim = reached == null ? wroteUnderClaim : claims;
                 return reached == null ? new Result.Unreadable(position) : new Result.Stored(position, reached);
             } catch (UncheckedIOException e) {
                 return new Result.Failed(String.valueOf(e.getMessage()));
@@ -324,6 +330,7 @@ final class Archiver {
                                             + problem);
         }
         failure = problem.isEmpty() ? null : result;
+        doubtIfNewlyClaimed();
     }
 
     /** Reads all that the archive keeps, and describes where that fails; an empty text means nowhere. */

@@ -77,7 +77,7 @@ class FundsArchivingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 200})
+    @ValueSource(ints = {0, 3, 200})
     void storageThatIsMountedBeforeASegmentIsSealedTakesTheFoldersPlace(int entriesAfter) {
         start(true);
         record(3);

@@ -49,6 +49,25 @@ sick and none refused orders. An archive that is out of room now counts as its m
 after a start reads what a restore needs, and judges older files by their sizes. Routine passes and audits read everything. A pass used to follow the growing end, which for funds
 is faster than the routine pace, and so would never have begun again.
 
+## An old order's events
+
+The funds log has an order's requests by account and id, but its end only by a slot of funds' tables. The first version printed the requests alone.
+
+| Option | Cost | |
+|---|---|---|
+| Work out the end from the requests and the ledger | None | Wrong whenever the shard ended the order itself: post only, a self trade, a collar |
+| Archive the shards' logs | 30 more bytes a request. 80 more archives that hold back trimming, and that must follow a twin when it moves | No new code, and the fastest search |
+| Replay the shard from the venue's creation | None | Fails from day 31 on, and after an upgrade or a restore |
+| Replay it from a snapshot in the archive | Under a tenth more. Nothing waits for it | Chosen. A rebuild of a shard can use the same |
+
+A checkpoint is named by the venue's time when it was copied, and not by its state's stamp, since a quiet shard's state keeps its stamp while its input moves on.
+The search for an order that never traded has no index, and reads its whole period.
+
+## Storage that is mounted late
+
+The manual lets storage be mounted until the first trade. Funds now writes from its first second, and the first version claimed the bare folder then, so such storage counted as away.
+It now claims at the first sealed segment or backup, before which its log has everything, and copies again from the log's start once it has claimed.
+
 ## The S3 client
 
 Four faults were in our use of a small signing library: [a stalled upload, and three in retries and signing](bugs/bucket-requests-hang-or-are-not-repeated.md). AWS's SDK has its own answers to those.

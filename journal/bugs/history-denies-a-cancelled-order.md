@@ -6,7 +6,7 @@
 
 **Cause.** The funds log was archived only after a backup, and `history` read only the ledger and the shards' logs.
 
-**Fix.** The funds log is [archived from a venue's creation](../one-archiver.md), for 30 days. `history` searches it, and where a part is missing says that it cannot tell.
+**Fix.** The funds log is [archived from a venue's creation](../one-archiver.md), for 30 days. `history` searches it and replays the order's shard, and where a part is missing says that it cannot tell.
 
 **Tests.** `OrderRecordTest` and `FundsArchivingTest`.
 

@@ -77,7 +77,7 @@ public final class HistoryCommand implements Runnable {
 
     private static void tellWhatIsLeftOut(OrderHistory found) {
         if (found.leavesOutRequests()) {
-            Progress.say("the order's first requests have left its shard's log; --from searches the archive for them");
+            Progress.say("some of the order's requests may be missing here; --from searches the archive for them");
         }
         if (found.lacksResults()) {
             Progress.say("some resting or done rows are missing, since the archive lacks what they follow from");

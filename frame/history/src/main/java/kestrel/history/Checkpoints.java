@@ -34,7 +34,10 @@ public final class Checkpoints {
     private static final long LOOK_NANOS = 1_000_000_000;
     private static final long RETRY_NANOS = 60_000_000_000L;
     /** The most funds log that a replay should have to read before it gets to an order. */
-    private static final long STEP_BYTES = 4L << 30;
+    private static final long STEP_BYTES = 1L << 30;
+
+    /** A large state is copied more seldom, so that 40 shards' checkpoints stay under a tenth of the funds log. */
+    private static final int STEP_PER_STATE = 400;
 
     /** A log's sync can wait behind each piece. */
     private static final int PIECE_BYTES = 256 * 1024;
@@ -45,7 +48,10 @@ public final class Checkpoints {
      */
     private record Taken(long micros, long inputBytes, int partitions) {
         Taken(long micros, SnapshotHeader header) {
-            this(micros, header.inputs().stream().mapToLong(Cursor::position).sum(), header.inputs().size());
+            this(
+                    micros,
+                    header.inputs().stream().mapToLong(Cursor::position).sum(),
+                    header.inputs().size());
         }
     }
 
@@ -77,22 +83,23 @@ public final class Checkpoints {
             if (kept != null && host.source(service) != null) {
                 long stamp = Math.max(source.watermark(), kept.header().stamp());
                 Taken now = new Taken(Stamp.micros(stamp), kept.header());
-                if (isDue(latest.get(service), now)) {
-                    take(service, kept.number(), now);
+                if (isDue(latest.get(service), now, kept)) {
+                    take(service, kept, now);
                     return;
                 }
             }
         }
     }
 
-    private boolean isDue(@Nullable Taken last, Taken now) {
-        long stepBytes = mostBytes == 0 ? STEP_BYTES : Math.min(STEP_BYTES, mostBytes / 8);
+    private boolean isDue(@Nullable Taken last, Taken now, Snapshots.Kept state) {
+        long usualBytes = Math.max(STEP_BYTES, STEP_PER_STATE * state.bytes());
+        long stepBytes = mostBytes == 0 ? usualBytes : Math.min(usualBytes, mostBytes / 8);
         return last == null
                 || now.inputBytes - last.inputBytes >= stepBytes
                 || (now.inputBytes > last.inputBytes && now.micros - last.micros >= Tuning.CHECKPOINT_MICROS);
     }
 
-    private void take(String service, long number, Taken now) {
+    private void take(String service, Snapshots.Kept state, Taken now) {
         worker = worker != null ? worker : host.platform().newWorker("checkpoints");
         dueAt = Long.MAX_VALUE;
         record Outcome(@Nullable Taken latest, String problem) {}
@@ -100,10 +107,10 @@ public final class Checkpoints {
         worker.submit(
                 () -> {
                     try {
-                        return new Outcome(store(snapshots, number, folder.in(service), now), "");
+                        return new Outcome(store(snapshots, state, folder.in(service), now), "");
                     } catch (UncheckedIOException | MalformedException e) {
                         // A snapshot that a newer one has replaced meanwhile is no failure.
-                        boolean isThere = snapshots.numbers(SUFFIX).contains(number);
+                        boolean isThere = snapshots.numbers(SUFFIX).contains(state.number());
                         return new Outcome(null, isThere ? String.valueOf(e.getMessage()) : "");
                     }
                 },
@@ -111,7 +118,8 @@ public final class Checkpoints {
                     if (outcome.latest != null) {
                         latest.put(service, outcome.latest);
                     } else if (!failing && !outcome.problem.isEmpty()) {
-                        host.platform().note("cannot keep a checkpoint of " + service + ", for history: " + outcome.problem);
+                        host.platform()
+                                .note("cannot keep a checkpoint of " + service + ", for history: " + outcome.problem);
                     }
                     failing = !outcome.problem.isEmpty();
                     dueAt = outcome.latest != null ? 0 : host.platform().nanos() + (failing ? RETRY_NANOS : LOOK_NANOS);
@@ -119,19 +127,19 @@ public final class Checkpoints {
     }
 
     /** Returns the latest in the archive, which the other twin may have stored, or null while it is away or full. */
-    private @Nullable Taken store(Folder snapshots, long number, Folder shard, Taken now) {
+    private @Nullable Taken store(Folder snapshots, Snapshots.Kept state, Folder shard, Taken now) {
         if (!host.isArchiveThere()) {
             return null;
         }
         List<Long> names = shard.numbers(SUFFIX);
         Taken last = names.isEmpty() ? null : read(shard, names.getLast());
-        if (!isDue(last, now)) {
+        if (!isDue(last, now, state)) {
             return last;
         }
         expire(shard, now);
         String partial = shard.file(host.mesh().self() + ".partial");
         shard.disk().delete(partial);
-        try (DiskFile from = snapshots.disk().open(snapshots.numbered(number, SUFFIX))) {
+        try (DiskFile from = snapshots.disk().open(snapshots.numbered(state.number(), SUFFIX))) {
             if (!host.tuning().hasArchiveRoom(shard.disk().freeBytes() - from.size())) {
                 return null;
             }
@@ -160,12 +168,13 @@ public final class Checkpoints {
         if (!folder.disk().canChangeFiles()) {
             return;
         }
-        long oldestMicros =
-                Math.min(now.micros, host.platform().wallMicros()) - host.tuning().recordMicros();
+        long oldestMicros = Math.min(now.micros, host.platform().wallMicros())
+                - host.tuning().recordMicros();
         for (String service : folder.disk().list(folder.path())) {
             Folder any = folder.in(service);
             for (long micros : ServiceNames.isShard(service) ? any.numbers(SUFFIX) : List.<Long>of()) {
-                if (micros < oldestMicros || (any.equals(shard) && mostBytes > 0 && isBeyondSize(read(shard, micros), now))) {
+                if (micros < oldestMicros
+                        || (any.equals(shard) && mostBytes > 0 && isBeyondSize(read(shard, micros), now))) {
                     any.disk().discard(any.numbered(micros, SUFFIX));
                 }
             }

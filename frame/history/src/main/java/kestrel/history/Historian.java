@@ -78,7 +78,8 @@ public final class Historian implements Agent {
         this.host = host;
         this.archive = archive;
         index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
-        checkpoints = new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
+        checkpoints =
+                new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
         lookUp = new StretchReader(indexFolder);
         host.mesh().onCall(MessageType.SEARCH, (question, answer) -> {
             if (waiting.size() + running.size() < MAX_SEARCHES) {

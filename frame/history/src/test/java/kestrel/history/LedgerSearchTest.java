@@ -217,7 +217,7 @@ class LedgerSearchTest {
         return record.stamp >= search.fromStamp()
                 && record.stamp < search.toStamp()
                 && switch (search.topic()) {
-                case SLICES, CHECKPOINT -> false;
+                    case SLICES, CHECKPOINT -> false;
                     case ACCOUNT, STATEMENT ->
                         record.postings.stream().anyMatch(posting -> posting.account == search.owner());
                     case ORDER -> record.orders.contains(List.of(search.owner(), search.id()));

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.log.Archive;
@@ -252,7 +251,8 @@ final class Archiver {
         boolean isReliedOn = isSealed || policy.hasBackup();
         return () -> {
             try {
-                // Until a trim or a restore relies on the archive, storage that is mounted late may take the folder's place.
+                // Until a trim or a restore relies on the archive, storage that is mounted late may take the folder's
+                // place.
                 boolean claims = isReliedOn || host.archiveVisits.hasClaimed();
                 // Storage that is not mounted looks like an empty folder, so this is checked after the copying too.
                 if ((visits && !guard.mayAdd(segment)) || !(claims ? guard.claim() : guard.mayWrite(segment))) {

@@ -1,27 +1,29 @@
 package kestrel.audit;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import kestrel.protocol.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import kestrel.history.Page;
 import kestrel.history.RequestSearch;
 import kestrel.history.Search;
 import kestrel.protocol.Action;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -73,11 +75,15 @@ public final class OrderHistory {
 
     private record EntryId(long stamp, int lane) {}
 
+    /** Some seconds' reading. The ledger has answered at once for an order that traded, so more is read only on request. */
+    private static final long UNASKED_BYTES = 2L << 30;
+
     private final long account;
     private final long order;
     private final @Nullable Pair pair;
     private final List<Piece> pieces = new ArrayList<>();
     private final Set<TradeId> trades = new HashSet<>();
+    private final Map<Integer, LongSummaryStatistics> tradeStamps = new TreeMap<>();
     private final Set<TradeId> reversed = new HashSet<>();
     private final Set<RequestId> inShardLogs = new HashSet<>();
     private final Search search;
@@ -127,9 +133,11 @@ public final class OrderHistory {
 
     private void addOldRequests(History.Moment now, @Nullable UnaryOperator<Search> period) {
         pieces.stream().filter(piece -> piece.source == Source.SHARD).forEach(this::noteResults);
-        boolean isRecent = inShardLogs.stream().anyMatch(request -> request.action == Action.NEW);
-        if (period == null && (isRecent || !trades.isEmpty())) {
-            leavesOutRequests = !isRecent;
+        if (period == null && hasFirstRequest()) {
+            return;
+        }
+        if (period == null && !trades.isEmpty()) {
+            replayAroundTrades(now);
             return;
         }
         Search wanted = period == null ? search : period.apply(search);
@@ -138,23 +146,46 @@ public final class OrderHistory {
         Map<Integer, Map<RequestId, Long>> stampsByShard = new TreeMap<>();
         for (Page.Found slice : archived.slices()) {
             pieces.add(new Piece(slice, 0, Source.FUNDS));
-            forEachOldRequest(slice, request -> stampsByShard
-                    .computeIfAbsent(now.listing().pairs().get(request.pair).shard(), _ -> new HashMap<>())
-                    .put(new RequestId(request), slice.stamp()));
+            forEachOldRequest(
+                    slice,
+                    request -> stampsByShard
+                            .computeIfAbsent(
+                                    now.listing().pairs().get(request.pair).shard(), _ -> new HashMap<>())
+                            .put(new RequestId(request), slice.stamp()));
         }
         hasRows |= !stampsByShard.isEmpty();
         stampsByShard.forEach((shard, stamps) -> {
             try {
                 long first = Collections.min(stamps.values());
-                replay(new ShardReplay(now, shard, first, wanted.toStamp()), shard, stamps.keySet());
+                ShardReplay replay = new ShardReplay(now, shard, first, wanted.toStamp(), Long.MAX_VALUE);
+                replay(replay, shard, _ -> inShardLogs.containsAll(stamps.keySet()));
+                lacksResults |= !inShardLogs.containsAll(stamps.keySet());
             } catch (ShardReplay.Missing _) {
                 lacksResults = true;
             }
         });
     }
 
-    /** Goes on until the shard has finished with these requests, and the order has ended. */
-    private void replay(ShardReplay replay, int shard, Set<RequestId> requests) throws ShardReplay.Missing {
+    /** The trades say where to look, so the archive need not be searched. */
+    private void replayAroundTrades(History.Moment now) {
+        tradeStamps.forEach((pairId, stamps) -> {
+            int shard = now.listing().pairs().get(pairId).shard();
+            try {
+                ShardReplay replay = new ShardReplay(now, shard, stamps.getMin(), Long.MAX_VALUE, UNASKED_BYTES);
+                replay(replay, shard, stamp -> stamp >= stamps.getMax());
+            } catch (ShardReplay.Missing _) {
+                leavesOutRequests = true;
+            }
+        });
+        leavesOutRequests |= !hasFirstRequest();
+    }
+
+    private boolean hasFirstRequest() {
+        return inShardLogs.stream().anyMatch(request -> request.action == Action.NEW);
+    }
+
+    /** Goes on until the order has ended, at a stamp that the test accepts. */
+    private void replay(ShardReplay replay, int shard, LongPredicate isFarEnough) throws ShardReplay.Missing {
         Set<Long> known = pieces.stream()
                 .filter(piece -> piece.source == Source.SHARD && piece.lane == shard)
                 .map(piece -> piece.entry.stamp())
@@ -176,11 +207,10 @@ public final class OrderHistory {
                 pieces.add(new Piece(copy, shard, Source.SHARD));
                 noteResults(pieces.getLast());
             }
-            if (!isOpen && !results.leavesWork() && inShardLogs.containsAll(requests)) {
+            if (!isOpen && !results.leavesWork() && isFarEnough.test(entry.stamp())) {
                 return;
             }
         }
-        lacksResults |= !inShardLogs.containsAll(requests);
     }
 
     private void noteResults(Piece piece) {
@@ -202,7 +232,7 @@ public final class OrderHistory {
         return lacksResults;
     }
 
-    /** Whether its first requests have left the shard's log, and the funds logs were not searched for them. */
+    /** Whether it traded, and has requests that only a search of the funds logs could find. */
     public boolean leavesOutRequests() {
         return leavesOutRequests;
     }
@@ -253,9 +283,12 @@ public final class OrderHistory {
     private void addTrades(Page page) {
         reversed.addAll(page.reversed());
         addLedgerPage(page);
-        page.forEachRecord((_, _, record) -> {
+        page.forEachRecord((stamp, _, record) -> {
             if (isWanted(record.trade.pair)) {
                 trades.add(TradeId.of(record.trade));
+                tradeStamps
+                        .computeIfAbsent(record.trade.pair, _ -> new LongSummaryStatistics())
+                        .accept(stamp);
             }
         });
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a shard's old results again, from a checkpoint or from nothing, and from the archived funds logs. Calls block. */
 final class ShardReplay {
-    /** No member's archive has the entries that come next. */
+    /** No member's archive has the entries that come next, or the replay has read all that it may. */
     static final class Missing extends Exception {}
 
     private final History.Moment now;
@@ -39,8 +39,11 @@ final class ShardReplay {
     /** The lane whose next slice has yet to be fetched. */
     private @Nullable Lane taken;
 
-    /** It starts before one stamp, and ends before the other. */
-    ShardReplay(History.Moment now, int shard, long fromStamp, long toStamp) throws Missing {
+    private long bytesLeft;
+
+    /** It starts before one stamp, and ends before the other. It reads about {@code mostBytes} of funds log at most. */
+    ShardReplay(History.Moment now, int shard, long fromStamp, long toStamp, long mostBytes) throws Missing {
+        bytesLeft = mostBytes;
         this.now = now;
         this.shard = shard;
         Wiring wiring = now.wiring();
@@ -80,7 +83,8 @@ final class ShardReplay {
     /** Twins can have archives of their own. A damaged checkpoint is passed over for the one before. */
     private Restored<MatchingMachine> stateBefore(long stamp) {
         Path scratch = RemoteCluster.newScratchFolder();
-        Folder folder = new Folder(new FolderDisk(scratch), "", now.wiring().spec().id());
+        Folder folder =
+                new Folder(new FolderDisk(scratch), "", now.wiring().spec().id());
         try {
             for (long before = stamp; ; ) {
                 String holder = null;
@@ -148,9 +152,13 @@ final class ShardReplay {
         /** Returns false at its end. */
         boolean fill() throws Missing {
             for (int lacking = 0; slices.isEmpty() && rest.position() != Page.END; ) {
+                if (bytesLeft <= 0) {
+                    throw new Missing();
+                }
                 Page page = now.fundsPage(partition, member, rest);
                 if (page.entries().stream().noneMatch(RequestSearch::isGap)) {
                     slices.addAll(page.entries());
+                    bytesLeft -= page.reached() - rest.position();
                     rest = rest.from(page.next());
                     progress.update("funds-" + partition + " at byte " + page.reached());
                     lacking = 0;

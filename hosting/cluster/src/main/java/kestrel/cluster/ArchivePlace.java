@@ -2,7 +2,6 @@ package kestrel.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import kestrel.history.Checkpoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.UUID;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
+import kestrel.history.Checkpoints;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;

@@ -40,13 +40,16 @@ class OrderRecordTest {
             tradeUntilTrimmed(cluster);
             assertThat(histories(cluster)).isEqualTo(whenNew);
             assertThat(history(cluster, 900001).output()).isEqualTo(whenNew.getFirst());
-            assertThat(history(cluster, 900003).err()).contains("--from searches the archive");
+            assertThat(history(cluster, 900003).output()).isEqualTo(whenNew.getLast());
             assertThat(history(cluster, 900001, "--from=2100-01-01").err()).contains("no order 900001 in that period");
             assertThat(history(cluster, 900009).err()).contains("has no order 900009");
 
             cluster.succeed("down");
             deleteFunds(cluster, logged);
             cluster.succeed("up");
+            Invocation traded = history(cluster, 900003);
+            assertThat(traded.output()).contains(",terms,", ",fill,");
+            assertThat(traded.err()).contains("--from searches the archive");
             Invocation expired = history(cluster, 900002);
             assertThat(expired.code()).isEqualTo(1);
             assertThat(expired.err()).contains("cannot tell whether", "does not have all requests before 20");

@@ -1,9 +1,9 @@
 package kestrel.pipeline.spec;
 
-import java.util.concurrent.TimeUnit;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import kestrel.protocol.Words;
 
 /** The settings that differ from their defaults. */

@@ -104,10 +104,11 @@ public final class Checkpoints {
         dueAt = Long.MAX_VALUE;
         record Outcome(@Nullable Taken latest, String problem) {}
         Folder snapshots = host.folder(Store.snapshotPath(service));
+        long oldestMicros = Math.min(now.micros, host.platform().wallMicros()) - host.tuning().recordMicros();
         worker.submit(
                 () -> {
                     try {
-                        return new Outcome(store(snapshots, state, folder.in(service), now), "");
+                        return new Outcome(store(snapshots, state, folder.in(service), now, oldestMicros), "");
                     } catch (UncheckedIOException | MalformedException e) {
                         // A snapshot that a newer one has replaced meanwhile is no failure.
                         boolean isThere = snapshots.numbers(SUFFIX).contains(state.number());
@@ -127,7 +128,7 @@ public final class Checkpoints {
     }
 
     /** Returns the latest in the archive, which the other twin may have stored, or null while it is away or full. */
-    private @Nullable Taken store(Folder snapshots, Snapshots.Kept state, Folder shard, Taken now) {
+    private @Nullable Taken store(Folder snapshots, Snapshots.Kept state, Folder shard, Taken now, long oldestMicros) {
         if (!host.isArchiveThere()) {
             return null;
         }
@@ -136,7 +137,7 @@ public final class Checkpoints {
         if (!isDue(last, now, state)) {
             return last;
         }
-        expire(shard, now);
+        expire(shard, now, oldestMicros);
         String partial = shard.file(host.mesh().self() + ".partial");
         shard.disk().delete(partial);
         try (DiskFile from = snapshots.disk().open(snapshots.numbered(state.number(), SUFFIX))) {
@@ -164,12 +165,10 @@ public final class Checkpoints {
     }
 
     /** A checkpoint is of no use once the funds log after it has gone. Those of twins that have left this host go by age too. */
-    private void expire(Folder shard, Taken now) {
+    private void expire(Folder shard, Taken now, long oldestMicros) {
         if (!folder.disk().canChangeFiles()) {
             return;
         }
-        long oldestMicros = Math.min(now.micros, host.platform().wallMicros())
-                - host.tuning().recordMicros();
         for (String service : folder.disk().list(folder.path())) {
             Folder any = folder.in(service);
             for (long micros : ServiceNames.isShard(service) ? any.numbers(SUFFIX) : List.<Long>of()) {

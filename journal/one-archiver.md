@@ -43,6 +43,17 @@ Real venues get the second. A test cluster writes 3 GB a minute under `bench` at
 Where the archive is on the data's device, it pauses with 2 GiB free, and the held logs then had 12 GiB of budget to fill that with. No process held half of the device, so each called itself
 sick and none refused orders. An archive that is out of room now counts as its member's.
 
+## What it costs trading
+
+`bench` at 300,000 requests a second, for 25 s, on an idle host of 32 cores with the archive on the logs' device. The two builds took turns.
+
+| Result, µs | p50 | p99 | p99.9 |
+|---|---|---|---|
+| No archive of the funds log | 1,113, 901, 969 | 3,253, 2,143, 2,245 | 7,355, 4,187, 3,885 |
+| With it | 821, 983, 969 | 2,227, 2,571, 2,615 | 4,085, 5,047, 4,411 |
+
+The host took processor time from the first run. Against the other two, the p99 is 0 to 20% higher. That was before checkpoints.
+
 ## What a start waits for
 
 `ready-to-stop` waits until the other members have checked their archives. Reading takes two hours a terabyte, and 30 days at the peak rate are 20 TB. So the first pass

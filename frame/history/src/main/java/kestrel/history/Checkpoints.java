@@ -104,7 +104,8 @@ public final class Checkpoints {
         dueAt = Long.MAX_VALUE;
         record Outcome(@Nullable Taken latest, String problem) {}
         Folder snapshots = host.folder(Store.snapshotPath(service));
-        long oldestMicros = Math.min(now.micros, host.platform().wallMicros()) - host.tuning().recordMicros();
+        long oldestMicros = Math.min(now.micros, host.platform().wallMicros())
+                - host.tuning().recordMicros();
         worker.submit(
                 () -> {
                     try {

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** A {@link Memory} as it was at one instant. Any one thread at a time may sweep it while the machine goes on writing. */
 public final class Capture {
-    private static final ThreadLocal<long[]> COPY = ThreadLocal.withInitial(() -> new long[LongArray.MAX_CHUNK_WORDS]);
+    private static final ThreadLocal<long[]> COPY = ThreadLocal.withInitial(() -> new long[Rows.MAX_CHUNK_WORDS]);
 
     private final List<FrozenArray> arrays;
     private int array;

@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
- * One {@link LongArray} as it was when a {@link Capture} began. The machine's thread saves a row before it first changes
+ * One {@link Rows} as it was when a {@link Capture} began. The machine's thread saves a row before it first changes
  * it. The sweeping thread copies a chunk with no lock, and then puts the saved rows back into its copy. If the copy caught
  * any part of a change, the fences make sure that it also finds the row that was saved before that change.
  */
 final class FrozenArray {
-    final LongArray array;
+    final Rows array;
 
     private final long[][] chunks;
     private final UndoLog undo;
@@ -22,7 +22,7 @@ final class FrozenArray {
     private final int rowShift;
     private volatile int sweptChunks;
 
-    FrozenArray(LongArray array, long[][] chunks, int rowShift, long[] saved, UndoLog undo) {
+    FrozenArray(Rows array, long[][] chunks, int rowShift, long[] saved, UndoLog undo) {
         this.array = array;
         this.chunks = chunks;
         this.rowShift = rowShift;
@@ -42,7 +42,7 @@ final class FrozenArray {
     /** For the machine's thread, before it changes a row. Returns false if the row's chunk no longer needs that. */
     boolean save(int row) {
         int chunk = row >>> rowShift;
-        if (chunk >= chunks.length || chunk < sweptChunks || !LongArray.isWritten(chunks[chunk])) {
+        if (chunk >= chunks.length || chunk < sweptChunks || !Rows.isWritten(chunks[chunk])) {
             return false;
         }
         int previous = newest.getPlain(chunk);
@@ -51,7 +51,7 @@ final class FrozenArray {
         }
         if ((saved[row / Long.SIZE] & 1L << row) == 0) {
             saved[row / Long.SIZE] |= 1L << row;
-            newest.setRelease(chunk, undo.add(chunks[chunk], array.offset(row), array.width(), previous));
+            newest.setRelease(chunk, undo.add(chunks[chunk], array.start(row), array.width, previous));
             VarHandle.storeStoreFence();
         }
         return true;
@@ -59,11 +59,11 @@ final class FrozenArray {
 
     /** For the sweeping thread, once for each chunk, in order. Returns false if the chunk had never been written. */
     boolean copy(int chunk, long[] into) {
-        boolean written = LongArray.isWritten(chunks[chunk]);
+        boolean written = Rows.isWritten(chunks[chunk]);
         if (written) {
             System.arraycopy(chunks[chunk], 0, into, 0, chunks[chunk].length);
             VarHandle.acquireFence();
-            undo.undo(newest.getAcquire(chunk), into, array.width());
+            undo.undo(newest.getAcquire(chunk), into, array.width);
         }
         sweptChunks = chunk + 1;
         return written;

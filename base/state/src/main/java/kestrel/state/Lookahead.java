@@ -52,7 +52,7 @@ public final class Lookahead {
         }
         slotCount += keyCount;
         keyCount = 0;
-        sum += table.touchRecords(slots, slotCount);
+        sum += table.touch(slots, slotCount);
     }
 
     /** Follows {@link #fetchRecords}. Loads what removing the first {@code count} slots' records would change. */

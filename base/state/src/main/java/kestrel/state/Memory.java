@@ -22,12 +22,12 @@ public final class Memory {
     private static final int IDS_PER_RULEBOOK = 1 << 10;
 
     /** Of the whole machine, in the order made. */
-    private final List<LongArray> arrays;
+    private final List<Rows> arrays;
 
     /** By rulebook. The first is the machine's own. */
     private final List<Memory> parts;
 
-    private final List<LongArray> ownArrays = new ArrayList<>();
+    private final List<Rows> ownArrays = new ArrayList<>();
     private final List<RecordTable> ownTables = new ArrayList<>();
     private final int firstId;
     private final UndoLog undo = new UndoLog();
@@ -47,7 +47,7 @@ public final class Memory {
         }
     }
 
-    private Memory(List<LongArray> arrays, List<Memory> parts) {
+    private Memory(List<Rows> arrays, List<Memory> parts) {
         this.arrays = arrays;
         this.parts = parts;
         firstId = parts.size() * IDS_PER_RULEBOOK;
@@ -70,18 +70,14 @@ public final class Memory {
 
     /** An array whose rows have this many fields. */
     public LongArray newArray(int fields) {
-        return newArray(fields, LongArray.ALL_BITS);
-    }
-
-    LongArray newArray(int fields, long savedBitsOfFirst) {
-        LongArray array = new LongArray(firstId + ownArrays.size(), fields, savedBitsOfFirst);
-        ownArrays.add(array);
-        arrays.add(array);
-        return array;
+        return keep(new LongArray(firstId + ownArrays.size(), fields));
     }
 
     public RecordTable newTable(int fields) {
-        RecordTable table = new RecordTable(this, fields);
+        int id = firstId + ownArrays.size();
+        LongArray freeSlots = new LongArray(id + 1, 1);
+        RecordTable table = keep(new RecordTable(id, fields, freeSlots));
+        keep(freeSlots);
         ownTables.add(table);
         return table;
     }
@@ -96,7 +92,7 @@ public final class Memory {
 
     public long bytes() {
         long total = 0;
-        for (LongArray array : arrays) {
+        for (Rows array : arrays) {
             total += array.bytes();
         }
         return total + tables().mapToLong(RecordTable::indexBytes).sum();
@@ -123,7 +119,7 @@ public final class Memory {
         // The small arrays are the busy ones, and cost the machine nothing more once they are swept.
         capture = new Capture(arrays.stream()
                 .filter(array -> array.id / IDS_PER_RULEBOOK <= layout)
-                .sorted(Comparator.comparingLong(LongArray::bytes))
+                .sorted(Comparator.comparingLong(Rows::bytes))
                 .map(array -> array.freeze(undo))
                 .toList());
         return capture;
@@ -136,7 +132,7 @@ public final class Memory {
 
     /** The fields in a row of one of the arrays. */
     public int width(int array) {
-        return array(array).width();
+        return array(array).width;
     }
 
     /** About how much memory a snapshot with these counters takes once it is loaded. */
@@ -210,7 +206,13 @@ public final class Memory {
         return parts.stream().flatMap(part -> part.ownTables.stream());
     }
 
-    private LongArray array(int id) {
+    private <R extends Rows> R keep(R rows) {
+        ownArrays.add(rows);
+        arrays.add(rows);
+        return rows;
+    }
+
+    private Rows array(int id) {
         Memory owner = parts.get(Math.clamp(id / IDS_PER_RULEBOOK, 0, LAST_PART));
         if (id < 0 || id - owner.firstId >= owner.ownArrays.size()) {
             throw new MalformedException("the machine has no array " + id);

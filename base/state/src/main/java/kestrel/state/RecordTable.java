@@ -13,7 +13,7 @@ import kestrel.protocol.MalformedException;
  * <p>The index, which is the buckets and the records' links, looks random and would be most of a compressed snapshot.
  * So it is left out and built anew, and copies of a table may differ in it.
  */
-public final class RecordTable {
+public final class RecordTable extends Rows {
     /** No record has this slot. */
     public static final int NONE = 0;
 
@@ -36,7 +36,6 @@ public final class RecordTable {
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
-    private final LongArray records;
     private final Buckets buckets = new Buckets();
     /** A stack. A list through the records would make each insert wait for a load from a cold one. */
     private final LongArray freeSlots;
@@ -52,10 +51,10 @@ public final class RecordTable {
     /** Keeps the compiler from dropping the loads. */
     long fetched;
 
-    RecordTable(Memory memory, int fields) {
-        records = memory.newArray(FIELDS + fields, IN_USE);
-        freeSlots = memory.newArray();
-        records.cover(slotLimit);
+    RecordTable(int id, int fields, LongArray freeSlots) {
+        super(id, FIELDS + fields, IN_USE);
+        this.freeSlots = freeSlots;
+        cover(slotLimit);
         buckets.allocate(bucketCount);
     }
 
@@ -75,7 +74,7 @@ public final class RecordTable {
 
     /** Takes any slot. The other methods need one below {@link #slotLimit}, which reads as zero if it is not in use. */
     public boolean inUse(int slot) {
-        return records.get(slot, LINK) < 0;
+        return readAny(slot)[start(slot) + LINK] < 0;
     }
 
     public int find(long keyA, long keyB) {
@@ -95,8 +94,8 @@ public final class RecordTable {
         size++;
         int slot = size < slotLimit ? (int) freeSlots.get(slotLimit - 1 - size) : slotLimit++;
         long link = enter(slot, homeOf(keyA, keyB));
-        long[] words = records.edit(slot);
-        int at = records.offset(slot);
+        long[] words = edit(slot);
+        int at = start(slot);
         words[at + LINK] = link;
         words[at + KEY_A] = keyA;
         words[at + KEY_B] = keyB;
@@ -118,8 +117,8 @@ public final class RecordTable {
     }
 
     public void remove(int slot) {
-        long[] words = records.edit(slot);
-        int at = records.offset(slot);
+        long[] words = edit(slot);
+        int at = start(slot);
         long link = words[at + LINK];
         Invariant.check(link < 0, "a removed record was in use");
         int bucket = bucketIn(link);
@@ -129,7 +128,7 @@ public final class RecordTable {
         } else {
             buckets.drop(bucket, entry, (int) link);
         }
-        records.clear(words, at);
+        clear(words, at);
         freeSlots.set(slotLimit - 1 - size, slot);
         size--;
     }
@@ -147,26 +146,22 @@ public final class RecordTable {
     }
 
     public void set(int slot, int field, long value) {
-        records.set(slot, FIELDS + field, value);
+        edit(slot)[offset(slot) + field] = value;
     }
 
     /** Adds with an overflow check, and returns the sum. */
     public long add(int slot, int field, long delta) {
-        return records.add(slot, FIELDS + field, delta);
+        return add(edit(slot), offset(slot) + field, delta);
     }
 
     /** For reading several fields, which start at {@link #offset}. See {@link LongArray#read}. */
     public long[] read(int slot) {
-        return records.readCovered(slot);
+        return readCovered(slot);
     }
 
-    /** For writing several fields, which start at {@link #offset}. See {@link LongArray#edit}. */
-    public long[] edit(int slot) {
-        return records.edit(slot);
-    }
-
+    /** Where the fields start, in what {@link #read} or {@link #edit} gave. */
     public int offset(int slot) {
-        return records.offset(slot) + FIELDS;
+        return start(slot) + FIELDS;
     }
 
     long hash(long keyA, long keyB) {
@@ -194,10 +189,6 @@ public final class RecordTable {
 
     long touchBuckets(long[] homes, int count) {
         return buckets.touch(homes, count);
-    }
-
-    long touchRecords(int[] slots, int count) {
-        return records.touch(slots, count);
     }
 
     void salt(long salt) {
@@ -229,7 +220,7 @@ public final class RecordTable {
 
     /** What the records and the index take, as far as the counters tell. */
     long expectedBytes() {
-        return ((long) slotLimit * records.width() + (long) bucketCount * Buckets.WORDS) * Long.BYTES;
+        return ((long) slotLimit * width + (long) bucketCount * Buckets.WORDS) * Long.BYTES;
     }
 
     /** Makes an empty index for the loaded records, and returns in how many shares they are to be entered. */
@@ -238,7 +229,7 @@ public final class RecordTable {
             throw new MalformedException("a table of " + slotLimit + " slots has " + bucketCount + " buckets");
         }
         highBit = Integer.highestOneBit(bucketCount);
-        records.cover(slotLimit);
+        cover(slotLimit);
         buckets.allocate(bucketCount);
         return Math.ceilDiv(slotLimit, SHARE_SLOTS);
     }
@@ -257,7 +248,7 @@ public final class RecordTable {
         int[] slots = new int[Lookahead.GROUP];
         long[] homes = new long[Lookahead.GROUP];
         int indexed = 0;
-        int group = Math.min(Lookahead.GROUP, records.chunkRows());
+        int group = Math.min(Lookahead.GROUP, chunkRows());
         for (int slot = first; slot < limit; slot += group) {
             indexed += indexGroup(Math.max(slot, 1), Math.min(group, limit - slot) + slot, slots, homes);
         }
@@ -268,9 +259,8 @@ public final class RecordTable {
     private int indexGroup(int first, int limit, int[] slots, long[] homes) {
         int count = 0;
         // A group lies within one chunk. Calls are few, since this code mostly runs before it has been optimised.
-        long[] words = records.readCovered(limit - 1);
-        int width = records.width();
-        int firstAt = records.offset(first);
+        long[] words = readCovered(limit - 1);
+        int firstAt = start(first);
         for (int slot = first, at = firstAt; slot < limit; slot++, at += width) {
             if (words[at + LINK] < 0) {
                 slots[count] = slot;
@@ -292,16 +282,16 @@ public final class RecordTable {
     }
 
     private void index(int slot) {
-        records.set(slot, LINK, enter(slot, homeOf(keyA(slot), keyB(slot))));
+        edit(slot)[start(slot) + LINK] = enter(slot, homeOf(keyA(slot), keyB(slot)));
     }
 
     private long word(int slot, int index) {
-        return records.readCovered(slot)[records.offset(slot) + index];
+        return readCovered(slot)[start(slot) + index];
     }
 
     private boolean hasKey(int slot, long keyA, long keyB) {
-        long[] words = records.readCovered(slot);
-        int at = records.offset(slot);
+        long[] words = readCovered(slot);
+        int at = start(slot);
         return words[at + KEY_A] == keyA && words[at + KEY_B] == keyB && words[at + LINK] < 0;
     }
 
@@ -365,7 +355,7 @@ public final class RecordTable {
                 count += Integer.signum(splitSlots[count]);
             }
         }
-        fetched += touchRecords(splitSlots, count);
+        fetched += touch(splitSlots, count);
     }
 
     private int next(int slot) {
@@ -373,7 +363,7 @@ public final class RecordTable {
     }
 
     private void setNext(int slot, int next) {
-        records.set(slot, LINK, (word(slot, LINK) & ~NEXT_MASK) | next);
+        edit(slot)[start(slot) + LINK] = (word(slot, LINK) & ~NEXT_MASK) | next;
     }
 
     private static int bucketIn(long link) {

@@ -69,7 +69,10 @@ public final class Barriers {
     }
 
     void onSending(int shard, long account) {
-        unanswered(shard).add(account);
+        // Only another partition can stall the shards, and a split that makes one ends this term.
+        if (!isAlone()) {
+            unanswered(shard).add(account);
+        }
     }
 
     /** Where funds stands in each shard's log. A shard that has been away for the whole term has its last entry's stamp. */

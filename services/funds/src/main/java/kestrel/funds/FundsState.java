@@ -317,7 +317,7 @@ public final class FundsState {
         int order = NONE;
         if (request.action == Action.NEW) {
             balances.lock(subject, request.locked);
-            int stake = stakes.addOrder(subject, shard);
+            int stake = stakes.addOrder(request.account, subject, shard);
             orderCounts[shard]++;
             order = orders.add(request, subject, stake, ticket, keyNumbers.ofSession(Sessions.slotOf(request.session)));
         } else if (request.action == Action.REMOVE) {
@@ -325,10 +325,11 @@ public final class FundsState {
             dropExpiry(subject);
             return NONE;
         } else if (subject != NONE) {
-            balances.lock(orders.balance(subject), request.locked);
             orders.startReplace(subject, request);
             if (request.locked > 0) {
-                stakes.addReplace(orders.balance(subject), shard);
+                int balance = orders.balance(subject);
+                balances.lock(balance, request.locked);
+                stakes.addReplace(balance, shard);
             }
         }
         sessions.remember(Sessions.slotOf(request.session), request.number, Sessions.accepted(request.locked));
@@ -439,22 +440,29 @@ public final class FundsState {
     }
 
     void end(int order, long released) {
+        // Reads that stand together resolve the row once.
+        int balance = orders.balance(order);
+        int stake = orders.stake(order);
+        long account = orders.account(order);
+        long filled = orders.filledLots(order);
         boolean noted = orders.hasNote(order);
-        release(order, released);
-        shares.onEnded(order, pairOf(order).shard(), noted);
+        boolean replaced = orders.hasHadReplace(order);
+        int shard = pairOf(order).shard();
+        balances.release(balance, released);
+        shares.onEnded(order, shard, noted);
         if (noted) {
             notes.remove(noteOf(order));
-            noteCounts[pairOf(order).shard()]--;
+            noteCounts[shard]--;
             dropExpiry(order);
         }
-        if (orders.filledLots(order) > 0) {
-            partFills.remove(orders.account(order), orders.clientOrderId(order));
+        if (filled > 0) {
+            partFills.remove(account, orders.clientOrderId(order));
         }
-        if (orders.hasHadReplace(order)) {
+        if (replaced) {
             receipts.successors.onOrderEnded(order);
         }
-        stakes.dropOrder(orders.balance(order), orders.stake(order));
-        orderCounts[pairOf(order).shard()]--;
+        stakes.dropOrder(account, balance, stake);
+        orderCounts[shard]--;
         orders.remove(order);
     }
 

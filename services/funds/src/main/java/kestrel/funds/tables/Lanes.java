@@ -44,9 +44,7 @@ public final class Lanes {
 
     /** Requests that the shard has yet to answer. */
     public long backlog(int shard) {
-        long[] row = words.read(shard);
-        int at = words.offset(shard);
-        return row[at + SENT] - row[at + ANSWERED];
+        return sent(shard) - answered(shard);
     }
 
     public long appliedStamp(int shard) {
@@ -102,6 +100,6 @@ public final class Lanes {
     public void addUnsettled(int shard, int balance, long units) {
         long weight = balance * 0x9E37_79B9_7F4A_7C15L;
         weight = (weight ^ (weight >>> 32)) * 0xD6E8_FEB8_6659_FD93L | 1;
-        words.edit(shard)[words.offset(shard) + CHECKSUM] += weight * units;
+        words.set(shard, CHECKSUM, words.get(shard, CHECKSUM) + weight * units);
     }
 }

@@ -60,13 +60,13 @@ public final class Stakes {
     }
 
     /** Returns the order's slot in the table, or NONE if its balance counts it. */
-    public int addOrder(int balance, int shard) {
-        groupCounts.add(groupOf(balances.account(balance)), 1);
-        return addToBalance(balance, shard, ORDERS, 1) ? NONE : addToTable(balance, shard, 1);
+    public int addOrder(long account, int balance, int shard) {
+        groupCounts.add(groupOf(account), 1);
+        return addToBalance(balance, shard, ORDERS, 1) ? NONE : addToTable(account, shard, 1);
     }
 
-    public void dropOrder(int balance, int slot) {
-        groupCounts.add(groupOf(balances.account(balance)), -1);
+    public void dropOrder(long account, int balance, int slot) {
+        groupCounts.add(groupOf(account), -1);
         if (slot == NONE) {
             dropFromBalance(balance, ORDERS, 1);
         } else {
@@ -76,7 +76,7 @@ public final class Stakes {
 
     public void addReplace(int balance, int shard) {
         if (!addToBalance(balance, shard, REPLACES, REPLACE)) {
-            addToTable(balance, shard, TABLE_REPLACE);
+            addToTable(balances.account(balance), shard, TABLE_REPLACE);
         }
     }
 
@@ -141,8 +141,8 @@ public final class Stakes {
         balances.setStakes(balance, (own & (ORDERS | REPLACES)) == one ? 0 : own - one);
     }
 
-    private int addToTable(int balance, int shard, long one) {
-        int slot = table.findOrInsert(balances.account(balance), shard);
+    private int addToTable(long account, int shard, long one) {
+        int slot = table.findOrInsert(account, shard);
         table.add(slot, COUNT, one);
         return slot;
     }

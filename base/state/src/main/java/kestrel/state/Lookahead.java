@@ -20,6 +20,7 @@ public final class Lookahead {
     private final int[] slots = new int[2 * CAPACITY];
     private int keyCount;
     private int slotCount;
+    private int firstOfKeys;
 
     /** Keeps the compiler from dropping the loads. */
     long sum;
@@ -28,10 +29,17 @@ public final class Lookahead {
         this.table = table;
     }
 
-    public void addKey(long keyA, long keyB) {
+    /** Returns the key's number, for {@link #likelySlot}. */
+    public int addKey(long keyA, long keyB) {
         if (keyCount < CAPACITY) {
             homes[keyCount++] = table.homeOf(keyA, keyB);
         }
+        return keyCount - 1;
+    }
+
+    /** A guess for {@link RecordTable#find(long, long, int)}, from {@link #fetchRecords} until the next group is gathered. */
+    public int likelySlot(int key) {
+        return slots[firstOfKeys + key];
     }
 
     public void addSlot(int slot) {
@@ -50,9 +58,19 @@ public final class Lookahead {
         for (int i = 0; i < keyCount; i++) {
             slots[slotCount + i] = table.likelySlot(homes[i]);
         }
+        firstOfKeys = slotCount;
         slotCount += keyCount;
         keyCount = 0;
         sum += table.touch(slots, slotCount);
+    }
+
+    /** Follows {@link #fetchRecords}. Loads, from an array that has a row for each slot, those of the keys. */
+    public void fetchRowsOfKeys(LongArray bySlot) {
+        long loaded = 0;
+        for (int i = firstOfKeys; i < slotCount; i++) {
+            loaded += bySlot.read(slots[i])[bySlot.offset(slots[i])];
+        }
+        sum += loaded;
     }
 
     /** Follows {@link #fetchRecords}. Loads what removing the first {@code count} slots' records would change. */

@@ -78,7 +78,12 @@ public final class RecordTable extends Rows {
     }
 
     public int find(long keyA, long keyB) {
-        return find(keyA, keyB, homeOf(keyA, keyB));
+        return search(keyA, keyB, homeOf(keyA, keyB));
+    }
+
+    /** As {@link #find(long, long)}, but spares the search if the guess, such as a {@link Lookahead}'s, is right. */
+    public int find(long keyA, long keyB, int likelySlot) {
+        return hasKey(likelySlot, keyA, keyB) ? likelySlot : find(keyA, keyB);
     }
 
     public int findOrInsert(long keyA, long keyB) {
@@ -102,7 +107,7 @@ public final class RecordTable extends Rows {
         return slot;
     }
 
-    private int find(long keyA, long keyB, long home) {
+    private int search(long keyA, long keyB, long home) {
         int bucket = (int) home;
         long[] words = buckets.read(bucket);
         int at = Buckets.offset(bucket);

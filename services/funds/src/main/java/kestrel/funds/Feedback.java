@@ -26,6 +26,10 @@ final class Feedback {
     private final Effect effect = new Effect();
     private final Decoder tail = new Decoder();
     private final int[] seated = new int[Effect.SEATS];
+    private final int[] prefetched = new int[Lookahead.GROUP];
+
+    /** Of the effect in its group. */
+    private int index;
 
     Feedback(
             FundsState state,
@@ -49,40 +53,42 @@ final class Feedback {
         effect.wrap(effects.array());
         int end = effects.offset() + effects.remaining();
         for (int first = effects.offset(); first < end; ) {
-            int limit = first;
-            for (int count = 0; count < Lookahead.GROUP && limit < end; count++) {
-                limit = effect.moveTo(limit);
-                gather();
+            int count = 0;
+            for (int at = first; count < Lookahead.GROUP && at < end; count++) {
+                at = effect.moveTo(at);
+                prefetched[count] = gather();
             }
             prefetch.fetch();
-            while (first < limit) {
+            for (index = 0; index < count; index++) {
                 first = effect.moveTo(first);
                 make();
             }
         }
     }
 
-    private void gather() {
-        switch (effect.kind()) {
+    /** Returns the number that {@link Prefetch} gave the effect's order or, for a posting, its balance. */
+    private int gather() {
+        return switch (effect.kind()) {
             case END, RELEASE, REPLACE_END -> gatherOrder();
             case FILL -> {
-                prefetch.order(effect.account(), effect.id());
                 prefetch.balance(effect.account(), effect.subject());
+                yield prefetch.order(effect.account(), effect.id());
             }
             case TRACKED_END -> {
-                gatherOrder();
                 prefetch.finishedOrder(effect.account(), effect.id());
+                yield gatherOrder();
             }
-            case RECEIPT_END -> prefetch.receipt(effect.account(), effect.id());
+            case RECEIPT_END -> {
+                prefetch.receipt(effect.account(), effect.id());
+                yield 0;
+            }
             case POSTING -> prefetch.balance(effect.account(), effect.subject());
-            case FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> {}
-        }
+            case FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> 0;
+        };
     }
 
-    private void gatherOrder() {
-        if (effect.seat() == Effect.NO_SEAT) {
-            prefetch.order(effect.account(), effect.id());
-        }
+    private int gatherOrder() {
+        return effect.seat() == Effect.NO_SEAT ? prefetch.order(effect.account(), effect.id()) : 0;
     }
 
     private void make() {
@@ -142,7 +148,7 @@ final class Feedback {
         // After too_late, an order with the target's id is a later one that reuses it.
         int order = outcome == Outcome.TOO_LATE
                 ? NONE
-                : state.orders.findTarget(effect.account(), effect.id(), effect.subject());
+                : state.orders.findTarget(effect.account(), effect.id(), effect.subject(), likelyOrder());
         if (order != NONE) {
             boolean applied = outcome == Outcome.APPLIED;
             recorder.endReplace(order, heldLock, applied ? price : 0, applied ? total : 0);
@@ -172,14 +178,18 @@ final class Feedback {
     }
 
     private int findOrder() {
-        int order = state.orders.find(effect.account(), effect.id());
+        int order = state.orders.find(effect.account(), effect.id(), likelyOrder());
         Invariant.check(
                 order != NONE, "a shard reports only on open orders; the end of the funds log may have been lost");
         return order;
     }
 
+    private int likelyOrder() {
+        return prefetch.likelyOrder(prefetched[index]);
+    }
+
     private int balance() {
-        int balance = state.balances.find(effect.account(), effect.subject());
+        int balance = state.balances.find(effect.account(), effect.subject(), prefetch.likelyBalance(prefetched[index]));
         Invariant.check(balance != NONE, "the ledger posts only to balances that funds knows");
         return balance;
     }

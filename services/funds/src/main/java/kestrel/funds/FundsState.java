@@ -303,9 +303,14 @@ public final class FundsState {
 
     /** The one lookup that {@link #accept} needs: a new order's paid balance, or another request's target. May be NONE. */
     int subjectOf(Request request) {
+        return subjectOf(request, NONE);
+    }
+
+    /** With a guess from {@link Prefetch#likelySubject}. */
+    int subjectOf(Request request, int likely) {
         return switch (request.action) {
-            case NEW -> balances.find(request.account, pair(request.pair).paidAsset(request.side));
-            case REPLACE, REMOVE -> orders.findTarget(request);
+            case NEW -> balances.find(request.account, pair(request.pair).paidAsset(request.side), likely);
+            case REPLACE, REMOVE -> orders.findTarget(request.account, request.target, request.pair, likely);
             case CANCEL, MASS_CANCEL -> NONE;
         };
     }

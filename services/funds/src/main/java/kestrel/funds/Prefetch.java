@@ -50,8 +50,8 @@ public final class Prefetch {
         notes = state.notes.lookahead();
     }
 
-    /** What deciding the request needs. It need not be valid. */
-    void decision(Request request) {
+    /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
+    int decision(Request request) {
         if (!request.isPlain() && request.options.once() && onceCount < onceIds.length) {
             onceAccounts[onceCount] = request.account;
             onceIds[onceCount++] = request.clientOrderId;
@@ -63,11 +63,11 @@ public final class Prefetch {
             }
         }
         newOrders.addKey(request.account, request.clientOrderId);
-        subject(request);
+        return subject(request);
     }
 
-    /** What accepting the request needs. */
-    void acceptance(Request request) {
+    /** What accepting the request needs. Returns a number for {@link #likelySubject}. */
+    int acceptance(Request request) {
         if (!request.isPlain() && request.options.once()) {
             receipts.addKey(request.account, request.clientOrderId);
             if (request.action == Action.NEW) {
@@ -77,12 +77,26 @@ public final class Prefetch {
         if (request.action == Action.NEW) {
             newOrders.addKey(request.account, request.clientOrderId);
         }
-        subject(request);
+        return subject(request);
     }
 
-    /** An order, with its balance and its stake. */
-    void order(long account, long clientOrderId) {
-        orders.addKey(account, clientOrderId);
+    /** An order, with its balance and its stake. Returns a number for {@link #likelyOrder}. */
+    int order(long account, long clientOrderId) {
+        return orders.addKey(account, clientOrderId);
+    }
+
+    // These guess slots, from a fetch until the next group is gathered.
+
+    int likelySubject(Request request, int number) {
+        return (request.action == Action.NEW ? payers : orders).likelySlot(number);
+    }
+
+    int likelyOrder(int number) {
+        return orders.likelySlot(number);
+    }
+
+    int likelyBalance(int number) {
+        return balances.likelySlot(number);
     }
 
     void order(int slot) {
@@ -118,8 +132,9 @@ public final class Prefetch {
         finishedOrders.addSlot(slot);
     }
 
-    void balance(long account, int asset) {
-        balances.addKey(account, asset);
+    /** Returns a number for {@link #likelyBalance}. */
+    int balance(long account, int asset) {
+        return balances.addKey(account, asset);
     }
 
     /** A deposit may open the balance, and its account. */
@@ -139,23 +154,20 @@ public final class Prefetch {
         payers.fetchBuckets();
         orders.fetchRecords();
         payers.fetchRecords();
-        state.orders.gatherLinks(orders, balances, stakes);
+        for (int i = 0; i < orders.slotCount(); i++) {
+            balances.addSlot(state.orders.balance(orders.slot(i)));
+        }
         for (int i = 0; i < filledOrders.slotCount(); i++) {
             proceeds(filledOrders.slot(i));
         }
-        for (int i = 0; i < payerCount; i++) {
-            if (state.stakes.needsTable(payers.slot(i), payerShards[i])) {
-                stakes.addKey(state.balances.account(payers.slot(i)), payerShards[i]);
-            }
-        }
-        int stakesBySlot = stakes.slotCount();
-        stakes.fetchBuckets();
         balances.fetchBuckets();
         accounts.fetchBuckets();
         orders.fetchForRemoval(ordersBySlot);
-        stakes.fetchRecords();
         balances.fetchRecords();
-        stakes.fetchForRemoval(stakesBySlot);
+        state.balances.fetchCredits(balances);
+        if (state.stakes.isWorthFetching()) {
+            fetchStakes();
+        }
         fetchReceipts();
         lastFilled = NONE;
         filledBefore = NONE;
@@ -166,6 +178,21 @@ public final class Prefetch {
         payerCount = 0;
         balances.clear();
         accounts.clear();
+    }
+
+    private void fetchStakes() {
+        for (int i = 0; i < orders.slotCount(); i++) {
+            stakes.addSlot(state.orders.stake(orders.slot(i)));
+        }
+        for (int i = 0; i < payerCount; i++) {
+            if (state.stakes.needsTable(payers.slot(i), payerShards[i])) {
+                stakes.addKey(state.balances.account(payers.slot(i)), payerShards[i]);
+            }
+        }
+        int bySlot = stakes.slotCount();
+        stakes.fetchBuckets();
+        stakes.fetchRecords();
+        stakes.fetchForRemoval(bySlot);
         stakes.clear();
     }
 
@@ -185,14 +212,15 @@ public final class Prefetch {
         onceCount = 0;
     }
 
-    private void subject(Request request) {
-        if (request.action == Action.REPLACE || request.action == Action.REMOVE) {
-            order(request.account, request.target);
-        } else if (request.action == Action.NEW && state.isListed(request.pair) && payerCount < payerShards.length) {
+    private int subject(Request request) {
+        if (request.action == Action.NEW && state.isListed(request.pair) && payerCount < payerShards.length) {
             Pair pair = state.pair(request.pair);
-            payers.addKey(request.account, pair.paidAsset(request.side));
             payerShards[payerCount++] = pair.shard();
+            return payers.addKey(request.account, pair.paidAsset(request.side));
         }
+        return request.action == Action.REPLACE || request.action == Action.REMOVE
+                ? order(request.account, request.target)
+                : 0;
     }
 
     private void proceeds(int order) {

@@ -44,6 +44,7 @@ final class Replayer {
     private final long[] numbers = new long[Lookahead.GROUP * Change.MAX_NUMBERS];
     private final Request[] requests =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
+    private final int[] prefetched = new int[Lookahead.GROUP];
     private int changeCount;
     private int numberAt;
     private int requestAt;
@@ -124,7 +125,7 @@ final class Replayer {
             Invariant.check(slice.hasNext(), "a batch's slices follow its body");
         }
         changes[changeCount++] = Change.ACCEPTED;
-        prefetch.acceptance(request);
+        prefetched[requestAt - 1] = prefetch.acceptance(request);
     }
 
     private void readTransfers(Batch batch, int transferBatch, int count) {
@@ -177,7 +178,7 @@ final class Replayer {
             case CLOSED -> state.sessions.close(count());
             case EVICTED -> state.sessions.evict(count());
             case FORGOTTEN -> state.sessions.forget(count(), number());
-            case ACCEPTED -> accept(requests[requestAt++]);
+            case ACCEPTED -> accept(requestAt++);
             case DENIED -> deny(count(), number(), reason(), count());
             case PROMPTED -> state.lanes.send(count());
             case PHASE_NOTED -> state.notePhase(count(), code(Phase.values()), number());
@@ -247,8 +248,9 @@ final class Replayer {
         }
     }
 
-    private void accept(Request request) {
-        state.accept(request, state.subjectOf(request));
+    private void accept(int index) {
+        Request request = requests[index];
+        state.accept(request, state.subjectOf(request, prefetch.likelySubject(request, prefetched[index])));
         if (revocations != null) {
             revocations.onAccepted(request);
         }

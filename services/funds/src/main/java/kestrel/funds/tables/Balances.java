@@ -90,6 +90,16 @@ public final class Balances {
         return balances.find(account, asset);
     }
 
+    /** See {@link RecordTable#find(long, long, int)}. */
+    public int find(long account, int asset, int likelySlot) {
+        return balances.find(account, asset, likelySlot);
+    }
+
+    /** For balances that have been fetched by key, and are about to be paid or settled. */
+    public void fetchCredits(Lookahead fetched) {
+        fetched.fetchRowsOfKeys(credits);
+    }
+
     /** Finds the balance, or adds it and if need be its account. */
     public int open(long account, int asset) {
         int slot = find(account, asset);

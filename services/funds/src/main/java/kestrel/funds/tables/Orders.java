@@ -57,17 +57,6 @@ public final class Orders {
         return new Lookahead(orders);
     }
 
-    /** Adds the balance and the stake of each order that has been fetched. */
-    public void gatherLinks(Lookahead fetched, Lookahead toBalances, Lookahead toStakes) {
-        for (int i = 0; i < fetched.slotCount(); i++) {
-            long slots = orders.get(fetched.slot(i), SLOTS);
-            toBalances.addSlot((int) (slots >>> 32));
-            if ((int) slots != NONE) {
-                toStakes.addSlot((int) slots);
-            }
-        }
-    }
-
     public int size() {
         return orders.size();
     }
@@ -84,13 +73,18 @@ public final class Orders {
         return orders.find(account, clientOrderId);
     }
 
-    /** The order that a cancel or replace could still act on, or {@code NONE} if it is bound to be too late. */
-    public int findTarget(Request request) {
-        return findTarget(request.account, request.target, request.pair);
+    /** See {@link RecordTable#find(long, long, int)}. */
+    public int find(long account, long clientOrderId, int likelySlot) {
+        return orders.find(account, clientOrderId, likelySlot);
     }
 
-    public int findTarget(long account, long clientOrderId, int pair) {
-        int slot = find(account, clientOrderId);
+    /** The order that a cancel or replace could still act on, or {@code NONE} if it is bound to be too late. */
+    public int findTarget(Request request) {
+        return findTarget(request.account, request.target, request.pair, NONE);
+    }
+
+    public int findTarget(long account, long clientOrderId, int pair, int likelySlot) {
+        int slot = find(account, clientOrderId, likelySlot);
         return slot != NONE && pair(slot) == pair && has(slot, CAN_REST) ? slot : NONE;
     }
 

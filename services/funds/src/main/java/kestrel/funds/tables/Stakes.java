@@ -32,6 +32,8 @@ public final class Stakes {
     /** Few enough to stay in the processor's cache. */
     private static final int GROUP_BITS = 11;
 
+    private static final int CACHED_ROWS = 4096;
+
     /** At most. */
     public static final int BYTES = RecordTable.bytesPerRecord(COUNT + 1);
 
@@ -52,6 +54,11 @@ public final class Stakes {
     /** Its keys are an account and a shard. */
     public Lookahead lookahead() {
         return new Lookahead(table);
+    }
+
+    /** While only a few accounts trade on several shards, the table stays in the processor's cache. */
+    public boolean isWorthFetching() {
+        return table.size() > CACHED_ROWS;
     }
 
     /** Whether an order that this balance pays for would be counted in the table. Takes NONE too. */

@@ -174,10 +174,7 @@ final class Admission {
         if (request.action == Action.NEW) {
             return decideOrder(from, request, pair, pastBarrier);
         }
-        request.market = false;
-        request.maxSpend = 0;
         boolean isReplace = request.action == Action.REPLACE;
-        request.tif = isReplace ? request.tif : TimeInForce.GTC;
         int target = state.subjectOf(request);
         if (state.isMisnamed(request)
                 || (isReplace
@@ -195,9 +192,7 @@ final class Admission {
             }
             request.with(request.options.withExpiry(0));
         }
-        request.side = target == NONE ? Side.BUY : state.orders.side(target);
-        request.locked = target == NONE ? 0 : state.orders.extraNeed(target, pair, request);
-        if (request.locked > 0 && request.locked > state.balances.available(state.orders.balance(target))) {
+        if (!fundAmendment(request, pair, target)) {
             return shortOfMoney(from, request, pastBarrier);
         }
         long reach = request.action == Action.REPLACE && target != NONE ? sweeps.reach(request) : 0;
@@ -210,6 +205,75 @@ final class Admission {
         Verdict accepted = accept(from, request, target);
         sweeps.onSent(from.throttle.keyTag, request, reach);
         return accepted;
+    }
+
+    /**
+     * Whether the next so many plain requests can meet no obstacle but their own: nothing is paused, short, overdue or in doubt.
+     * It holds until something else than {@link #acceptIfPlain} changes the state.
+     */
+    boolean isCalm(int requests) {
+        return !state.isPaused()
+                && context.pressure() == null
+                && context.doubtMicros() == 0
+                && !removals.hasOverdue()
+                && !OrderShares.isCounted(state.orders.size() + (long) requests, capacity.limits().openOrders())
+                && capacity.books().isAmpleFor(requests, state)
+                && state.balances.size() < capacity.limits().balances();
+    }
+
+    /**
+     * The straight path, for a request without an answer while all {@link #isCalm}. It accepts what {@link #decide} would accept at
+     * once, with the same bytes. Otherwise it has no effect and returns false, and so never has to say why.
+     */
+    boolean acceptIfPlain(Attachment from, Envelope sender, Request request, int likelySubject) {
+        if (!request.isPlain() || request.action == Action.MASS_CANCEL || fault(sender, request) != null) {
+            return false;
+        }
+        Pair pair = state.pair(request.pair);
+        if (state.lanes.backlog(pair.shard()) >= capacity.limits().shardBacklog()
+                || state.orders.find(request.account, request.clientOrderId) != NONE) {
+            return false;
+        }
+        int subject = state.subjectOf(request, likelySubject);
+        boolean fits = request.action == Action.CANCEL
+                ? fundAmendment(request, pair, NONE)
+                : fitsPlainly(from, request, pair, subject);
+        if (!fits || !from.throttle.admits(request)) {
+            return false;
+        }
+        record(from, request, subject);
+        return true;
+    }
+
+    /** For an order or a replace. Sets its lock. */
+    private boolean fitsPlainly(Attachment from, Request request, Pair pair, int subject) {
+        if (!context.isShardLive(pair.shard()) || state.restrictions.against(request, pair, context.micros()) != null) {
+            return false;
+        }
+        if (request.action == Action.REPLACE) {
+            return fundAmendment(request, pair, subject) && (subject == NONE || sweeps.reach(request) == 0);
+        }
+        if (request.market || request.tif == TimeInForce.FOK || hasTooManyOrders(from, request)) {
+            return false;
+        }
+        request.locked = pair.paid(request.side, request.price, request.quantity);
+        return request.locked <= state.balances.available(subject) && sweeps.reach(request) == 0;
+    }
+
+    /** Gives a cancel or replace the terms that are logged, and returns whether its account has what it must lock. */
+    private boolean fundAmendment(Request request, Pair pair, int target) {
+        request.market = false;
+        request.maxSpend = 0;
+        request.tif = request.action == Action.REPLACE ? request.tif : TimeInForce.GTC;
+        request.side = target == NONE ? Side.BUY : state.orders.side(target);
+        request.locked = target == NONE ? 0 : state.orders.extraNeed(target, pair, request);
+        return request.locked == 0 || request.locked <= state.balances.available(state.orders.balance(target));
+    }
+
+    private boolean hasTooManyOrders(Attachment from, Request order) {
+        return from.openOrders != 0
+                && order.tif.canRest()
+                && state.stakes.hasOrders(order.account, from.openOrders, state.listing().shards());
     }
 
     /** A repeat of what has been decided is never refused, which would suggest that no copy had any effect. */
@@ -312,10 +376,7 @@ final class Admission {
         if (balance == NONE && state.balances.findAccount(request.account) == NONE) {
             return reject(from, request, Reason.UNKNOWN_ACCOUNT);
         }
-        if (from.openOrders != 0
-                && request.tif.canRest()
-                && state.stakes.hasOrders(
-                        request.account, from.openOrders, state.listing().shards())) {
+        if (hasTooManyOrders(from, request)) {
             return pastBarrier ? reject(from, request, Reason.TOO_MANY_ORDERS) : Verdict.WAIT_FOR_MONEY;
         }
         // It may have been admitted before those ahead of it were charged for.
@@ -419,10 +480,14 @@ final class Admission {
     }
 
     private Verdict accept(Attachment from, Request request, int subject) {
-        request.session = from.shortNumber;
         receipts.onAccepted(from, request, subject);
+        record(from, request, subject);
+        return Verdict.ACCEPTED;
+    }
+
+    private void record(Attachment from, Request request, int subject) {
+        request.session = from.shortNumber;
         recorder.accept(request, subject);
         outbox.answer(from, request.number, Sessions.accepted(request.locked));
-        return Verdict.ACCEPTED;
     }
 }

@@ -241,7 +241,7 @@ public final class Barriers {
 
         private boolean mayPassStall() {
             return readsFirst <= readsLast
-                    && (barrier.isAnswered(shard) || !unanswered(shard).mayHave(readsFirst, readsLast));
+                    && (barrier.isAnswered(shard) || (!isAlone() && !unanswered(shard).mayHave(readsFirst, readsLast)));
         }
     }
 }

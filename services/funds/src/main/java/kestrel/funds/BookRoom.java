@@ -84,6 +84,12 @@ final class BookRoom {
                                 state.shares.allowsBytes(keyTag, part.shards, part.openBytes(state), part.mostBytes));
     }
 
+    /** Whether so many more plain orders would all be allowed on any shard, and none be charged to its key. */
+    boolean isAmpleFor(int orders, FundsState state) {
+        long bytes = bytes(state.orders.size() + orders + 1L, state.notes.size() + 1L);
+        return bytes <= leastUnusedBytes && !OrderShares.isCounted(bytes, leastBytes);
+    }
+
     private boolean mayBeCounted(FundsState state) {
         return OrderShares.isCounted(bytes(state.orders.size(), state.notes.size()), leastBytes);
     }

@@ -160,6 +160,11 @@ public final class Removals {
         return expiresAt != 0 && expiresAt <= Stamp.micros(context.stampFloor()) && expiresAt > context.micros();
     }
 
+    /** Whether {@link #expireAheadOfOrder} may have something to do. */
+    boolean hasOverdue() {
+        return state.expiries.isDue(timedUpToMicros);
+    }
+
     /** Whether a deadline may have passed that the clock has not reached: the order's own, or that of one that it could meet. */
     boolean isInDoubt(Request order) {
         long doubt = context.doubtMicros();
@@ -182,7 +187,7 @@ public final class Removals {
 
     /** Ends the expired orders that a shard would still match. Returns false if some are left for a later turn. */
     boolean expireAheadOfOrder() {
-        if (!state.expiries.isDue(timedUpToMicros)) {
+        if (!hasOverdue()) {
             return true;
         }
         long upTo = Math.min(timedUpToMicros, context.micros());

@@ -94,6 +94,11 @@ public final class RequestQueues {
         }
     }
 
+    /** Whether nothing of the session or the account waits, behind which a request might have to queue. */
+    boolean isClearFor(Attachment from, long account) {
+        return (from.hold == null || !from.hold.isOn()) && (queues.isEmpty() || !queues.containsKey(account));
+    }
+
     /** Keeps what the account has waiting from reaching a book after its orders have been cancelled. */
     public void refuseWaitingOrders(long account) {
         if (waitingCount > 0) {

@@ -34,10 +34,14 @@ public final class SessionRequests {
     private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
     private final Request[] group =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
+    private final int[] prefetched = new int[Lookahead.GROUP];
     private final Prefetch prefetch;
     private final AnswerRoom answerRoom;
     private int runCount;
     private int requestCount;
+
+    /** Whether {@link Admission#isCalm} holds for the rest of the group. */
+    private boolean isCalm;
 
     /** A run of requests, or the part of it that is in the group. */
     private static final class Run {
@@ -167,7 +171,8 @@ public final class SessionRequests {
         run.isEarly = isEarly;
         while (true) {
             while (requestCount < group.length && reader.next(message, group[requestCount])) {
-                prefetch.decision(group[requestCount++]);
+                prefetched[requestCount] = prefetch.decision(group[requestCount]);
+                requestCount++;
             }
             run.end = requestCount;
             if (!message.hasRemaining()) {
@@ -187,6 +192,7 @@ public final class SessionRequests {
     void flush() {
         if (runCount > 0) {
             prefetch.fetch();
+            isCalm = admission.isCalm(requestCount);
             for (int i = 0; i < runCount; i++) {
                 decide(runs[i], i == 0 ? 0 : runs[i - 1].end);
             }
@@ -241,9 +247,13 @@ public final class SessionRequests {
             return;
         }
         admission.count(from, run.end - first);
+        // Numbers rise within a run, so none of these has an answer.
+        boolean isStraight = first < run.end && group[first].number > sessions.highest(slot) && fences.firings(slot) == 0;
         for (int i = first; i < run.end; i++) {
-            if (!from.wasTakenEarly(group[i].number)) {
-                onRequest(from, run.sender, group[i]);
+            Request request = group[i];
+            if (!from.wasTakenEarly(request.number) && !(isStraight && isCalm && goesStraight(from, run.sender, i))) {
+                onRequest(from, run.sender, request);
+                isCalm = isCalm && admission.isCalm(requestCount - i);
             }
         }
         answerRoom.enforceLimit(keyTag);
@@ -261,6 +271,12 @@ public final class SessionRequests {
             from.noteTakenEarly(group[i].number);
             onRequest(from, run.sender, group[i]);
         }
+    }
+
+    private boolean goesStraight(Attachment from, Envelope sender, int index) {
+        Request request = group[index];
+        return queues.isClearFor(from, request.account)
+                && admission.acceptIfPlain(from, sender, request, prefetch.likelySubject(request, prefetched[index]));
     }
 
     private void onRequest(Attachment from, Envelope sender, Request request) {

@@ -70,13 +70,13 @@ class StakesTest {
         if (!isOrder) {
             stakes.addReplace(balance, shard);
         }
-        held.add(new Held(account, balance, shard, isOrder, isOrder ? stakes.addOrder(balance, shard) : 0));
+        held.add(new Held(account, balance, shard, isOrder, isOrder ? stakes.addOrder(account, balance, shard) : 0));
     }
 
     private void drop(int index) {
         Held stake = held.remove(index);
         if (stake.isOrder()) {
-            stakes.dropOrder(stake.balance(), stake.slot());
+            stakes.dropOrder(stake.account(), stake.balance(), stake.slot());
         } else {
             stakes.dropReplace(stake.balance(), stake.shard());
         }

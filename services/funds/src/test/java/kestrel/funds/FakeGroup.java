@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.zip.CRC32C;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,6 +58,9 @@ final class FakeGroup implements LeaderContext {
 
     long diskBudgetBytes = Long.MAX_VALUE;
     long bodyBytes;
+    /** Of all batches and replies. */
+    final CRC32C written = new CRC32C();
+
     long micros;
     long doubtMicros;
 
@@ -121,6 +125,8 @@ final class FakeGroup implements LeaderContext {
         Sealed batch = new Sealed(stamp, sealed.stream().map(Decoder::of).toList(), new Decoder().wrap(body));
         follower.machine.apply(stamp, batch);
         bodyBytes += body.size();
+        written.update(body.array(), 0, body.size());
+        Stream.concat(sealed.stream(), replies.stream()).forEach(written::update);
         loggedCursors = cursors.clone();
         replies.forEach(gateway);
         dropOpenBatch();
